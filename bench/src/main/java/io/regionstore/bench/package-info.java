@@ -1,0 +1,5 @@
+/** Verified benchmarks. */
+@NullMarked
+package io.regionstore.bench;
+
+import org.jspecify.annotations.NullMarked;

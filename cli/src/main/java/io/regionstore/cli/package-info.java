@@ -1,0 +1,5 @@
+/** The regionstore command. */
+@NullMarked
+package io.regionstore.cli;
+
+import org.jspecify.annotations.NullMarked;

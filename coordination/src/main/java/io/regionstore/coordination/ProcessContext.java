@@ -1,0 +1,15 @@
+package io.regionstore.coordination;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Settings;
+
+/** What a server role is given, by the launcher or by a simulation. */
+public record ProcessContext(
+    String name,
+    Address address,
+    Settings settings,
+    Environment environment,
+    Transport transport,
+    CoordinationStore coordinationStore) {}

@@ -1,0 +1,49 @@
+package io.regionstore.fileservice;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Replicated append-only files, as their users see them.
+ *
+ * <p>A call rides out the failure of one replica. If it cannot proceed, it fails within a bounded
+ * time with {@code UNAVAILABLE} or {@code OUTCOME_UNKNOWN} and a message that names what it needs.
+ * Every call but {@link #createFile} is idempotent.
+ */
+public interface FileService {
+  /**
+   * Creates an empty file with a new positive id, on responsive file servers.
+   *
+   * @param creatorId the incarnation id of the caller, which the catalog records
+   */
+  CompletableFuture<FileWriter> createFile(FileKind kind, long creatorId);
+
+  /**
+   * Returns exactly {@code length} verified bytes of a sealed file. Fails with {@code NOT_FOUND} if
+   * the file was deleted.
+   */
+  CompletableFuture<byte[]> read(long fileId, long offset, int length);
+
+  /**
+   * Fences the file's writer, seals the file unless it is sealed, and returns its length. That
+   * length includes every acknowledged append, and may end inside a later one.
+   */
+  CompletableFuture<Long> fenceAndSeal(long fileId);
+
+  /** Deletes a file for good. Succeeds if it is absent. */
+  CompletableFuture<Void> deleteFile(long fileId);
+
+  /** Returns every file in the catalog. */
+  CompletableFuture<List<FileSummary>> listFiles();
+
+  /** Selects how a file's replicas are written. */
+  enum FileKind {
+    /** Many small appends, each durable with the lowest latency. */
+    LOG_SEGMENT,
+    /** Large appends whose I/O must not delay any log. */
+    STORE_FILE
+  }
+
+  /** A catalog entry. */
+  record FileSummary(long fileId, FileKind kind, long creatorId, boolean isSealed) {}
+}

@@ -1,0 +1,29 @@
+package io.regionstore.fileservice;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The only writer of one file. After any call has failed, every later one fails. {@code FENCED}
+ * means that a replica was fenced; any other code means that two replicas could not be reached.
+ */
+public interface FileWriter {
+  long getFileId();
+
+  /**
+   * Appends a copy of the given bytes. Appends may be pipelined, and complete in order: in a log
+   * segment, once two replicas have fsynced; in a store file, once the writer has room for more.
+   */
+  CompletableFuture<Void> append(byte[] bytes, int offset, int length);
+
+  /** Completes once two replicas confirm, to a message sent now, that the file is not fenced. */
+  CompletableFuture<Void> confirmNotFenced();
+
+  /** Returns whether a replica has failed or lags, and a new file would get a better set. */
+  boolean shouldReplace();
+
+  /** Completes once every append is fsynced on two replicas and the catalog has the length. */
+  CompletableFuture<Void> seal();
+
+  /** Releases the writer's resources and leaves the file unsealed. */
+  void abandon();
+}

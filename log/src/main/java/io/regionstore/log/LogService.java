@@ -1,0 +1,36 @@
+package io.regionstore.log;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Creates, fences, replays and deletes logs. All calls are idempotent except {@link #createLog}.
+ */
+public interface LogService {
+  /** Creates the log of the incarnation {@code logId}. Fails if that log was fenced first. */
+  CompletableFuture<WriteAheadLog> createLog(long logId);
+
+  /**
+   * Fences a log, even one that has not been created, and seals its segments. Afterwards its writer
+   * can acknowledge nothing and pass no read barrier.
+   */
+  CompletableFuture<Void> fenceLog(long logId);
+
+  /**
+   * Passes each retained entry after {@code fromLsn} of a fenced log to {@code consumer}, once and
+   * in order. The calls run on the background executor, one at a time. Fails if the log is absent
+   * or is not fenced, and never takes an error for the end of the log.
+   */
+  CompletableFuture<Void> replayLog(long logId, long fromLsn, EntryConsumer consumer);
+
+  /** Deletes a fenced log and its segments. */
+  CompletableFuture<Void> deleteLog(long logId);
+
+  /** Returns the ids of all logs. */
+  CompletableFuture<List<Long>> listLogIds();
+
+  /** Receives log entries. The bytes are valid only during the call. */
+  interface EntryConsumer {
+    void accept(long lsn, byte[] bytes, int offset, int length);
+  }
+}

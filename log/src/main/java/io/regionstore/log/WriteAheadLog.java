@@ -1,0 +1,49 @@
+package io.regionstore.log;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One incarnation's log. Entries get consecutive log sequence numbers (LSNs) from 1.
+ *
+ * <p>The log overcomes every fault by itself, however long that takes, except being fenced. Its
+ * futures therefore fail only with {@code FENCED}, and then all of them do.
+ */
+public interface WriteAheadLog {
+  long getLogId();
+
+  /** Buffers a copy of an entry for the next group commit, and returns its LSN. Never throws. */
+  long append(byte[] bytes, int offset, int length);
+
+  /** Returns the LSN of the last append, or 0. */
+  long getLastLsn();
+
+  /** Completes once all entries up to {@code lsn} are fsynced on two replicas. */
+  CompletableFuture<Void> awaitDurable(long lsn);
+
+  /**
+   * Completes once two replicas confirm, to a message sent after this call, that none is fenced.
+   */
+  CompletableFuture<Void> awaitReadBarrier();
+
+  /** Permits the deletion of the segments that hold no entry after {@code lsn}. */
+  void truncateThrough(long lsn);
+
+  /** Returns the LSN through which to truncate so that at most {@code maxBytes} remain, or 0. */
+  long findTruncationLsn(long maxBytes);
+
+  /** Returns the size of the entries that {@link #truncateThrough} has not released. */
+  long getRetainedBytes();
+
+  /** Returns the size of the entries that are not durable yet. The caller keeps it bounded. */
+  long getPendingBytes();
+
+  /** Returns how long the oldest unanswered append or barrier has waited. */
+  Duration getStallDuration();
+
+  /** Completes normally once the log is found fenced. An idle log checks twice a second. */
+  CompletableFuture<Void> awaitFenced();
+
+  /** Stops all activity, as if the log had been fenced. */
+  void close();
+}

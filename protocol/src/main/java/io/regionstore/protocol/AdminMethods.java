@@ -1,0 +1,45 @@
+package io.regionstore.protocol;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.regionstore.rpc.Lane;
+import io.regionstore.rpc.RpcMethod;
+
+/**
+ * The calls that clients make to the active master. A standby refuses them with {@code
+ * UNAVAILABLE}. Each is safe to repeat, and returns once its effect is visible on every live
+ * server.
+ */
+public final class AdminMethods {
+  public static final RpcMethod<CreateTableRequest, TableSchema> CREATE_TABLE =
+      defineMethod(100, "CreateTable", CreateTableRequest.parser(), TableSchema.parser());
+  public static final RpcMethod<AlterTableRequest, TableSchema> ALTER_TABLE =
+      defineMethod(101, "AlterTable", AlterTableRequest.parser(), TableSchema.parser());
+  public static final RpcMethod<DropTableRequest, Empty> DROP_TABLE =
+      defineMethod(102, "DropTable", DropTableRequest.parser(), Empty.parser());
+  public static final RpcMethod<Empty, TableList> LIST_TABLES =
+      defineMethod(103, "ListTables", Empty.parser(), TableList.parser());
+  public static final RpcMethod<TableRequest, TableSchema> DESCRIBE_TABLE =
+      defineMethod(104, "DescribeTable", TableRequest.parser(), TableSchema.parser());
+  public static final RpcMethod<TableRequest, Empty> FLUSH_TABLE =
+      defineMethod(105, "FlushTable", TableRequest.parser(), Empty.parser());
+  public static final RpcMethod<TableRequest, Empty> COMPACT_TABLE =
+      defineMethod(106, "CompactTable", TableRequest.parser(), Empty.parser());
+  public static final RpcMethod<TableRequest, RegionList> LIST_REGIONS =
+      defineMethod(107, "ListRegions", TableRequest.parser(), RegionList.parser());
+  public static final RpcMethod<SplitRegionRequest, Empty> SPLIT_REGION =
+      defineMethod(108, "SplitRegion", SplitRegionRequest.parser(), Empty.parser());
+  public static final RpcMethod<MoveRegionRequest, Empty> MOVE_REGION =
+      defineMethod(109, "MoveRegion", MoveRegionRequest.parser(), Empty.parser());
+  public static final RpcMethod<Empty, ClusterStatus> GET_CLUSTER_STATUS =
+      defineMethod(110, "GetClusterStatus", Empty.parser(), ClusterStatus.parser());
+  public static final RpcMethod<Empty, CheckReport> CHECK =
+      defineMethod(111, "Check", Empty.parser(), CheckReport.parser());
+
+  private AdminMethods() {}
+
+  private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
+      int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
+    return RpcMethod.ofProtobuf(id, name, Lane.DATA, requestParser, responseParser);
+  }
+}

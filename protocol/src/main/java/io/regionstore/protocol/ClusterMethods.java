@@ -1,0 +1,38 @@
+package io.regionstore.protocol;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.regionstore.rpc.Lane;
+import io.regionstore.rpc.RpcMethod;
+
+/** The calls between the active master and region servers. */
+public final class ClusterMethods {
+  // Served by the active master.
+  public static final RpcMethod<RegisterRequest, RegisterResponse> REGISTER =
+      defineMethod(200, "Register", RegisterRequest.parser(), RegisterResponse.parser());
+  public static final RpcMethod<CommitRequest, CommitResponse> COMMIT =
+      defineMethod(201, "Commit", CommitRequest.parser(), CommitResponse.parser());
+
+  /** Succeeds only on the active master, after a read barrier on its log. */
+  public static final RpcMethod<Empty, Empty> PROBE_MASTER =
+      defineMethod(202, "ProbeMaster", Empty.parser(), Empty.parser());
+
+  // Served by region servers.
+  public static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
+      defineMethod(210, "Heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
+  public static final RpcMethod<OpenRegionsRequest, Empty> OPEN_REGIONS =
+      defineMethod(211, "OpenRegions", OpenRegionsRequest.parser(), Empty.parser());
+  public static final RpcMethod<ReleaseRegionRequest, Empty> RELEASE_REGION =
+      defineMethod(212, "ReleaseRegion", ReleaseRegionRequest.parser(), Empty.parser());
+  public static final RpcMethod<SplitAtKeyRequest, Empty> SPLIT_AT_KEY =
+      defineMethod(213, "SplitAtKey", SplitAtKeyRequest.parser(), Empty.parser());
+  public static final RpcMethod<MaintainTableRequest, Empty> MAINTAIN_TABLE =
+      defineMethod(214, "MaintainTable", MaintainTableRequest.parser(), Empty.parser());
+
+  private ClusterMethods() {}
+
+  private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
+      int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
+    return RpcMethod.ofProtobuf(id, name, Lane.CONTROL, requestParser, responseParser);
+  }
+}

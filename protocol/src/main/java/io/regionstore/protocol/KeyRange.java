@@ -1,0 +1,52 @@
+package io.regionstore.protocol;
+
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+
+/** The row keys in [start, end), in unsigned byte order. An empty end is unbounded. */
+public record KeyRange(ByteString start, ByteString end) {
+  public static final KeyRange ALL = new KeyRange(ByteString.EMPTY, ByteString.EMPTY);
+  public static final Comparator<ByteString> KEY_ORDER =
+      ByteString.unsignedLexicographicalComparator();
+
+  public static KeyRange of(RegionRecord record) {
+    return new KeyRange(record.getStartKey(), record.getEndKey());
+  }
+
+  public static KeyRange of(RegionLocation location) {
+    return new KeyRange(location.getStartKey(), location.getEndKey());
+  }
+
+  public static KeyRange of(FileReference reference) {
+    return new KeyRange(reference.getLowerBound(), reference.getUpperBound());
+  }
+
+  public boolean isEmpty() {
+    return !isBelowEnd(start);
+  }
+
+  public boolean contains(ByteString key) {
+    return KEY_ORDER.compare(key, start) >= 0 && isBelowEnd(key);
+  }
+
+  public boolean overlaps(KeyRange other) {
+    return !intersect(other).isEmpty();
+  }
+
+  /** Returns the keys that are in both ranges. The result may be empty. */
+  public KeyRange intersect(KeyRange other) {
+    return new KeyRange(
+        KEY_ORDER.compare(start, other.start) >= 0 ? start : other.start,
+        !other.end.isEmpty() && isBelowEnd(other.end) ? other.end : end);
+  }
+
+  private boolean isBelowEnd(ByteString key) {
+    return end.isEmpty() || KEY_ORDER.compare(key, end) < 0;
+  }
+
+  @Override
+  public String toString() {
+    return "[%s, %s)"
+        .formatted(ByteText.format(start.toByteArray()), ByteText.format(end.toByteArray()));
+  }
+}

@@ -1,0 +1,40 @@
+package io.regionstore.protocol;
+
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+
+/** The bounds on what a request may hold. Clients and servers both enforce them. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 4 << 10;
+  public static final int MAX_QUALIFIER_BYTES = 16 << 10;
+  public static final int MAX_VALUE_BYTES = 16 << 20;
+
+  /** The packed mutations of one row in one request. */
+  public static final int MAX_MUTATION_BYTES = 32 << 20;
+
+  /** The selected cells of one row in one response. */
+  public static final int MAX_ROW_READ_BYTES = 128 << 20;
+
+  /** The longest time for which a client repeats an operation. Receipts are kept longer. */
+  public static final Duration MAX_RETRY_WINDOW = Duration.ofMinutes(2);
+
+  private Limits() {}
+
+  /** Throws {@code INVALID_ARGUMENT} unless a row key may have {@code length} bytes. */
+  public static void checkKeyLength(int length) {
+    if (length == 0) {
+      throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the row key is empty");
+    }
+    checkLength("row key", length, MAX_KEY_BYTES);
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} if {@code length} exceeds {@code maxLength}. */
+  public static void checkLength(String subject, long length, int maxLength) {
+    if (length > maxLength) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the %s has %d bytes, and the limit is %d".formatted(subject, length, maxLength));
+    }
+  }
+}

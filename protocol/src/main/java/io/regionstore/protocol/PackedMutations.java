@@ -1,0 +1,59 @@
+package io.regionstore.protocol;
+
+/**
+ * Encodes a row's mutations: the one format of requests, logs, memtables, files and responses.
+ *
+ * <pre>
+ * mutations     = mutation*                          applied in order
+ * DELETE_ROW    = 0x01
+ * DELETE_FAMILY = 0x02 family
+ * DELETE_COLUMN = 0x03 family qualifier start end    timestamps in [start, end)
+ * SET_CELL      = 0x04 family qualifier timestamp value
+ * </pre>
+ *
+ * <p>A family is a varint id, a timestamp has 8 bytes, and a qualifier or value is a varint length
+ * and that many bytes. A delete removes the cells that exist when it is applied, and never a later
+ * one. "Packed cells" are only SET_CELL mutations, ordered by family id, qualifier and descending
+ * timestamp.
+ */
+public final class PackedMutations {
+  /** The timestamp that asks the server to assign one. Stored timestamps are never negative. */
+  public static final long SERVER_TIMESTAMP = -1;
+
+  /** The end of a delete that has no upper bound. Every cell's timestamp is lower. */
+  public static final long END_OF_TIME = Long.MAX_VALUE;
+
+  static final int DELETE_ROW_TAG = 1;
+  static final int DELETE_FAMILY_TAG = 2;
+  static final int DELETE_COLUMN_TAG = 3;
+  static final int SET_CELL_TAG = 4;
+
+  private PackedMutations() {}
+
+  public static void writeDeleteRow(ByteWriter output) {
+    output.writeByte(DELETE_ROW_TAG);
+  }
+
+  public static void writeDeleteFamily(ByteWriter output, int familyId) {
+    output.writeByte(DELETE_FAMILY_TAG);
+    output.writeVarint(familyId);
+  }
+
+  public static void writeDeleteColumn(
+      ByteWriter output, int familyId, byte[] qualifier, long startMicros, long endMicros) {
+    output.writeByte(DELETE_COLUMN_TAG);
+    output.writeVarint(familyId);
+    output.writeField(qualifier);
+    output.writeLong(startMicros);
+    output.writeLong(endMicros);
+  }
+
+  public static void writeSetCell(
+      ByteWriter output, int familyId, byte[] qualifier, long timestampMicros, byte[] value) {
+    output.writeByte(SET_CELL_TAG);
+    output.writeVarint(familyId);
+    output.writeField(qualifier);
+    output.writeLong(timestampMicros);
+    output.writeField(value);
+  }
+}

@@ -1,0 +1,11 @@
+package io.regionstore.rpc;
+
+/** A class of traffic with its own connection to each peer, so that none queues behind another. */
+public enum Lane {
+  /** Heartbeats, commits and fences: small and urgent. */
+  CONTROL,
+  /** Reads, writes and log appends. */
+  DATA,
+  /** Flush, compaction, replay and repair transfers. */
+  BULK
+}

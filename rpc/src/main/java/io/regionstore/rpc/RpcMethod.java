@@ -1,0 +1,21 @@
+package io.regionstore.rpc;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+
+/**
+ * A remote procedure with request type {@code Q} and response type {@code R}.
+ *
+ * @param id part of the wire protocol: 1-99 data, 100-199 administration, 200-299 between master
+ *     and region servers, 300-399 file service, 400-499 coordinators, 500-599 test tools
+ */
+public record RpcMethod<Q, R>(
+    int id, String name, Lane lane, Codec<Q> requestCodec, Codec<R> responseCodec) {
+
+  /** Returns a method whose request and response are protobuf messages. */
+  public static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> ofProtobuf(
+      int id, String name, Lane lane, Parser<Q> requestParser, Parser<R> responseParser) {
+    return new RpcMethod<>(
+        id, name, lane, Codec.forProtobuf(requestParser), Codec.forProtobuf(responseParser));
+  }
+}

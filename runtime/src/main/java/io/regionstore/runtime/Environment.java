@@ -1,0 +1,27 @@
+package io.regionstore.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * A process's only source of time, randomness and threads, so that a simulation can run production
+ * code deterministically.
+ */
+public interface Environment {
+  EventLoop getEventLoop();
+
+  /** Returns a bounded pool for CPU-bound tasks. Such a task never waits for another. */
+  Executor getBackgroundExecutor();
+
+  /** Returns a bounded pool for blocking {@link Disk} calls. Tasks may run in any order. */
+  Executor getDiskExecutor();
+
+  /** Returns microseconds since the Unix epoch. The clock may be wrong and may step either way. */
+  long getWallClockMicros();
+
+  /** Returns the generator for ids and jitter. It is confined to the event loop. */
+  RandomGenerator getRandom();
+
+  /** Marks a protocol step at which a test can kill or pause the process. A no-op otherwise. */
+  void reachFailpoint(Failpoint failpoint);
+}

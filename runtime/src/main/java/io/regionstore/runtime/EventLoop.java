@@ -1,0 +1,25 @@
+package io.regionstore.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * The one thread that owns a process's protocol state.
+ *
+ * <p>Unless a class states otherwise, its methods are called on this thread and the futures that it
+ * returns complete on this thread. Tasks never block. {@link #execute} may be called from any
+ * thread, never runs the task inline, and preserves the order of each thread's tasks.
+ */
+public interface EventLoop extends Executor {
+  /** Runs {@code task} on this loop after {@code delay}. */
+  ScheduledTask schedule(Duration delay, Runnable task);
+
+  /** Returns the monotonic time. It is comparable only within this process. */
+  long getMonotonicNanos();
+
+  /** A task that has been scheduled. */
+  interface ScheduledTask {
+    /** Prevents the task from running, unless it has started. */
+    void cancel();
+  }
+}

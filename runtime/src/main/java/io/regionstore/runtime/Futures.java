@@ -1,0 +1,137 @@
+package io.regionstore.runtime;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Control flow for asynchronous code on an {@link EventLoop}. */
+public final class Futures {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Futures.class);
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(2);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(200);
+
+  private Futures() {}
+
+  /** Returns a future that has completed and has no value. */
+  public static CompletableFuture<Void> completedVoid() {
+    return CompletableFuture.allOf();
+  }
+
+  /** Returns a future that has failed with a {@link StoreException}. */
+  public static <T> CompletableFuture<T> fail(ErrorCode code, String message) {
+    return failedFuture(new StoreException(code, message));
+  }
+
+  /** Returns the failure that a dependent future wrapped, or {@code failure} itself. */
+  public static Throwable unwrap(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
+  }
+
+  /** Runs {@code action}, and turns an exception that it throws into a failed future. */
+  public static <T> CompletableFuture<T> invoke(Supplier<CompletableFuture<T>> action) {
+    try {
+      return action.get();
+    } catch (RuntimeException exception) {
+      return failedFuture(exception);
+    }
+  }
+
+  /** Completes {@code target} as {@code source} completes. */
+  @SuppressWarnings("FutureReturnValueIgnored") // target receives the failure.
+  public static <T> void forward(CompletableFuture<T> source, CompletableFuture<T> target) {
+    source.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            target.complete(value);
+          } else {
+            target.completeExceptionally(unwrap(failure));
+          }
+        });
+  }
+
+  /** Ends a chain whose result nobody awaits. Logs a defect with its stack trace. */
+  public static void logFailure(CompletableFuture<?> future, String description) {
+    future.exceptionally(
+        failure -> {
+          if (StoreException.getCode(failure) == ErrorCode.INTERNAL) {
+            LOGGER.error("{} failed", description, unwrap(failure));
+          } else {
+            LOGGER.info("{} failed: {}", description, unwrap(failure).getMessage());
+          }
+          return null;
+        });
+  }
+
+  /** Completes when all {@code futures} have, and fails if any of them failed. */
+  public static CompletableFuture<Void> awaitAll(
+      Collection<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** As {@link #awaitAll}, with the results in the order of {@code futures}. */
+  public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
+    return awaitAll(futures)
+        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Completes after {@code duration}. */
+  public static CompletableFuture<Void> sleep(EventLoop loop, Duration duration) {
+    var timer = new CompletableFuture<Void>();
+    loop.schedule(duration, () -> timer.complete(null));
+    return timer;
+  }
+
+  /** Repeats {@code attempt}, with backoff and jitter, for as long as its failure is retryable. */
+  public static <T> CompletableFuture<T> retry(
+      Environment environment,
+      Predicate<Throwable> isRetryable,
+      Supplier<CompletableFuture<T>> attempt) {
+    var result = new CompletableFuture<T>();
+    runAttempt(environment, isRetryable, attempt, FIRST_RETRY_DELAY.toNanos(), result);
+    return result;
+  }
+
+  /** Returns whether repeating an idempotent operation can overcome {@code failure}. */
+  public static boolean isTransient(Throwable failure) {
+    return switch (StoreException.getCode(failure)) {
+      case UNAVAILABLE, CONNECTION_REFUSED, OUTCOME_UNKNOWN -> true;
+      default -> false;
+    };
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // result receives the failure.
+  private static <T> void runAttempt(
+      Environment environment,
+      Predicate<Throwable> isRetryable,
+      Supplier<CompletableFuture<T>> attempt,
+      long delayNanos,
+      CompletableFuture<T> result) {
+    invoke(attempt)
+        .whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                result.complete(value);
+              } else if (!isRetryable.test(failure)) {
+                result.completeExceptionally(unwrap(failure));
+              } else {
+                long nextDelayNanos = Math.min(2 * delayNanos, MAX_RETRY_DELAY.toNanos());
+                environment
+                    .getEventLoop()
+                    .schedule(
+                        Duration.ofNanos(
+                            environment.getRandom().nextLong(delayNanos / 2, delayNanos)),
+                        () ->
+                            runAttempt(environment, isRetryable, attempt, nextDelayNanos, result));
+              }
+            });
+  }
+}

@@ -1,0 +1,25 @@
+package io.regionstore.storage;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The engine's access to store files. Calls are made, and futures complete, on the event loop. */
+public interface FileAccess {
+  /** Returns exactly {@code length} bytes of a finished file. */
+  CompletableFuture<byte[]> read(long fileId, long offset, int length);
+
+  CompletableFuture<FileOutput> createFile();
+
+  /** A file that is being written. */
+  interface FileOutput {
+    long getFileId();
+
+    /** Appends a copy of the given bytes, and completes when the caller may append more. */
+    CompletableFuture<Void> append(byte[] bytes, int offset, int length);
+
+    /** Completes when the file is durable and readable. */
+    CompletableFuture<Void> finish();
+
+    /** Discards a file of a job that failed, whether or not it was finished. */
+    void abandon();
+  }
+}

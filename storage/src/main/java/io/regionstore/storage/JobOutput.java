@@ -1,0 +1,12 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.FileReference;
+import java.util.List;
+
+/**
+ * What a flush or compaction wrote.
+ *
+ * @param files durable files with disjoint bounds, in key order; none if no data remains
+ * @param discardedOperationTimeNanos the newest time among the receipts left out, or 0
+ */
+public record JobOutput(List<FileReference> files, long discardedOperationTimeNanos) {}

@@ -1,0 +1,24 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.TableSchema;
+
+/**
+ * Recent row entries, sorted by key. One thread at a time fills a memtable; once that has stopped,
+ * any number may read it. Its memory is reused when the last holder releases it.
+ */
+public interface Memtable {
+  /** Applies the current entry of {@code entry}, which is durable and is no duplicate. */
+  void addRecoveredEntry(RowEntryCursor entry, TableSchema schema);
+
+  boolean isEmpty();
+
+  /** Returns the memory that this memtable occupies. */
+  long getSizeBytes();
+
+  /** Adds a holder. The creator is the first. */
+  void retain();
+
+  /** Removes a holder. */
+  void release();
+}

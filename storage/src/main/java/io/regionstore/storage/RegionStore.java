@@ -1,0 +1,41 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.TableSchema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A region's content: a fixed list of memtables and files, seen through its key range. Methods run
+ * on the event loop, never wait, and may throw {@link BlockMissException}.
+ *
+ * <p>Reads leave out the families that {@code schema} lacks, and the cells that its retention rules
+ * select at {@code nowMicros}.
+ */
+public interface RegionStore {
+  /** Returns the result in the receipt of the given operation, or null if there is none. */
+  byte @Nullable [] findReceipt(
+      byte[] key, long clientId, long operationTimeNanos, ReadContext context);
+
+  /**
+   * Adds the current entry of {@code entry}, and its receipt, to the newest memtable, unless the
+   * store has that receipt. The entry is valid, has its timestamps, and may have no mutations.
+   *
+   * @return false if the entry is a duplicate
+   */
+  boolean applyOnce(RowEntryCursor entry, long lsn, TableSchema schema, ReadContext context);
+
+  /** Returns the selected packed cells of a row. The result is empty if there are none. */
+  byte[] readRow(
+      byte[] key, CellSelection selection, TableSchema schema, long nowMicros, ReadContext context);
+
+  /**
+   * Returns the first page of the part of the request's range that lies in this store's range. The
+   * page is bounded in bytes and in rows examined, so it may be empty. Its resume key is empty only
+   * if nothing remains of the request's whole range.
+   */
+  ScanResponse scanPage(
+      ScanRequest request, TableSchema schema, long nowMicros, ReadContext context);
+}

@@ -1,0 +1,57 @@
+package io.regionstore.storage;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.TableSchema;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One process's storage engine: its memtable memory, block cache and file metadata. Calls are made,
+ * and futures complete, on the event loop. Flushes and compactions compute in the background.
+ */
+public interface StorageEngine {
+  Memtable createMemtable();
+
+  /** Returns the memory of all memtables that have a holder. */
+  long getMemtableBytes();
+
+  ReadContext createReadContext();
+
+  /**
+   * Returns a view of the given sources, each list oldest first, without I/O. Only the last
+   * memtable is written to. The caller holds the memtables for as long as it uses the view.
+   */
+  RegionStore openStore(KeyRange range, List<Memtable> memtables, List<FileReference> files);
+
+  /** Writes the rows in {@code range} of memtables that no longer change, given oldest first. */
+  CompletableFuture<JobOutput> flush(
+      List<Memtable> memtables, KeyRange range, TableSchema schema, long nowMicros);
+
+  /** Returns the most useful compaction of {@code files}, if any is due. It does no I/O. */
+  Optional<CompactionPlan> planCompaction(
+      List<FileReference> files, TableSchema schema, long nowMicros);
+
+  /** Merges the plan's inputs, within their bounds, into files that take their position. */
+  CompletableFuture<JobOutput> compact(CompactionPlan plan, TableSchema schema, long nowMicros);
+
+  /**
+   * Returns references to the parts of {@code files} in {@code range}, in the same order, with new
+   * size estimates. A file that lies outside the range is left out.
+   */
+  CompletableFuture<List<FileReference>> narrowReferences(
+      List<FileReference> files, KeyRange range);
+
+  /** Returns the size that the rows of {@code memtable} in {@code range} will have in a file. */
+  long estimateStoredBytes(Memtable memtable, KeyRange range);
+
+  /**
+   * Returns a row key near the size median that is above the lowest row in {@code range}, or
+   * nothing if the range holds fewer than two rows. The memtables are read before this method
+   * returns.
+   */
+  CompletableFuture<Optional<ByteString>> findSplitKey(
+      KeyRange range, List<Memtable> memtables, List<FileReference> files);
+}
