@@ -1,0 +1,7 @@
+.PHONY: test format
+
+test:
+	@scripts/run-tests
+
+format:
+	@scripts/maven --quiet spotless:apply
