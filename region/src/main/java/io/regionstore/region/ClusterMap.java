@@ -1,0 +1,136 @@
+package io.regionstore.region;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ClusterInfo;
+import io.regionstore.protocol.ClusterMapUpdate;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.LocateResponse;
+import io.regionstore.protocol.RegionLocation;
+import io.regionstore.protocol.TableSchema;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The schemas of all tables and the locations of their regions. */
+public final class ClusterMap {
+  private static final int MAX_LOCATIONS_PER_RESPONSE = 256;
+
+  private final Map<Long, TableSchema> schemasById = new HashMap<>();
+  private final Map<String, TableSchema> schemasByName = new HashMap<>();
+  private final Map<Long, NavigableMap<ByteString, RegionLocation>> locationsByTableId =
+      new HashMap<>();
+  private ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
+  private long version;
+
+  /** Applies {@code update}. The caller has checked that it follows this map's version. */
+  public void applyUpdate(ClusterMapUpdate update) {
+    if (update.getIsSnapshot()) {
+      List.copyOf(schemasById.keySet()).forEach(this::removeTable);
+    }
+    update.getSchemasList().forEach(this::putSchema);
+    update.getLocationsList().forEach(this::putLocation);
+    update.getDroppedTableIdsList().forEach(this::removeTable);
+    if (update.hasClusterInfo()) {
+      clusterInfo = update.getClusterInfo();
+    }
+    version = update.getVersion();
+  }
+
+  /** Returns the update that turns any map into a copy of this one. */
+  public ClusterMapUpdate createSnapshot() {
+    ClusterMapUpdate.Builder snapshot =
+        ClusterMapUpdate.newBuilder()
+            .setIsSnapshot(true)
+            .setVersion(version)
+            .setClusterInfo(clusterInfo)
+            .addAllSchemas(schemasById.values());
+    locationsByTableId.values().forEach(locations -> snapshot.addAllLocations(locations.values()));
+    return snapshot.build();
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public ClusterInfo getClusterInfo() {
+    return clusterInfo;
+  }
+
+  public @Nullable TableSchema findSchema(long tableId) {
+    return schemasById.get(tableId);
+  }
+
+  /** See {@link ClusterView#findLocation}. */
+  public @Nullable RegionLocation findLocation(long tableId, ByteString key, boolean isReverse) {
+    Iterator<RegionLocation> locations = iterateLocations(tableId, key, isReverse);
+    return locations.hasNext() ? locations.next() : null;
+  }
+
+  /** Answers {@code request}, unless this map lacks its table. */
+  public Optional<LocateResponse> locate(LocateRequest request, long clusterTimeMicros) {
+    TableSchema schema = schemasByName.get(request.getTableName());
+    if (schema == null) {
+      return Optional.empty();
+    }
+    LocateResponse.Builder response =
+        LocateResponse.newBuilder().setSchema(schema).setClusterTimeMicros(clusterTimeMicros);
+    int maxCount = Math.clamp(request.getMaxLocationCount(), 1, MAX_LOCATIONS_PER_RESPONSE);
+    Iterator<RegionLocation> locations =
+        iterateLocations(schema.getTableId(), request.getKey(), request.getIsReverse());
+    while (locations.hasNext() && response.getLocationsCount() < maxCount) {
+      response.addLocations(locations.next());
+    }
+    return Optional.of(response.build());
+  }
+
+  private Iterator<RegionLocation> iterateLocations(
+      long tableId, ByteString key, boolean isReverse) {
+    NavigableMap<ByteString, RegionLocation> locations = locationsByTableId.get(tableId);
+    if (locations == null) {
+      return Collections.emptyIterator();
+    }
+    if (isReverse) {
+      return (key.isEmpty() ? locations : locations.headMap(key, false))
+          .descendingMap()
+          .values()
+          .iterator();
+    }
+    return locations
+        .tailMap(Objects.requireNonNullElse(locations.floorKey(key), key))
+        .values()
+        .iterator();
+  }
+
+  private void putSchema(TableSchema schema) {
+    schemasById.put(schema.getTableId(), schema);
+    // A table that was dropped and created again keeps its name under the higher id.
+    schemasByName.merge(
+        schema.getName(),
+        schema,
+        (known, added) -> added.getTableId() < known.getTableId() ? known : added);
+  }
+
+  private void putLocation(RegionLocation location) {
+    NavigableMap<ByteString, RegionLocation> locations =
+        locationsByTableId.computeIfAbsent(
+            location.getTableId(), id -> new TreeMap<>(KeyRange.KEY_ORDER));
+    // Regions only divide, so a daughter replaces its parent, or its sibling has done so already.
+    locations.put(location.getStartKey(), location);
+  }
+
+  private void removeTable(long tableId) {
+    TableSchema schema = schemasById.remove(tableId);
+    if (schema != null) {
+      schemasByName.remove(schema.getName(), schema);
+    }
+    locationsByTableId.remove(tableId);
+  }
+}
