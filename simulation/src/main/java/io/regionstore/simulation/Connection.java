@@ -1,0 +1,217 @@
+package io.regionstore.simulation;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Codec;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.simulation.NetworkRule.Message;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of one process to one address on one lane. */
+final class Connection {
+  private final Simulation simulation;
+  private final SimulatedProcess client;
+  private final Address destination;
+  private final Channel requests;
+  private final Channel replies;
+  private final Set<Call<?, ?>> pendingCalls = new LinkedHashSet<>();
+
+  /** The process that accepted the connection. A successor at its address gets no request. */
+  private @Nullable SimulatedProcess server;
+
+  private boolean isClosed;
+
+  /** Whether the requests that were in flight when the connection closed never arrive. */
+  private boolean dropsRequests;
+
+  Connection(Simulation simulation, SimulatedProcess client, Address destination) {
+    this.simulation = simulation;
+    this.client = client;
+    this.destination = destination;
+    this.requests = new Channel(simulation, client.getAddress(), destination);
+    this.replies = new Channel(simulation, destination, client.getAddress());
+  }
+
+  /** Encodes {@code message} as the real transport does. */
+  static <T> byte[] encode(Codec<T> codec, T message) {
+    ByteBuf output = Unpooled.buffer(64);
+    codec.encode(message, output);
+    if (output.readableBytes() > Transport.MAX_MESSAGE_BYTES) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "message of %d bytes exceeds the limit of %d bytes"
+              .formatted(output.readableBytes(), Transport.MAX_MESSAGE_BYTES));
+    }
+    return ByteBufUtil.getBytes(output);
+  }
+
+  Address getDestination() {
+    return destination;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean isAcceptedBy(SimulatedProcess process) {
+    return process.equals(server);
+  }
+
+  <Q, R> void startCall(
+      RpcMethod<Q, R> method, byte[] request, Duration timeout, CompletableFuture<R> result) {
+    var call = new Call<>(method, timeout, result);
+    pendingCalls.add(call);
+    simulation
+        .getNetwork()
+        .applyRules(new Message(client.getAddress(), destination, method, false))
+        .ifPresent(delay -> call.sendRequest(request, delay));
+  }
+
+  /** Closes the connection once the replies that are in flight have arrived. */
+  void sendReset() {
+    replies.send(Duration.ZERO, () -> client.deliverTask(this::close));
+  }
+
+  private void close() {
+    isClosed = true;
+    for (Call<?, ?> call : List.copyOf(pendingCalls)) {
+      call.fail(ErrorCode.OUTCOME_UNKNOWN, "lost the connection to " + destination);
+    }
+  }
+
+  private <T> T decode(Codec<T> codec, byte[] bytes) {
+    simulation.addToTrace(Arrays.hashCode(bytes));
+    try {
+      return codec.decode(Unpooled.wrappedBuffer(bytes));
+    } finally {
+      // Exposes a codec that retains its input, which the real transport reuses.
+      Arrays.fill(bytes, (byte) 0xDB);
+    }
+  }
+
+  private final class Call<Q, R> {
+    private final RpcMethod<Q, R> method;
+    private final CompletableFuture<R> result;
+    private final EventLoop.ScheduledTask timer;
+    private boolean isRequestInFlight;
+    private boolean isDelayedByRule;
+
+    Call(RpcMethod<Q, R> method, Duration timeout, CompletableFuture<R> result) {
+      this.method = method;
+      this.result = result;
+      this.timer = simulation.schedule(timeout, () -> client.deliverTask(() -> expire(timeout)));
+    }
+
+    void sendRequest(byte[] request, Duration delay) {
+      isRequestInFlight = true;
+      isDelayedByRule = delay.isPositive();
+      requests.send(delay, () -> receiveRequest(request));
+    }
+
+    void fail(ErrorCode code, String message) {
+      if (finish()) {
+        result.completeExceptionally(new StoreException(code, message));
+      }
+    }
+
+    private boolean finish() {
+      timer.cancel();
+      return pendingCalls.remove(this);
+    }
+
+    private void expire(Duration timeout) {
+      boolean replacesConnection = isRequestInFlight && !isClosed;
+      if (replacesConnection) {
+        isClosed = true;
+        dropsRequests = simulation.getRandom().nextBoolean();
+      }
+      fail(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "%s to %s timed out after %s".formatted(method.name(), destination, timeout));
+      if (replacesConnection) {
+        close();
+      }
+    }
+
+    private void receiveRequest(byte[] request) {
+      isRequestInFlight = false;
+      if (dropsRequests && !isDelayedByRule) {
+        return;
+      }
+      if (server == null) {
+        server = simulation.getNetwork().findListener(destination);
+      }
+      SimulatedProcess receiver = server;
+      if (receiver == null) {
+        sendReply(() -> fail(ErrorCode.CONNECTION_REFUSED, "connection refused by " + destination));
+      } else {
+        receiver.deliverTask(() -> handleRequest(receiver, request));
+      }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The caller receives the failure.
+    private void handleRequest(SimulatedProcess receiver, byte[] request) {
+      Futures.invoke(
+              () ->
+                  receiver
+                      .getTransport()
+                      .getHandler(method)
+                      .apply(decode(method.requestCodec(), request)))
+          .thenApply(response -> encode(method.responseCodec(), response))
+          .whenComplete(
+              (response, failure) ->
+                  receiver.emitEffect(
+                      () -> {
+                        if (failure == null) {
+                          sendReply(() -> receiveResponse(response));
+                        } else {
+                          sendFailure(Futures.unwrap(failure));
+                        }
+                      }));
+    }
+
+    private void sendFailure(Throwable failure) {
+      if (failure instanceof StoreException exception) {
+        sendReply(() -> fail(exception.getCode(), String.valueOf(exception.getMessage())));
+      } else {
+        simulation.failRun(
+            "the handler of %s at %s threw %s".formatted(method.name(), destination, failure),
+            failure);
+      }
+    }
+
+    private void sendReply(Runnable completion) {
+      Runnable send = () -> replies.send(Duration.ZERO, () -> client.deliverTask(completion));
+      simulation
+          .getNetwork()
+          .applyRules(new Message(destination, client.getAddress(), method, true))
+          .ifPresent(
+              delay -> {
+                if (delay.isZero()) {
+                  send.run();
+                } else {
+                  simulation.schedule(delay, send);
+                }
+              });
+    }
+
+    private void receiveResponse(byte[] response) {
+      if (finish()) {
+        result.complete(decode(method.responseCodec(), response));
+      }
+    }
+  }
+}

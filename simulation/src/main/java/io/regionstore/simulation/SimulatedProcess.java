@@ -1,0 +1,267 @@
+package io.regionstore.simulation;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Settings;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation of a process.
+ *
+ * <p>A kill or pause at a failpoint lets the present task run to its end, but the messages,
+ * coordination calls and tasks that it issues afterwards are discarded, or held until {@link
+ * #resume}. No other process can tell that from a halt at the failpoint itself.
+ */
+public final class SimulatedProcess {
+  /** The wall clock at the start of a run: 2026-01-01T00:00:00Z. */
+  private static final long START_TIME_MICROS = 1_767_225_600_000_000L;
+
+  private static final long LOOP_TURN_NANOS = 1_000;
+  private static final long POOL_LATENCY_NANOS = 100_000;
+
+  private enum State {
+    RUNNING,
+    PAUSED,
+    KILLED
+  }
+
+  private final Simulation simulation;
+  private final ProcessContext context;
+  private final SimulatedTransport transport;
+  private final Queue<Runnable> readyTasks = new ArrayDeque<>();
+  private final Queue<Runnable> heldEffects = new ArrayDeque<>();
+  private State state = State.RUNNING;
+  private boolean isTurnScheduled;
+  private Duration clockOffset = Duration.ZERO;
+  private long diskLatencyNanos = POOL_LATENCY_NANOS;
+  private long backgroundLatencyNanos = POOL_LATENCY_NANOS;
+
+  SimulatedProcess(
+      Simulation simulation,
+      String name,
+      Address address,
+      Settings settings,
+      RandomGenerator random) {
+    this.simulation = simulation;
+    this.transport = new SimulatedTransport(simulation, this);
+    this.context =
+        new ProcessContext(
+            name,
+            address,
+            settings,
+            new SimulatedEnvironment(random),
+            transport,
+            simulation.getCoordination().createClient(this));
+  }
+
+  public ProcessContext getContext() {
+    return context;
+  }
+
+  public String getName() {
+    return context.name();
+  }
+
+  public Address getAddress() {
+    return context.address();
+  }
+
+  /** Returns whether the process is running or paused. */
+  public boolean isAlive() {
+    return state != State.KILLED;
+  }
+
+  public boolean isPaused() {
+    return state == State.PAUSED;
+  }
+
+  /** Ends the process as SIGKILL does. Messages that it has already sent may still arrive. */
+  public void kill() {
+    if (isAlive()) {
+      state = State.KILLED;
+      readyTasks.clear();
+      heldEffects.clear();
+      simulation.getNetwork().releaseAddress(this);
+    }
+  }
+
+  /** Stops the process as SIGSTOP does. Its clocks advance and its connections stay open. */
+  public void pause() {
+    if (state == State.RUNNING) {
+      state = State.PAUSED;
+    }
+  }
+
+  /** Continues a paused process. Has no effect on any other. */
+  public void resume() {
+    if (state == State.PAUSED) {
+      state = State.RUNNING;
+      while (!heldEffects.isEmpty()) {
+        heldEffects.remove().run();
+      }
+      scheduleTurn();
+    }
+  }
+
+  /** Steps the wall clock to the true time plus {@code offset}. */
+  public void setClockOffset(Duration offset) {
+    clockOffset = offset;
+  }
+
+  /** Sets the least delay of a task on the disk executor. The default is 0.1 ms. */
+  public void setDiskLatency(Duration latency) {
+    diskLatencyNanos = latency.toNanos();
+  }
+
+  /** Sets the least delay of a task on the background executor. The default is 0.1 ms. */
+  public void setBackgroundLatency(Duration latency) {
+    backgroundLatencyNanos = latency.toNanos();
+  }
+
+  @Override
+  public String toString() {
+    return getName();
+  }
+
+  SimulatedTransport getTransport() {
+    return transport;
+  }
+
+  /** Runs {@code effect}, which is visible outside the process, once the process is running. */
+  void emitEffect(Runnable effect) {
+    switch (state) {
+      case RUNNING -> effect.run();
+      case PAUSED -> heldEffects.add(effect);
+      case KILLED -> {}
+    }
+  }
+
+  /** Hands {@code task} to the process. Only a simulation event may call this. */
+  void deliverTask(Runnable task) {
+    if (state == State.RUNNING && readyTasks.isEmpty()) {
+      task.run();
+    } else {
+      enqueueTask(task);
+    }
+  }
+
+  private void enqueueTask(Runnable task) {
+    if (isAlive()) {
+      readyTasks.add(task);
+      scheduleTurn();
+    }
+  }
+
+  private void scheduleTurn() {
+    if (state == State.RUNNING && !isTurnScheduled && !readyTasks.isEmpty()) {
+      isTurnScheduled = true;
+      simulation.scheduleNanos(LOOP_TURN_NANOS, this::runTurn);
+    }
+  }
+
+  private void runTurn() {
+    for (int count = readyTasks.size(); count > 0 && state == State.RUNNING; count--) {
+      readyTasks.remove().run();
+    }
+    isTurnScheduled = false;
+    scheduleTurn();
+  }
+
+  private void runOnPool(long latencyNanos, Runnable task) {
+    emitEffect(
+        () ->
+            simulation.scheduleNanos(
+                simulation.drawLatencyNanos(latencyNanos), () -> deliverTask(task)));
+  }
+
+  private final class SimulatedEnvironment implements Environment, EventLoop {
+    private final RandomGenerator random;
+    private final long monotonicOriginNanos;
+
+    SimulatedEnvironment(RandomGenerator random) {
+      this.random = random;
+      this.monotonicOriginNanos = random.nextLong(1L << 50);
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+      return this;
+    }
+
+    @Override
+    public Executor getBackgroundExecutor() {
+      return task -> runOnPool(backgroundLatencyNanos, task);
+    }
+
+    @Override
+    public Executor getDiskExecutor() {
+      return task -> runOnPool(diskLatencyNanos, task);
+    }
+
+    @Override
+    public long getWallClockMicros() {
+      return START_TIME_MICROS
+          + simulation.getNowNanos() / 1_000
+          + TimeUnit.MICROSECONDS.convert(clockOffset);
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return random;
+    }
+
+    @Override
+    public void reachFailpoint(Failpoint failpoint) {
+      if (state == State.RUNNING) {
+        simulation.reportFailpoint(SimulatedProcess.this, failpoint);
+      }
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      enqueueTask(task);
+    }
+
+    @Override
+    public ScheduledTask schedule(Duration delay, Runnable task) {
+      var timer = new Timer(task);
+      emitEffect(() -> simulation.schedule(delay, () -> deliverTask(timer)));
+      return timer;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+      return monotonicOriginNanos + simulation.getNowNanos();
+    }
+  }
+
+  /** A task that can be cancelled even while it waits in the queue of a paused process. */
+  private static final class Timer implements Runnable, EventLoop.ScheduledTask {
+    private @Nullable Runnable task;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.regionstore.simulation;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Lane;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One process's handlers and outgoing connections. */
+final class SimulatedTransport implements Transport {
+  private record Route(Address address, Lane lane) {}
+
+  private final Simulation simulation;
+  private final SimulatedProcess process;
+  private final Map<Route, Connection> connections = new LinkedHashMap<>();
+  private final Map<Integer, Function<?, ?>> handlersByMethodId = new HashMap<>();
+
+  SimulatedTransport(Simulation simulation, SimulatedProcess process) {
+    this.simulation = simulation;
+    this.process = process;
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    byte[] encodedRequest;
+    try {
+      encodedRequest = Connection.encode(method.requestCodec(), request);
+    } catch (StoreException exception) {
+      return failedFuture(exception);
+    }
+    var result = new CompletableFuture<R>();
+    process.emitEffect(
+        () ->
+            getOpenConnection(new Route(address, method.lane()))
+                .startCall(method, encodedRequest, timeout, result));
+    return result;
+  }
+
+  @Override
+  public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    handlersByMethodId.put(method.id(), handler);
+  }
+
+  @SuppressWarnings("unchecked") // A method id determines the request and response types.
+  <Q, R> Function<Q, CompletableFuture<R>> getHandler(RpcMethod<Q, R> method) {
+    Function<?, ?> handler = handlersByMethodId.get(method.id());
+    if (handler == null) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "%s does not serve %s".formatted(process.getAddress(), method.name()));
+    }
+    return (Function<Q, CompletableFuture<R>>) handler;
+  }
+
+  Collection<Connection> getConnections() {
+    return connections.values();
+  }
+
+  private Connection getOpenConnection(Route route) {
+    Connection connection = connections.get(route);
+    if (connection == null || connection.isClosed()) {
+      connection = new Connection(simulation, process, route.address());
+      connections.put(route, connection);
+    }
+    return connection;
+  }
+}

@@ -1,0 +1,197 @@
+package io.regionstore.simulation;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Settings;
+import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A discrete-event simulation of processes, a network and a coordination store, on the calling
+ * thread. The same seed and the same calls give the same run.
+ *
+ * <p>Between runs a test may call the code of any process directly, as if on its event loop.
+ */
+public final class Simulation {
+  private final long seed;
+  private final SplittableRandom random;
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final SimulatedNetwork network = new SimulatedNetwork(this);
+  private final SimulatedCoordination coordination = new SimulatedCoordination(this);
+  private BiConsumer<SimulatedProcess, Failpoint> failpointListener = (process, failpoint) -> {};
+  private @Nullable AssertionError failure;
+  private long nowNanos;
+  private long nextSequence;
+  private long traceHash;
+
+  public Simulation(long seed) {
+    this.seed = seed;
+    this.random = new SplittableRandom(seed);
+  }
+
+  /** Starts a process that listens at {@code address}, which no live process may be using. */
+  public SimulatedProcess startProcess(String name, Address address, Settings settings) {
+    var process = new SimulatedProcess(this, name, address, settings, random.split());
+    network.bindAddress(process);
+    return process;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SimulatedCoordination getCoordination() {
+    return coordination;
+  }
+
+  public long getSeed() {
+    return seed;
+  }
+
+  /** Returns the generator of the run, from which tests draw their faults and workloads. */
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Returns the simulated time since the start of the run. */
+  public long getNowNanos() {
+    return nowNanos;
+  }
+
+  /** Returns a hash of the time and order of every event so far, and of every message's bytes. */
+  public long getTraceHash() {
+    return traceHash;
+  }
+
+  /** Sets the listener that runs at every failpoint. It may kill or pause any process. */
+  public void setFailpointListener(BiConsumer<SimulatedProcess, Failpoint> listener) {
+    failpointListener = listener;
+  }
+
+  /** Runs {@code task} after {@code delay}, outside any process. */
+  public EventLoop.ScheduledTask schedule(Duration delay, Runnable task) {
+    return scheduleNanos(delay.toNanos(), task);
+  }
+
+  /** Advances the simulated time by {@code duration}. */
+  public void runFor(Duration duration) {
+    runEvents(() -> false, duration);
+  }
+
+  /**
+   * Runs until {@code condition} holds, and throws {@link AssertionError} after {@code timeout}.
+   */
+  public void runUntil(BooleanSupplier condition, Duration timeout) {
+    if (!runEvents(condition, timeout)) {
+      throw createFailure("the condition did not hold within timeout=" + timeout, null);
+    }
+  }
+
+  /** Runs until {@code future} completes, and returns its value or throws its failure. */
+  public <T> T await(CompletableFuture<T> future, Duration timeout) {
+    if (!runEvents(future::isDone, timeout)) {
+      throw createFailure("the future did not complete within timeout=" + timeout, null);
+    }
+    try {
+      return future.join();
+    } catch (CompletionException exception) {
+      if (exception.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw createFailure("the future failed", exception.getCause());
+    }
+  }
+
+  /** Makes the run throw {@link AssertionError} after the present event. */
+  public void failRun(String message, @Nullable Throwable cause) {
+    if (failure == null) {
+      failure = createFailure(message, cause);
+    }
+  }
+
+  EventLoop.ScheduledTask scheduleNanos(long delayNanos, Runnable task) {
+    var event = new Event(nowNanos + Math.max(0, delayNanos), nextSequence++, task);
+    events.add(event);
+    return event;
+  }
+
+  /** Returns {@code minNanos} to twice that, or for 1 call in 50, up to 20 times that. */
+  long drawLatencyNanos(long minNanos) {
+    return minNanos + random.nextLong(1 + minNanos * (random.nextInt(50) == 0 ? 19 : 1));
+  }
+
+  void addToTrace(long value) {
+    traceHash = Long.rotateLeft(traceHash ^ value, 23) * 0x9E3779B97F4A7C15L;
+  }
+
+  void reportFailpoint(SimulatedProcess process, Failpoint failpoint) {
+    addToTrace(failpoint.name().hashCode());
+    failpointListener.accept(process, failpoint);
+  }
+
+  private boolean runEvents(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = nowNanos + timeout.toNanos();
+    while (failure == null) {
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+      if (events.isEmpty() || events.element().timeNanos > deadlineNanos) {
+        nowNanos = deadlineNanos;
+        return condition.getAsBoolean();
+      }
+      runEvent(events.remove());
+    }
+    throw failure;
+  }
+
+  private void runEvent(Event event) {
+    Runnable task = event.task;
+    if (task == null) {
+      return;
+    }
+    nowNanos = event.timeNanos;
+    addToTrace(event.timeNanos + event.sequence);
+    try {
+      task.run();
+    } catch (RuntimeException | AssertionError exception) {
+      failRun("a task threw " + exception, exception);
+    }
+  }
+
+  private AssertionError createFailure(String message, @Nullable Throwable cause) {
+    return new AssertionError(
+        "seed=%d time=%s: %s".formatted(seed, Duration.ofNanos(nowNanos), message), cause);
+  }
+
+  private static final class Event implements Comparable<Event>, EventLoop.ScheduledTask {
+    final long timeNanos;
+    final long sequence;
+    @Nullable Runnable task;
+
+    Event(long timeNanos, long sequence, Runnable task) {
+      this.timeNanos = timeNanos;
+      this.sequence = sequence;
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+
+    @Override
+    public int compareTo(Event other) {
+      return timeNanos != other.timeNanos
+          ? Long.compare(timeNanos, other.timeNanos)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
+}
