@@ -79,7 +79,8 @@ public final class ByteWriter {
     return ByteString.copyFrom(array, 0, length);
   }
 
-  private void reserve(int count) {
+  /** Grows the backing array, if needed, to hold {@code count} more bytes. */
+  public void reserve(int count) {
     if (count > array.length - length) {
       array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), 2 * array.length));
     }

@@ -1,0 +1,69 @@
+package io.regionstore.client;
+
+import java.util.List;
+
+/**
+ * The blocking form of {@link AsyncAdmin}, which documents each operation. Thread-safe. Methods
+ * throw {@link RegionStoreException}, and {@link IllegalStateException} on the event loop.
+ */
+public final class Admin {
+  private final AsyncAdmin admin;
+  private final BlockingCaller caller;
+
+  Admin(AsyncAdmin admin, BlockingCaller caller) {
+    this.admin = admin;
+    this.caller = caller;
+  }
+
+  public TableDefinition createTable(TableDefinition definition, List<byte[]> splitKeys) {
+    return caller.awaitWrite(() -> admin.createTable(definition, splitKeys));
+  }
+
+  public TableDefinition createTable(TableDefinition definition) {
+    return caller.awaitWrite(() -> admin.createTable(definition));
+  }
+
+  public TableDefinition alterTable(String tableName, List<TableChange> changes) {
+    return caller.awaitWrite(() -> admin.alterTable(tableName, changes));
+  }
+
+  public void dropTable(String tableName) {
+    caller.awaitWrite(() -> admin.dropTable(tableName));
+  }
+
+  public List<TableDefinition> listTables() {
+    return caller.awaitRead(admin::listTables);
+  }
+
+  public TableDefinition describeTable(String tableName) {
+    return caller.awaitRead(() -> admin.describeTable(tableName));
+  }
+
+  public void flushTable(String tableName) {
+    caller.awaitWrite(() -> admin.flushTable(tableName));
+  }
+
+  public void compactTable(String tableName) {
+    caller.awaitWrite(() -> admin.compactTable(tableName));
+  }
+
+  public List<RegionInfo> listRegions(String tableName) {
+    return caller.awaitRead(() -> admin.listRegions(tableName));
+  }
+
+  public void splitRegion(String tableName, byte[] key) {
+    caller.awaitWrite(() -> admin.splitRegion(tableName, key));
+  }
+
+  public void moveRegion(long regionId, String serverName) {
+    caller.awaitWrite(() -> admin.moveRegion(regionId, serverName));
+  }
+
+  public ClusterSummary getClusterStatus() {
+    return caller.awaitRead(admin::getClusterStatus);
+  }
+
+  public CheckResult checkCluster() {
+    return caller.awaitRead(admin::checkCluster);
+  }
+}

@@ -1,0 +1,61 @@
+package io.regionstore.client;
+
+import io.regionstore.protocol.Limits;
+import io.regionstore.runtime.StoreException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Checks the arguments of the public API. Throws {@link InvalidRequestException}. */
+final class Arguments {
+  private Arguments() {}
+
+  static byte[] encodeUtf8(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Returns a copy of {@code key}, so that the caller may reuse the array. */
+  static byte[] copyKey(byte[] key) {
+    try {
+      Limits.checkKeyLength(key.length);
+    } catch (StoreException violation) {
+      throw new InvalidRequestException(String.valueOf(violation.getMessage()));
+    }
+    return key.clone();
+  }
+
+  static void checkQualifier(byte[] qualifier) {
+    checkLength("qualifier", qualifier.length, Limits.MAX_QUALIFIER_BYTES);
+  }
+
+  static void checkValue(byte[] value) {
+    checkLength("value", value.length, Limits.MAX_VALUE_BYTES);
+  }
+
+  static void checkLength(String subject, long length, int maxLength) {
+    try {
+      Limits.checkLength(subject, length, maxLength);
+    } catch (StoreException violation) {
+      throw new InvalidRequestException(String.valueOf(violation.getMessage()));
+    }
+  }
+
+  static void checkRange(String parameter, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new InvalidRequestException(
+          "%s is %d, expected %d to %d".formatted(parameter, value, minimum, maximum));
+    }
+  }
+
+  static void checkTimeRange(long startMicros, long endMicros) {
+    if (startMicros < 0 || endMicros <= startMicros) {
+      throw new InvalidRequestException(
+          "expected 0 <= startMicros < endMicros, got startMicros=%d and endMicros=%d"
+              .formatted(startMicros, endMicros));
+    }
+  }
+
+  static <T> List<T> appendElement(List<T> elements, T element) {
+    return Stream.concat(elements.stream(), Stream.of(element)).toList();
+  }
+}

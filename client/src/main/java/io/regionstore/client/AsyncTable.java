@@ -1,0 +1,112 @@
+package io.regionstore.client;
+
+import io.regionstore.runtime.Futures;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The asynchronous operations on one table. Thread-safe.
+ *
+ * <p>Operations ride out splits, moves and failovers, and a retry never applies twice. Futures fail
+ * with a {@link RegionStoreException}. They complete on the client's event loop, so a dependent
+ * action must not block. Operations that are outstanding at the same time have no defined order.
+ */
+public interface AsyncTable {
+  String getName();
+
+  /** Applies {@code mutation} atomically. Completes when it is durable. */
+  CompletableFuture<Void> mutate(RowMutation mutation);
+
+  /** Writes one cell. */
+  default CompletableFuture<Void> put(byte[] key, String family, byte[] qualifier, byte[] value) {
+    return Futures.invoke(() -> mutate(RowMutation.create(key).setCell(family, qualifier, value)));
+  }
+
+  default CompletableFuture<Void> put(String key, String family, String qualifier, String value) {
+    return Futures.invoke(() -> mutate(RowMutation.create(key).setCell(family, qualifier, value)));
+  }
+
+  /** Deletes a row. {@link RowMutation} also deletes families, columns and time ranges. */
+  default CompletableFuture<Void> deleteRow(byte[] key) {
+    return Futures.invoke(() -> mutate(RowMutation.create(key).deleteRow()));
+  }
+
+  default CompletableFuture<Void> deleteRow(String key) {
+    return deleteRow(Arguments.encodeUtf8(key));
+  }
+
+  /**
+   * Applies each mutation atomically and independently, and those of one key in list order. The
+   * future never fails: <b>check the result</b> for each row's outcome.
+   */
+  CompletableFuture<BatchResult> mutateBatch(List<RowMutation> mutations);
+
+  /** Returns a writer with the default buffer, whose flush reports failed rows. */
+  BulkWriter newBulkWriter();
+
+  /** Returns a writer that passes each failed row to {@code failureListener} on the event loop. */
+  BulkWriter newBulkWriter(long maxBufferedBytes, Consumer<RowFailure> failureListener);
+
+  /** Reads the selected cells of a row. The result is empty if there are none. */
+  default CompletableFuture<Optional<Row>> get(byte[] key, Selection selection) {
+    return getAll(List.of(key), selection).thenApply(rows -> rows.get(0));
+  }
+
+  default CompletableFuture<Optional<Row>> get(byte[] key) {
+    return get(key, Selection.NEWEST);
+  }
+
+  default CompletableFuture<Optional<Row>> get(String key) {
+    return get(Arguments.encodeUtf8(key));
+  }
+
+  /** Reads each row independently. The result has one element per key, in the order of keys. */
+  CompletableFuture<List<Optional<Row>>> getAll(List<byte[]> keys, Selection selection);
+
+  default CompletableFuture<List<Optional<Row>>> getAll(List<byte[]> keys) {
+    return getAll(keys, Selection.NEWEST);
+  }
+
+  /** Applies {@code ifTrue} if its row meets {@code condition}, and returns whether it did. */
+  default CompletableFuture<Boolean> checkAndMutate(Condition condition, RowMutation ifTrue) {
+    return checkAndMutate(condition, ifTrue, RowMutation.create(ifTrue.getKey()));
+  }
+
+  /** Applies one of two mutations of the same row, and returns whether {@code condition} held. */
+  CompletableFuture<Boolean> checkAndMutate(
+      Condition condition, RowMutation ifTrue, RowMutation ifFalse);
+
+  /** Applies {@code update} atomically, and returns the cells that it wrote. */
+  CompletableFuture<Row> update(RowUpdate update);
+
+  /** Adds {@code amount} to an 8-byte big-endian counter, and returns its new value. */
+  default CompletableFuture<Long> increment(
+      byte[] key, String family, byte[] qualifier, long amount) {
+    return Futures.invoke(
+            () -> update(RowUpdate.create(key).withIncrement(family, qualifier, amount)))
+        .thenApply(row -> row.getCells().get(0).getValueAsLong());
+  }
+
+  default CompletableFuture<Long> increment(
+      String key, String family, String qualifier, long amount) {
+    return increment(Arguments.encodeUtf8(key), family, Arguments.encodeUtf8(qualifier), amount);
+  }
+
+  /** Appends {@code suffix} to a column's newest value, and returns the new value. */
+  default CompletableFuture<byte[]> append(
+      byte[] key, String family, byte[] qualifier, byte[] suffix) {
+    return Futures.invoke(() -> update(RowUpdate.create(key).withAppend(family, qualifier, suffix)))
+        .thenApply(row -> row.getCells().get(0).value());
+  }
+
+  /** Returns a scanner that has not sent a request yet. */
+  AsyncScanner newScanner(Scan scan);
+
+  /** Collects all rows of a short scan in memory. */
+  CompletableFuture<List<Row>> scanToList(Scan scan);
+
+  /** Counts the rows of {@code scan} without transferring their cells. */
+  CompletableFuture<Long> countRows(Scan scan);
+}

@@ -1,0 +1,54 @@
+package io.regionstore.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts an asynchronous operation and waits for it, on any thread but the event loop. */
+final class BlockingCaller {
+  private final BooleanSupplier isOnEventLoop;
+
+  BlockingCaller(BooleanSupplier isOnEventLoop) {
+    this.isOnEventLoop = isOnEventLoop;
+  }
+
+  /** Waits for an operation that changes nothing. An interrupt is a refusal. */
+  <T extends @Nullable Object> T awaitRead(Supplier<CompletableFuture<T>> operation) {
+    return await(operation, RequestRefusedException::new);
+  }
+
+  /** Waits for an operation that has an effect. An interrupt leaves its outcome unknown. */
+  <T extends @Nullable Object> T awaitWrite(Supplier<CompletableFuture<T>> operation) {
+    return await(operation, message -> new OutcomeUnknownException(message, null));
+  }
+
+  void checkMayBlock() {
+    if (isOnEventLoop.getAsBoolean()) {
+      throw new IllegalStateException(
+          "a blocking call on the event loop thread '%s' would deadlock; use the asynchronous API or another thread"
+              .formatted(Thread.currentThread().getName()));
+    }
+  }
+
+  private <T extends @Nullable Object> T await(
+      Supplier<CompletableFuture<T>> operation,
+      Function<String, RegionStoreException> createInterruptFailure) {
+    checkMayBlock();
+    try {
+      return operation.get().get();
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      throw createInterruptFailure.apply("the thread was interrupted while it waited");
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof RegionStoreException cause) {
+        throw cause.copyWithMessage(String.valueOf(cause.getMessage()));
+      }
+      throw failure.getCause() instanceof RuntimeException defect
+          ? defect
+          : new IllegalStateException(failure);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.regionstore.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Streams mutations to a table with bounded memory. Thread-safe.
+ *
+ * <p>Mutations of one row take effect in the order in which they were added, across any retries. If
+ * one is refused or has an unknown outcome, those that wait behind it are refused.
+ */
+public interface BulkWriter extends AutoCloseable {
+  /** The default bound on the bytes that have been added and not yet acknowledged. */
+  long DEFAULT_MAX_BUFFERED_BYTES = 16 << 20;
+
+  /** Adds {@code mutation}, and blocks first for as long as the buffer is full. */
+  void add(RowMutation mutation);
+
+  /** Adds {@code mutation}, or returns false if the buffer is full. Never blocks. */
+  boolean tryAdd(RowMutation mutation);
+
+  /** Completes when the buffer is not full. Another thread may fill it again at once. */
+  CompletableFuture<Void> awaitCapacity();
+
+  /**
+   * Completes when every mutation that was added before this call has an outcome. Without a failure
+   * listener, fails if a row has failed that no earlier flush has reported.
+   */
+  CompletableFuture<Void> flushAsync();
+
+  /** The blocking form of {@link #flushAsync}. */
+  void flush();
+
+  /** Rejects further mutations, and flushes. */
+  @Override
+  void close();
+}

@@ -1,0 +1,67 @@
+package io.regionstore.client;
+
+import io.regionstore.protocol.Limits;
+import io.regionstore.rpc.Address;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The immutable configuration of a {@link RegionStoreClient}.
+ *
+ * @param seeds the addresses of some masters or region servers
+ * @param operationTimeout how long a row operation or scan page is retried: 30 s by default, and at
+ *     most 2 minutes
+ * @param adminTimeout how long a flush, compaction or check may take: 1 hour by default. Other
+ *     administrative calls use {@code operationTimeout}
+ * @param connectTimeout how long the first operation waits for any seed to answer: 5 s by default
+ */
+public record ClientOptions(
+    List<Address> seeds,
+    Duration operationTimeout,
+    Duration adminTimeout,
+    Duration connectTimeout) {
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
+
+  public ClientOptions {
+    seeds = seeds.stream().distinct().toList();
+    if (seeds.isEmpty()) {
+      throw new InvalidRequestException("seeds is empty, expected at least one HOST:PORT");
+    }
+    checkTimeout("operationTimeout", operationTimeout, Limits.MAX_RETRY_WINDOW);
+    checkTimeout("adminTimeout", adminTimeout, MAX_TIMEOUT);
+    checkTimeout("connectTimeout", connectTimeout, MAX_TIMEOUT);
+  }
+
+  /** Returns the default options for {@code seeds}, given as {@code HOST:PORT,...}. */
+  public static ClientOptions forSeeds(String seeds) {
+    try {
+      return forSeeds(Address.parseList(seeds));
+    } catch (IllegalArgumentException malformed) {
+      throw new InvalidRequestException("invalid seeds: " + malformed.getMessage());
+    }
+  }
+
+  public static ClientOptions forSeeds(List<Address> seeds) {
+    return new ClientOptions(
+        seeds, Duration.ofSeconds(30), Duration.ofHours(1), Duration.ofSeconds(5));
+  }
+
+  public ClientOptions withOperationTimeout(Duration timeout) {
+    return new ClientOptions(seeds, timeout, adminTimeout, connectTimeout);
+  }
+
+  public ClientOptions withAdminTimeout(Duration timeout) {
+    return new ClientOptions(seeds, operationTimeout, timeout, connectTimeout);
+  }
+
+  public ClientOptions withConnectTimeout(Duration timeout) {
+    return new ClientOptions(seeds, operationTimeout, adminTimeout, timeout);
+  }
+
+  private static void checkTimeout(String parameter, Duration timeout, Duration maximum) {
+    if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(maximum) > 0) {
+      throw new InvalidRequestException(
+          "%s is %s, expected 1 ms to %d s".formatted(parameter, timeout, maximum.toSeconds()));
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.regionstore.client;
+
+/**
+ * One region of a table. It holds the keys in [startKey, endKey), and an empty key is unbounded.
+ *
+ * @param epoch rises when the region's owner or range changes
+ * @param state in lower case, such as {@code online}
+ * @param referenceCount the files that the region shares by key bounds and has yet to rewrite
+ */
+public record RegionInfo(
+    long id,
+    byte[] startKey,
+    byte[] endKey,
+    long epoch,
+    String serverName,
+    String state,
+    long sizeBytes,
+    int fileCount,
+    int referenceCount) {
+  public boolean isOnline() {
+    return state.equals("online");
+  }
+}

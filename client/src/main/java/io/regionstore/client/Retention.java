@@ -1,0 +1,73 @@
+package io.regionstore.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Selects the cells of a family that have expired. Reads never return an expired cell. */
+public sealed interface Retention {
+  /** The default of a family: only the newest version of each column. */
+  Retention DEFAULT = new MaxVersions(1);
+
+  /** No cell expires. */
+  Retention KEEP_ALL = new KeepAll();
+
+  static Retention keepVersions(int versionCount) {
+    return new MaxVersions(versionCount);
+  }
+
+  /** Keeps every version that is younger than {@code maxAge}. */
+  static Retention keepFor(Duration maxAge) {
+    return new MaxAge(maxAge);
+  }
+
+  /** Expires a cell as soon as one of {@code rules} does. */
+  static Retention expireOnAny(Retention... rules) {
+    return new AnyOf(List.of(rules));
+  }
+
+  /** Expires a cell only when all of {@code rules} do. */
+  static Retention expireOnAll(Retention... rules) {
+    return new AllOf(List.of(rules));
+  }
+
+  /** Expires no cell. */
+  record KeepAll() implements Retention {}
+
+  /** Expires every version of a column after the newest {@code versionCount}. */
+  record MaxVersions(int versionCount) implements Retention {
+    public MaxVersions {
+      Arguments.checkRange("versionCount", versionCount, 1, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Expires every cell whose timestamp is older than {@code maxAge}. */
+  record MaxAge(Duration maxAge) implements Retention {
+    public MaxAge {
+      Arguments.checkRange(
+          "maxAge in milliseconds",
+          TimeUnit.MILLISECONDS.convert(maxAge),
+          1,
+          Long.MAX_VALUE / 1000);
+    }
+  }
+
+  /** Expires every cell that at least one of {@code rules} expires. */
+  record AnyOf(List<Retention> rules) implements Retention {
+    public AnyOf {
+      rules = copyRules(rules);
+    }
+  }
+
+  /** Expires every cell that all {@code rules} expire. */
+  record AllOf(List<Retention> rules) implements Retention {
+    public AllOf {
+      rules = copyRules(rules);
+    }
+  }
+
+  private static List<Retention> copyRules(List<Retention> rules) {
+    Arguments.checkRange("the number of rules", rules.size(), 1, Integer.MAX_VALUE);
+    return List.copyOf(rules);
+  }
+}

@@ -1,0 +1,90 @@
+package io.regionstore.client;
+
+import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.MutationCursor;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/**
+ * The selected cells of one row, as of one instant. Immutable. Each call decodes what it returns
+ * from the response's buffer, which the row keeps reachable.
+ */
+public final class Row {
+  private final byte[] key;
+  private final byte[] buffer;
+  private final int cellsOffset;
+  private final int cellsLength;
+  private final IntFunction<String> familyNames;
+
+  Row(
+      byte[] key,
+      byte[] buffer,
+      int cellsOffset,
+      int cellsLength,
+      IntFunction<String> familyNames) {
+    this.key = key;
+    this.buffer = buffer;
+    this.cellsOffset = cellsOffset;
+    this.cellsLength = cellsLength;
+    this.familyNames = familyNames;
+  }
+
+  public byte[] getKey() {
+    return key.clone();
+  }
+
+  /** Decodes the key as UTF-8. */
+  public String getKeyAsString() {
+    return new String(key, StandardCharsets.UTF_8);
+  }
+
+  /** Returns the cells by family in order of creation, then by qualifier, newest version first. */
+  public List<Cell> getCells() {
+    var cells = new ArrayList<Cell>();
+    for (MutationCursor cursor = openCursor(); cursor.advance(); ) {
+      cells.add(decodeCell(cursor));
+    }
+    return Collections.unmodifiableList(cells);
+  }
+
+  /** Returns the newest selected version of a column. */
+  public Optional<Cell> getCell(String family, byte[] qualifier) {
+    for (MutationCursor cursor = openCursor(); cursor.advance(); ) {
+      int start = cursor.getQualifierOffset();
+      int end = start + cursor.getQualifierLength();
+      if (Arrays.equals(buffer, start, end, qualifier, 0, qualifier.length)
+          && familyNames.apply(cursor.getFamilyId()).equals(family)) {
+        return Optional.of(decodeCell(cursor));
+      }
+    }
+    return Optional.empty();
+  }
+
+  public Optional<Cell> getCell(String family, String qualifier) {
+    return getCell(family, Arguments.encodeUtf8(qualifier));
+  }
+
+  private MutationCursor openCursor() {
+    var cursor = new MutationCursor();
+    cursor.reset(buffer, cellsOffset, cellsLength);
+    return cursor;
+  }
+
+  private Cell decodeCell(MutationCursor cursor) {
+    return new Cell(
+        familyNames.apply(cursor.getFamilyId()),
+        cursor.copyQualifier(),
+        cursor.getTimestampMicros(),
+        cursor.copyValue());
+  }
+
+  @Override
+  public String toString() {
+    return ByteText.format(key) + " " + getCells();
+  }
+}

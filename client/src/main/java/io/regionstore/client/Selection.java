@@ -1,0 +1,70 @@
+package io.regionstore.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Which cells of a row a read returns. A row with no selected cell is left out. Immutable. */
+public final class Selection {
+  /** The newest version of every column: the default of every read. */
+  public static final Selection NEWEST = new Selection(List.of(), 0, 0, 1, false);
+
+  /** One column, or a whole family if {@code qualifier} is null. */
+  record Column(String family, byte @Nullable [] qualifier) {}
+
+  // Empty columns, an endMicros of 0 and a maxVersions of 0 each mean no restriction.
+  final List<Column> columns;
+  final long startMicros;
+  final long endMicros;
+  final int maxVersions;
+  final boolean isKeysOnly;
+
+  private Selection(
+      List<Column> columns, long startMicros, long endMicros, int maxVersions, boolean isKeysOnly) {
+    this.columns = columns;
+    this.startMicros = startMicros;
+    this.endMicros = endMicros;
+    this.maxVersions = maxVersions;
+    this.isKeysOnly = isKeysOnly;
+  }
+
+  /** Adds a family. Once a family or column is named, only the named ones are selected. */
+  public Selection withFamily(String family) {
+    return withColumn(new Column(family, null));
+  }
+
+  /** Adds a column. Once a family or column is named, only the named ones are selected. */
+  public Selection withColumn(String family, byte[] qualifier) {
+    Arguments.checkQualifier(qualifier);
+    return withColumn(new Column(family, qualifier.clone()));
+  }
+
+  public Selection withColumn(String family, String qualifier) {
+    return withColumn(family, Arguments.encodeUtf8(qualifier));
+  }
+
+  private Selection withColumn(Column column) {
+    return new Selection(
+        Arguments.appendElement(columns, column), startMicros, endMicros, maxVersions, isKeysOnly);
+  }
+
+  /** Selects only timestamps in [startMicros, endMicros), before versions are counted. */
+  public Selection withTimeRange(long startMicros, long endMicros) {
+    Arguments.checkTimeRange(startMicros, endMicros);
+    return new Selection(columns, startMicros, endMicros, maxVersions, isKeysOnly);
+  }
+
+  /** Selects the newest {@code maxVersions} versions of each column. */
+  public Selection withMaxVersions(int maxVersions) {
+    Arguments.checkRange("maxVersions", maxVersions, 1, Integer.MAX_VALUE);
+    return new Selection(columns, startMicros, endMicros, maxVersions, isKeysOnly);
+  }
+
+  public Selection withAllVersions() {
+    return new Selection(columns, startMicros, endMicros, 0, isKeysOnly);
+  }
+
+  /** Returns the selected rows without their cells. */
+  public Selection withKeysOnly() {
+    return new Selection(columns, startMicros, endMicros, maxVersions, true);
+  }
+}

@@ -1,0 +1,4 @@
+package io.regionstore.client;
+
+/** One live region server. */
+public record ServerInfo(String name, String address, int regionCount, boolean isDraining) {}

@@ -1,0 +1,20 @@
+package io.regionstore.client;
+
+/** One step of {@link AsyncAdmin#alterTable}. */
+public sealed interface TableChange {
+  /** Adds a family. */
+  record AddFamily(String family, Retention retention) implements TableChange {}
+
+  /** Replaces the retention rule of a family. */
+  record SetRetention(String family, Retention retention) implements TableChange {}
+
+  /** Drops a family and its cells. */
+  record DropFamily(String family) implements TableChange {}
+
+  /** Sets the size at which a region splits. */
+  record SetMaxRegionSize(long sizeBytes) implements TableChange {
+    public SetMaxRegionSize {
+      Arguments.checkRange("sizeBytes", sizeBytes, 1, Long.MAX_VALUE);
+    }
+  }
+}
