@@ -1,5 +1,6 @@
 package io.regionstore.log;
 
+import io.regionstore.fileservice.FileService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -7,7 +8,11 @@ import java.util.concurrent.CompletableFuture;
  * Creates, fences, replays and deletes logs. All calls are idempotent except {@link #createLog}.
  */
 public interface LogService {
-  /** Creates the log of the incarnation {@code logId}. Fails if that log was fenced first. */
+  /**
+   * Creates the log of the incarnation {@code logId}, and waits for as long as the coordination
+   * store or the file service is unavailable. Fails with {@code FENCED} if that log was fenced
+   * first, even if it has been deleted since.
+   */
   CompletableFuture<WriteAheadLog> createLog(long logId);
 
   /**
@@ -25,6 +30,14 @@ public interface LogService {
 
   /** Deletes a fenced log and its segments. */
   CompletableFuture<Void> deleteLog(long logId);
+
+  /**
+   * Deletes those of {@code files} that are segments of a fenced or deleted log which does not list
+   * them. A writer leaves such a file when it stops between creating and listing a segment, or
+   * between dropping and deleting one. The master calls this periodically with the result of {@link
+   * FileService#listFiles}. It is safe at any time, also for a deposed master.
+   */
+  CompletableFuture<Void> deleteUnlistedSegments(List<FileService.FileSummary> files);
 
   /** Returns the ids of all logs. */
   CompletableFuture<List<Long>> listLogIds();

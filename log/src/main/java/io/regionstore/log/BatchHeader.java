@@ -1,0 +1,67 @@
+package io.regionstore.log;
+
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The header of a batch. A segment file is a sequence of batches with consecutive LSNs, of which
+ * the last may be incomplete. All integers are big-endian.
+ *
+ * <pre>
+ * batch  = header entry+
+ * header = format:int32 payloadBytes:int32 firstLsn:int64 payloadChecksum:int32 checksum:int32
+ * entry  = length:int32 byte[length]
+ * </pre>
+ *
+ * {@code format} is "RSL" and the version, 1. {@code payloadChecksum} is the CRC32C of the entries.
+ * {@code checksum} is that of the 20 bytes before it, so that a damaged length cannot make a batch
+ * look incomplete.
+ */
+record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum) {
+  static final int SIZE_BYTES = 24;
+
+  /** Exceeds the largest entry, of 100 MiB, plus a full batch before it. */
+  static final int MAX_PAYLOAD_BYTES = 128 << 20;
+
+  private static final int FORMAT = 0x52534C01;
+  private static final int CHECKED_BYTES = 20;
+
+  /** Decodes the header at {@code offset}, or throws {@code CORRUPTED}. */
+  static BatchHeader decode(byte[] bytes, int offset) {
+    ByteBuffer input = ByteBuffer.wrap(bytes, offset, SIZE_BYTES);
+    int format = input.getInt();
+    var header = new BatchHeader(input.getInt(), input.getLong(), input.getInt());
+    if (input.getInt() != computeChecksum(bytes, offset, CHECKED_BYTES)) {
+      throw new StoreException(ErrorCode.CORRUPTED, "a log batch header fails its checksum");
+    }
+    if (format != FORMAT || header.payloadBytes < 0 || header.payloadBytes > MAX_PAYLOAD_BYTES) {
+      throw new StoreException(
+          ErrorCode.CORRUPTED,
+          "unsupported log batch with format=%08x payloadBytes=%d"
+              .formatted(format, header.payloadBytes));
+    }
+    return header;
+  }
+
+  static int computeChecksum(byte[] bytes, int offset, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  /** Writes this header at the start of {@code bytes}. */
+  void encode(byte[] bytes) {
+    ByteBuffer.wrap(bytes)
+        .putInt(FORMAT)
+        .putInt(payloadBytes)
+        .putLong(firstLsn)
+        .putInt(payloadChecksum)
+        .putInt(computeChecksum(bytes, 0, CHECKED_BYTES));
+  }
+
+  int getBatchBytes() {
+    return SIZE_BYTES + payloadBytes;
+  }
+}

@@ -1,0 +1,122 @@
+package io.regionstore.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The log records in the coordination store.
+ *
+ * <p>A deletion first writes an empty, permanent tombstone at {@code /deleted-logs/BUCKET/ID}. A
+ * delayed create can bring a deleted record back, so a record counts only if the tombstone is found
+ * absent <em>after</em> the record was read or written.
+ */
+final class LogRecordStore {
+  private static final String LOGS_PATH = "/logs";
+  private static final int FORMAT_VERSION = 1;
+  private static final int TOMBSTONE_BUCKET_COUNT = 256;
+
+  /** What the coordination store holds for one log id. */
+  sealed interface LogState {}
+
+  record NeverCreated() implements LogState {}
+
+  record Open(LogRecord logRecord, int version) implements LogState {}
+
+  record Fenced(LogRecord logRecord) implements LogState {}
+
+  record Deleted() implements LogState {}
+
+  private final CoordinationStore store;
+
+  LogRecordStore(CoordinationStore store) {
+    this.store = store;
+  }
+
+  static LogRecord.Builder createBuilder() {
+    return LogRecord.newBuilder().setFormatVersion(FORMAT_VERSION);
+  }
+
+  CompletableFuture<LogState> readState(long logId) {
+    return store
+        .read(getRecordPath(logId))
+        .thenCompose(
+            stored ->
+                isDeleted(logId)
+                    .thenApply(
+                        isDeleted -> isDeleted ? new Deleted() : decodeState(logId, stored)));
+  }
+
+  /** Returns false if a record exists. */
+  CompletableFuture<Boolean> createRecord(long logId, LogRecord logRecord) {
+    return store.create(getRecordPath(logId), logRecord.toByteArray());
+  }
+
+  /** Returns false if the record is at another version, or the log has been deleted. */
+  CompletableFuture<Boolean> replaceRecord(long logId, int expectedVersion, LogRecord logRecord) {
+    return store
+        .compareAndSet(getRecordPath(logId), expectedVersion, logRecord.toByteArray())
+        .thenCompose(
+            isReplaced ->
+                isReplaced
+                    ? isDeleted(logId).thenApply(isDeleted -> !isDeleted)
+                    : completedFuture(false));
+  }
+
+  /** Marks the log as deleted, for good. */
+  CompletableFuture<?> createTombstone(long logId) {
+    return store.create(getTombstonePath(logId), new byte[0]);
+  }
+
+  /** Removes the record of a log that has a tombstone. */
+  CompletableFuture<?> deleteRecord(long logId) {
+    return store.delete(getRecordPath(logId), CoordinationStore.ANY_VERSION);
+  }
+
+  CompletableFuture<List<Long>> listLogIds() {
+    return store
+        .listChildren(LOGS_PATH)
+        .thenApply(names -> names.stream().map(Long::valueOf).sorted().toList());
+  }
+
+  private CompletableFuture<Boolean> isDeleted(long logId) {
+    return store.read(getTombstonePath(logId)).thenApply(Optional::isPresent);
+  }
+
+  private static LogState decodeState(long logId, Optional<VersionedRecord> stored) {
+    if (stored.isEmpty()) {
+      return new NeverCreated();
+    }
+    LogRecord logRecord;
+    try {
+      logRecord = LogRecord.parseFrom(stored.get().value());
+    } catch (InvalidProtocolBufferException exception) {
+      throw new StoreException(
+          ErrorCode.CORRUPTED, "the record of logId=%d is malformed".formatted(logId), exception);
+    }
+    if (logRecord.getFormatVersion() != FORMAT_VERSION) {
+      throw new StoreException(
+          ErrorCode.CORRUPTED,
+          "the record of logId=%d has unsupported formatVersion=%d"
+              .formatted(logId, logRecord.getFormatVersion()));
+    }
+    return logRecord.getIsFenced()
+        ? new Fenced(logRecord)
+        : new Open(logRecord, stored.get().version());
+  }
+
+  private static String getRecordPath(long logId) {
+    return LOGS_PATH + "/" + logId;
+  }
+
+  private static String getTombstonePath(long logId) {
+    return "/deleted-logs/" + Math.floorMod(logId, TOMBSTONE_BUCKET_COUNT) + "/" + logId;
+  }
+}

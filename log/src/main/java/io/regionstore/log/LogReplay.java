@@ -1,0 +1,164 @@
+package io.regionstore.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.fileservice.FileService;
+import io.regionstore.log.LogService.EntryConsumer;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One replay of a fenced log.
+ *
+ * <p>A segment starts at the first entry that was unacknowledged when the writer moved to it. Each
+ * segment therefore contributes exactly the entries below the first LSN of its successor: any later
+ * ones are repeats or were never acknowledged, and a missing one is corruption.
+ *
+ * <p>The event loop owns the queues. Decoders run on the background executor, one task at a time.
+ */
+final class LogReplay {
+  private static final int CHUNK_BYTES = 4 << 20;
+  private static final int MAX_PREFETCHED_CHUNKS = 8;
+  private static final int MAX_READ_ATTEMPTS = 3;
+  private static final long NO_END_LSN = Long.MAX_VALUE;
+
+  private record SealedSegment(long fileId, long sizeBytes, long firstLsn) {}
+
+  private record Chunk(long fileId, long offset, int length, Consumer<byte[]> decoder) {}
+
+  private final Environment environment;
+  private final FileService fileService;
+  private final long logId;
+  private final long fromLsn;
+  private final EntryConsumer consumer;
+  private final Queue<Chunk> unreadChunks = new ArrayDeque<>();
+
+  /** Each element completes with the task that decodes its chunk. */
+  private final Queue<CompletableFuture<Runnable>> prefetchedChunks = new ArrayDeque<>();
+
+  LogReplay(
+      Environment environment,
+      FileService fileService,
+      long logId,
+      long fromLsn,
+      EntryConsumer consumer) {
+    this.environment = environment;
+    this.fileService = fileService;
+    this.logId = logId;
+    this.fromLsn = fromLsn;
+    this.consumer = consumer;
+  }
+
+  CompletableFuture<Void> replaySegments(LogRecord logRecord) {
+    return Futures.collectAll(
+            logRecord.getSegmentIdsList().stream().map(this::inspectSegment).toList())
+        .thenCompose(
+            segments -> {
+              planChunks(
+                  segments.stream().flatMap(Optional::stream).toList(),
+                  logRecord.getTruncatedLsn());
+              return decodeRemainingChunks();
+            });
+  }
+
+  /** Returns nothing for a segment that has no complete header. */
+  private CompletableFuture<Optional<SealedSegment>> inspectSegment(long fileId) {
+    return fileService
+        .fenceAndSeal(fileId)
+        .thenCompose(
+            sizeBytes ->
+                sizeBytes < BatchHeader.SIZE_BYTES
+                    ? completedFuture(Optional.empty())
+                    : readBytes(fileId, 0, BatchHeader.SIZE_BYTES)
+                        .thenApply(bytes -> BatchHeader.decode(bytes, 0).firstLsn())
+                        .thenApply(lsn -> Optional.of(new SealedSegment(fileId, sizeBytes, lsn))));
+  }
+
+  private void planChunks(List<SealedSegment> segments, long truncatedLsn) {
+    if (!segments.isEmpty() && segments.getFirst().firstLsn() > truncatedLsn + 1) {
+      throw createGapFailure(truncatedLsn + 1, segments.getFirst().firstLsn());
+    }
+    for (int index = 0; index < segments.size(); index++) {
+      SealedSegment segment = segments.get(index);
+      long endLsn = index + 1 < segments.size() ? segments.get(index + 1).firstLsn() : NO_END_LSN;
+      if (endLsn < segment.firstLsn()) {
+        throw new StoreException(
+            ErrorCode.CORRUPTED,
+            "logId=%d has a segment with firstLsn=%d after one with firstLsn=%d"
+                .formatted(logId, endLsn, segment.firstLsn()));
+      }
+      if (endLsn > segment.firstLsn() && endLsn - 1 > fromLsn) {
+        planSegment(segment, endLsn);
+      }
+    }
+  }
+
+  private void planSegment(SealedSegment segment, long endLsn) {
+    var decoder =
+        new SegmentDecoder(
+            segment.firstLsn(),
+            (lsn, bytes, offset, length) -> {
+              if (lsn > fromLsn && lsn < endLsn) {
+                consumer.accept(lsn, bytes, offset, length);
+              }
+            });
+    for (long offset = 0; offset < segment.sizeBytes(); offset += CHUNK_BYTES) {
+      int length = (int) Math.min(CHUNK_BYTES, segment.sizeBytes() - offset);
+      boolean checksEnd = endLsn != NO_END_LSN && offset + length == segment.sizeBytes();
+      Consumer<byte[]> chunkDecoder =
+          bytes -> {
+            decoder.decodeChunk(bytes);
+            if (checksEnd && decoder.getNextLsn() < endLsn) {
+              throw createGapFailure(decoder.getNextLsn(), endLsn);
+            }
+          };
+      unreadChunks.add(new Chunk(segment.fileId(), offset, length, chunkDecoder));
+    }
+  }
+
+  private CompletableFuture<Void> decodeRemainingChunks() {
+    while (prefetchedChunks.size() < MAX_PREFETCHED_CHUNKS && !unreadChunks.isEmpty()) {
+      Chunk chunk = unreadChunks.remove();
+      prefetchedChunks.add(
+          readBytes(chunk.fileId(), chunk.offset(), chunk.length())
+              .thenApply(bytes -> () -> chunk.decoder().accept(bytes)));
+    }
+    if (prefetchedChunks.isEmpty()) {
+      return Futures.completedVoid();
+    }
+    return prefetchedChunks
+        .remove()
+        .thenAcceptAsync(Runnable::run, environment.getBackgroundExecutor())
+        .whenCompleteAsync((_, _) -> {}, environment.getEventLoop())
+        .thenCompose(_ -> decodeRemainingChunks());
+  }
+
+  private CompletableFuture<byte[]> readBytes(long fileId, long offset, int length) {
+    CompletableFuture<byte[]> read = fileService.read(fileId, offset, length);
+    for (int attempt = 1; attempt < MAX_READ_ATTEMPTS; attempt++) {
+      read =
+          read.exceptionallyCompose(
+              failure ->
+                  Futures.isTransient(failure)
+                      ? fileService.read(fileId, offset, length)
+                      : failedFuture(failure));
+    }
+    return read;
+  }
+
+  private StoreException createGapFailure(long firstMissingLsn, long endLsn) {
+    return new StoreException(
+        ErrorCode.CORRUPTED,
+        "logId=%d lacks the entries from lsn=%d through lsn=%d"
+            .formatted(logId, firstMissingLsn, endLsn - 1));
+  }
+}

@@ -1,0 +1,26 @@
+package io.regionstore.log;
+
+import io.regionstore.runtime.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the write-ahead log. */
+public final class LogSettings {
+  public static final Setting<Long> SEGMENT_SIZE =
+      Setting.ofSize(
+          "log.segment-size",
+          "32MiB",
+          "The size at which a log moves to a new segment file. Space is reclaimed in whole"
+              + " segments.");
+
+  public static final Setting<Duration> GROUP_COMMIT_INTERVAL =
+      Setting.ofDuration(
+          "log.group-commit-interval",
+          "1ms",
+          "The least time between two group commits, or two read barriers, while requests overlap."
+              + " A longer interval saves fsyncs and messages. A single writer never waits for it.");
+
+  public static final List<Setting<?>> ALL = List.of(SEGMENT_SIZE, GROUP_COMMIT_INTERVAL);
+
+  private LogSettings() {}
+}

@@ -1,0 +1,333 @@
+package io.regionstore.log;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The writer of one log: sends batches and barriers to the current segment, and rolls to a spare.
+ *
+ * <p>Only answers from the current segment count. After a roll, everything unanswered is sent
+ * again, in order. A failure of a segment, {@code FENCED} included, only causes a roll: the log
+ * record alone says whether the log is fenced. All state is owned by the event loop.
+ */
+final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedLog.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  /** Checks without an answer that cause a roll. Each such roll doubles it, until an answer. */
+  private static final int MIN_STALLED_CHECK_COUNT = 2;
+
+  private static final int MAX_STALLED_CHECK_COUNT = 64;
+
+  /** The bytes in flight for which one more check may pass without an answer. */
+  private static final int BYTES_PER_STALLED_CHECK = 8 << 20;
+
+  private static final int MAX_APPENDS_IN_FLIGHT = 2;
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final long logId;
+  private final long segmentSizeBytes;
+  private final long groupCommitIntervalNanos;
+  private final SegmentChain segments;
+  private final BatchQueue batches;
+  private final BarrierQueue barriers;
+  private final SendPacer appendPacer;
+  private final SendPacer barrierPacer;
+  private final CompletableFuture<WriteAheadLog> startedFuture = new CompletableFuture<>();
+  private final CompletableFuture<Void> fencedFuture = new CompletableFuture<>();
+  private @Nullable LogFencedException closedFailure;
+  private boolean isBarrierInFlight;
+  private long lastAppendLatencyNanos = Long.MAX_VALUE;
+  private boolean hasAnswerSinceCheck;
+  private int stalledCheckCount;
+  private int stalledCheckLimit = MIN_STALLED_CHECK_COUNT;
+
+  ReplicatedLog(
+      ProcessContext context, FileService fileService, LogRecordStore records, long logId) {
+    Duration interval = context.settings().get(LogSettings.GROUP_COMMIT_INTERVAL);
+    this.environment = context.environment();
+    this.loop = environment.getEventLoop();
+    this.logId = logId;
+    this.segmentSizeBytes = context.settings().get(LogSettings.SEGMENT_SIZE);
+    this.groupCommitIntervalNanos = interval.toNanos();
+    this.batches = new BatchQueue(loop);
+    this.barriers = new BarrierQueue(loop);
+    this.appendPacer = new SendPacer(loop, interval, this::sendBatches);
+    this.barrierPacer = new SendPacer(loop, interval, this::sendBarrier);
+    this.segments =
+        new SegmentChain(
+            environment, fileService, new LogRecordWriter(records, logId), logId, this);
+  }
+
+  /** Completes once the first segment is listed. */
+  CompletableFuture<WriteAheadLog> start() {
+    loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
+    segments.maintainChain();
+    return startedFuture;
+  }
+
+  @Override
+  public long getLogId() {
+    return logId;
+  }
+
+  @Override
+  public long append(byte[] bytes, int offset, int length) {
+    if (closedFailure != null) {
+      return batches.skipEntry();
+    }
+    long lsn = batches.addEntry(bytes, offset, length);
+    if (canSendBatch()) {
+      appendPacer.scheduleSend(false);
+    }
+    return lsn;
+  }
+
+  @Override
+  public long getLastLsn() {
+    return batches.getLastLsn();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitDurable(long lsn) {
+    return closedFailure != null ? failedFuture(closedFailure) : batches.awaitDurable(lsn);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier() {
+    if (closedFailure != null) {
+      return failedFuture(closedFailure);
+    }
+    if (!isBarrierInFlight) {
+      barrierPacer.scheduleSend(false);
+    }
+    return barriers.addBarrier();
+  }
+
+  @Override
+  public void truncateThrough(long lsn) {
+    segments.truncateThrough(lsn);
+  }
+
+  @Override
+  public long findTruncationLsn(long maxBytes) {
+    return segments.findTruncationLsn(maxBytes - batches.getPendingBytes());
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return segments.getRetainedBytes() + batches.getPendingBytes();
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return batches.getPendingBytes();
+  }
+
+  @Override
+  public Duration getStallDuration() {
+    return Duration.ofNanos(Math.max(batches.getWaitNanos(), barriers.getWaitNanos()));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitFenced() {
+    return fencedFuture;
+  }
+
+  @Override
+  public void close() {
+    if (closedFailure == null) {
+      var failure = new LogFencedException(logId);
+      closedFailure = failure;
+      segments.close();
+      batches.failAll(failure);
+      barriers.failAll(failure);
+      startedFuture.completeExceptionally(failure);
+      fencedFuture.complete(null);
+    }
+  }
+
+  @Override
+  public void handleSpareListed() {
+    rollIfDue();
+    startedFuture.complete(this);
+  }
+
+  @Override
+  public void handleFenced() {
+    close();
+  }
+
+  /** A second append joins the pipeline only when waiting would not make it any larger. */
+  private boolean canSendBatch() {
+    return batches.getSentCount() == 0
+        ? batches.hasUnsent()
+        : batches.getSentCount() < MAX_APPENDS_IN_FLIGHT && batches.hasFullUnsent();
+  }
+
+  private void sendBatches() {
+    while (canSendBatch()) {
+      rollIfDue();
+      Segment segment = getUsableSegment();
+      // A due roll waits until the pipeline is empty, so that it repeats no entry.
+      if (segment == null || (batches.getSentCount() > 0 && selectRollTarget().isPresent())) {
+        return;
+      }
+      sendBatch(segment, batches.takeNextBatch());
+    }
+  }
+
+  private void sendBatch(Segment segment, Batch batch) {
+    // An acknowledged append proves what a barrier proves. Barriers use it while the fsync takes
+    // less time than the pacing of their own message may.
+    boolean carriesBarriers =
+        barriers.hasUnsent() && lastAppendLatencyNanos <= groupCommitIntervalNanos;
+    long barrierSequence = carriesBarriers ? barriers.markSent() : 0;
+    long sendNanos = loop.getMonotonicNanos();
+    appendPacer.recordSend();
+    awaitAnswer(
+        segment,
+        segment.getWriter().append(batch.getBytes(), 0, batch.getSizeBytes()),
+        () -> {
+          lastAppendLatencyNanos = loop.getMonotonicNanos() - sendNanos;
+          batches.removeDurableBatch(batch);
+          segment.recordDurable(batch);
+          if (canSendBatch()) {
+            appendPacer.scheduleSend(!batches.hasFullUnsent());
+          }
+          batch.getDurableFuture().complete(null);
+          barriers.completeThrough(barrierSequence);
+        });
+  }
+
+  private void sendBarrier() {
+    Segment segment = getUsableSegment();
+    if (segment == null || isBarrierInFlight || !barriers.hasUnsent()) {
+      return;
+    }
+    long barrierSequence = barriers.markSent();
+    isBarrierInFlight = true;
+    barrierPacer.recordSend();
+    awaitAnswer(
+        segment,
+        segment.getWriter().confirmNotFenced(),
+        () -> {
+          isBarrierInFlight = false;
+          if (barriers.hasUnsent()) {
+            barrierPacer.scheduleSend(true);
+          }
+          barriers.completeThrough(barrierSequence);
+        });
+  }
+
+  /** Runs {@code successHandler} if {@code call} succeeds while {@code segment} is in use. */
+  private void awaitAnswer(Segment segment, CompletableFuture<Void> call, Runnable successHandler) {
+    Futures.logFailure(
+        call.handle(
+            (_, failure) -> {
+              if (!segment.equals(getUsableSegment())) {
+                return false;
+              }
+              if (failure == null) {
+                hasAnswerSinceCheck = true;
+                successHandler.run();
+              } else {
+                handleSegmentFailure(segment, Futures.unwrap(failure));
+              }
+              return true;
+            }),
+        "handling an answer to the log");
+  }
+
+  private void handleSegmentFailure(Segment segment, Throwable failure) {
+    LOGGER.info(
+        "segment {} of logId={} failed: {}", segment.getFileId(), logId, failure.getMessage());
+    segment.markFailed();
+    segments.verifyRecord();
+    loop.execute(this::rollIfDue);
+  }
+
+  private @Nullable Segment getUsableSegment() {
+    Segment current = segments.getCurrent();
+    return closedFailure != null || current == null || current.hasFailed() ? null : current;
+  }
+
+  /** Returns the spare to roll to, if there is a reason to roll and a spare that serves it. */
+  private Optional<Segment> selectRollTarget() {
+    Segment current = getUsableSegment();
+    if (current == null || current.getDurableBytes() + batches.getSentBytes() >= segmentSizeBytes) {
+      return segments.selectSpare();
+    }
+    return current.isHealthy()
+        ? Optional.empty()
+        : segments.selectSpare().filter(Segment::isHealthy);
+  }
+
+  private void rollIfDue() {
+    if (closedFailure == null && (getUsableSegment() == null || batches.getSentCount() == 0)) {
+      selectRollTarget().ifPresent(this::rollTo);
+    }
+  }
+
+  private void rollTo(Segment spare) {
+    boolean hasPredecessor = segments.getCurrent() != null;
+    segments.rollTo(spare, batches.getSentCount() > 0);
+    batches.requeueSentBatches();
+    barriers.requeueSentGroups();
+    isBarrierInFlight = false;
+    stalledCheckCount = 0;
+    appendPacer.scheduleSend(false);
+    barrierPacer.scheduleSend(false);
+    if (hasPredecessor) {
+      environment.reachFailpoint(Failpoint.LOG_ROLLED);
+    }
+  }
+
+  /** Counts checks and not time, so that a pause of this process does not look like a stall. */
+  private void runPeriodicCheck() {
+    if (closedFailure != null) {
+      return;
+    }
+    loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
+    segments.probeSpares();
+    if (batches.getWaitNanos() < CHECK_INTERVAL.toNanos()
+        && barriers.getWaitNanos() < CHECK_INTERVAL.toNanos()) {
+      stalledCheckCount = 0;
+      stalledCheckLimit = MIN_STALLED_CHECK_COUNT;
+    } else {
+      handleStall();
+    }
+    if (barriers.isEmpty()) {
+      CompletableFuture<Void> _ = awaitReadBarrier();
+    }
+    hasAnswerSinceCheck = false;
+    rollIfDue();
+  }
+
+  private void handleStall() {
+    segments.verifyRecord();
+    stalledCheckCount = hasAnswerSinceCheck ? 0 : stalledCheckCount + 1;
+    if (stalledCheckCount >= stalledCheckLimit + batches.getSentBytes() / BYTES_PER_STALLED_CHECK) {
+      segments
+          .selectSpare()
+          .ifPresent(
+              spare -> {
+                stalledCheckLimit = Math.min(2 * stalledCheckLimit, MAX_STALLED_CHECK_COUNT);
+                rollTo(spare);
+              });
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package io.regionstore.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileService.FileSummary;
+import io.regionstore.log.LogRecordStore.Deleted;
+import io.regionstore.log.LogRecordStore.Fenced;
+import io.regionstore.log.LogRecordStore.LogState;
+import io.regionstore.log.LogRecordStore.NeverCreated;
+import io.regionstore.log.LogRecordStore.Open;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Logs whose segments are files of the file service, listed in a record in the coordination store.
+ *
+ * <p>A writer uses a segment only after it is listed, and a fenced record never changes. Fencing
+ * the record and then every listed segment therefore stops the writer.
+ */
+public final class ReplicatedLogService implements LogService {
+  private final ProcessContext context;
+  private final Environment environment;
+  private final FileService fileService;
+  private final LogRecordStore records;
+
+  public ReplicatedLogService(ProcessContext context, FileService fileService) {
+    this.context = context;
+    this.environment = context.environment();
+    this.fileService = fileService;
+    this.records = new LogRecordStore(context.coordinationStore());
+  }
+
+  @Override
+  public CompletableFuture<WriteAheadLog> createLog(long logId) {
+    return Futures.retry(
+            environment,
+            Futures::isTransient,
+            () ->
+                records
+                    .createRecord(logId, LogRecordStore.createBuilder().build())
+                    .thenCompose(_ -> records.readState(logId)))
+        .thenCompose(
+            state -> {
+              if (!(state instanceof Open open)) {
+                return failedFuture(new LogFencedException(logId));
+              }
+              if (open.version() != 0) {
+                return Futures.fail(
+                    ErrorCode.ALREADY_EXISTS, "logId=%d already has a writer".formatted(logId));
+              }
+              return new ReplicatedLog(context, fileService, records, logId).start();
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> fenceLog(long logId) {
+    return fenceRecord(logId)
+        .thenCompose(
+            segmentIds -> {
+              environment.reachFailpoint(Failpoint.LOG_RECORD_FENCED);
+              return Futures.awaitAll(segmentIds.stream().map(fileService::fenceAndSeal).toList());
+            })
+        .exceptionallyCompose(failure -> ignoreIfDeleted(logId, failure));
+  }
+
+  @Override
+  public CompletableFuture<Void> replayLog(long logId, long fromLsn, EntryConsumer consumer) {
+    return records
+        .readState(logId)
+        .thenCompose(
+            state ->
+                new LogReplay(environment, fileService, logId, fromLsn, consumer)
+                    .replaySegments(requireFenced(logId, state)));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteLog(long logId) {
+    return records
+        .readState(logId)
+        .thenCompose(
+            state ->
+                switch (state) {
+                  case NeverCreated _ -> Futures.completedVoid();
+                  case Deleted _ -> records.deleteRecord(logId).thenRun(() -> {});
+                  case Open _, Fenced _ -> deleteFencedLog(logId, requireFenced(logId, state));
+                });
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteUnlistedSegments(List<FileSummary> files) {
+    Map<Long, List<Long>> segmentIdsByLogId = new TreeMap<>();
+    for (FileSummary file : files) {
+      if (file.kind() == FileKind.LOG_SEGMENT) {
+        segmentIdsByLogId
+            .computeIfAbsent(file.creatorId(), _ -> new ArrayList<>())
+            .add(file.fileId());
+      }
+    }
+    return Futures.awaitAll(
+        segmentIdsByLogId.entrySet().stream()
+            .map(
+                entry ->
+                    records
+                        .readState(entry.getKey())
+                        .thenCompose(state -> deleteFiles(selectUnlisted(state, entry.getValue()))))
+            .toList());
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> listLogIds() {
+    return records.listLogIds();
+  }
+
+  /** Returns the segments of the fenced record. Each write is followed by a read of its outcome. */
+  private CompletableFuture<List<Long>> fenceRecord(long logId) {
+    return records
+        .readState(logId)
+        .thenCompose(
+            state ->
+                switch (state) {
+                  case Fenced(var logRecord) -> completedFuture(logRecord.getSegmentIdsList());
+                  case Deleted _ -> completedFuture(List.of());
+                  case NeverCreated _ -> {
+                    LogRecord fenced = LogRecordStore.createBuilder().setIsFenced(true).build();
+                    yield resolveFence(logId, fenced, records.createRecord(logId, fenced));
+                  }
+                  case Open(var logRecord, int version) -> {
+                    LogRecord fenced = logRecord.toBuilder().setIsFenced(true).build();
+                    yield resolveFence(
+                        logId, fenced, records.replaceRecord(logId, version, fenced));
+                  }
+                });
+  }
+
+  private CompletableFuture<List<Long>> resolveFence(
+      long logId, LogRecord fenced, CompletableFuture<Boolean> write) {
+    return write
+        .exceptionallyCompose(
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.OUTCOME_UNKNOWN
+                    ? completedFuture(false)
+                    : failedFuture(failure))
+        .thenCompose(
+            isWritten ->
+                isWritten ? completedFuture(fenced.getSegmentIdsList()) : fenceRecord(logId));
+  }
+
+  /** A missing segment is data loss unless another process has deleted the whole log. */
+  private CompletableFuture<Void> ignoreIfDeleted(long logId, Throwable failure) {
+    if (StoreException.getCode(failure) != ErrorCode.NOT_FOUND) {
+      return failedFuture(failure);
+    }
+    return records
+        .readState(logId)
+        .thenCompose(
+            state -> state instanceof Deleted ? Futures.completedVoid() : failedFuture(failure));
+  }
+
+  /**
+   * The tombstone is the commit point, and it promises that the writer has been stopped, so the
+   * segments are fenced before it. {@link #deleteUnlistedSegments} finishes an interrupted
+   * deletion.
+   */
+  private CompletableFuture<Void> deleteFencedLog(long logId, LogRecord logRecord) {
+    return fenceLog(logId)
+        .thenCompose(_ -> records.createTombstone(logId))
+        .thenCompose(_ -> deleteFiles(logRecord.getSegmentIdsList()))
+        .thenCompose(_ -> records.deleteRecord(logId))
+        .thenRun(() -> {});
+  }
+
+  private CompletableFuture<Void> deleteFiles(List<Long> fileIds) {
+    return Futures.awaitAll(fileIds.stream().map(fileService::deleteFile).toList());
+  }
+
+  private static List<Long> selectUnlisted(LogState state, List<Long> segmentIds) {
+    return switch (state) {
+      case Deleted _ -> segmentIds;
+      case Fenced(var logRecord) ->
+          segmentIds.stream().filter(id -> !logRecord.getSegmentIdsList().contains(id)).toList();
+      case Open _, NeverCreated _ -> List.of();
+    };
+  }
+
+  private static LogRecord requireFenced(long logId, LogState state) {
+    return switch (state) {
+      case Fenced(var logRecord) -> logRecord;
+      case Open _ ->
+          throw new StoreException(
+              ErrorCode.INVALID_ARGUMENT, "logId=%d is not fenced".formatted(logId));
+      case NeverCreated _, Deleted _ ->
+          throw new StoreException(ErrorCode.NOT_FOUND, "logId=%d does not exist".formatted(logId));
+    };
+  }
+}

@@ -1,0 +1,86 @@
+package io.regionstore.log;
+
+import io.regionstore.log.LogService.EntryConsumer;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
+
+/**
+ * Decodes one segment, which arrives in chunks of any size. Only a batch that spans chunks is
+ * copied. An incomplete last batch yields no entry. Not thread-safe.
+ */
+final class SegmentDecoder {
+  private final EntryConsumer consumer;
+
+  /** Collects a header, or a whole batch once its header is known. */
+  private ByteBuffer partialBatch = ByteBuffer.allocate(BatchHeader.SIZE_BYTES);
+
+  private long nextLsn;
+
+  SegmentDecoder(long firstLsn, EntryConsumer consumer) {
+    this.nextLsn = firstLsn;
+    this.consumer = consumer;
+  }
+
+  /** Returns the LSN after the last decoded entry. */
+  long getNextLsn() {
+    return nextLsn;
+  }
+
+  /** Decodes the segment's next bytes, or throws {@code CORRUPTED}. */
+  void decodeChunk(byte[] chunk) {
+    int offset = 0;
+    while (offset < chunk.length) {
+      if (partialBatch.position() == 0 && chunk.length - offset >= BatchHeader.SIZE_BYTES) {
+        BatchHeader header = BatchHeader.decode(chunk, offset);
+        if (header.getBatchBytes() <= chunk.length - offset) {
+          decodeBatch(header, chunk, offset);
+          offset += header.getBatchBytes();
+          continue;
+        }
+      }
+      offset += extendPartialBatch(chunk, offset);
+    }
+  }
+
+  /** Returns the number of bytes taken from {@code chunk}. */
+  private int extendPartialBatch(byte[] chunk, int offset) {
+    int length = Math.min(partialBatch.remaining(), chunk.length - offset);
+    partialBatch.put(chunk, offset, length);
+    if (!partialBatch.hasRemaining()) {
+      BatchHeader header = BatchHeader.decode(partialBatch.array(), 0);
+      if (header.getBatchBytes() > partialBatch.capacity()) {
+        partialBatch = ByteBuffer.allocate(header.getBatchBytes()).put(partialBatch.flip());
+      } else {
+        decodeBatch(header, partialBatch.array(), 0);
+        partialBatch = ByteBuffer.allocate(BatchHeader.SIZE_BYTES);
+      }
+    }
+    return length;
+  }
+
+  private void decodeBatch(BatchHeader header, byte[] bytes, int offset) {
+    int payloadOffset = offset + BatchHeader.SIZE_BYTES;
+    if (header.firstLsn() != nextLsn) {
+      throw createCorruption("starts at firstLsn=" + header.firstLsn());
+    }
+    if (header.payloadChecksum()
+        != BatchHeader.computeChecksum(bytes, payloadOffset, header.payloadBytes())) {
+      throw createCorruption("fails its checksum");
+    }
+    ByteBuffer payload = ByteBuffer.wrap(bytes, payloadOffset, header.payloadBytes());
+    while (payload.hasRemaining()) {
+      int length = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();
+      if (length < 0 || length > payload.remaining()) {
+        throw createCorruption("has an entry with invalid length=" + length);
+      }
+      consumer.accept(nextLsn++, bytes, payload.position(), length);
+      payload.position(payload.position() + length);
+    }
+  }
+
+  private StoreException createCorruption(String problem) {
+    return new StoreException(
+        ErrorCode.CORRUPTED, "the log batch at lsn=%d %s".formatted(nextLsn, problem));
+  }
+}

@@ -1,0 +1,100 @@
+package io.regionstore.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class SegmentDecoderTest {
+  private static final int SEED_COUNT = 2_000;
+
+  /** An encoded segment, and for each of its entries the offset at which its batch ends. */
+  private record EncodedSegment(byte[] bytes, List<ByteString> entries, List<Integer> endOffsets) {}
+
+  private static EncodedSegment encodeRandomSegment(Random random) {
+    var output = new ByteArrayOutputStream();
+    List<ByteString> entries = new ArrayList<>();
+    List<Integer> endOffsets = new ArrayList<>();
+    for (int batchCount = random.nextInt(1, 6); batchCount > 0; batchCount--) {
+      var batch = new Batch(entries.size() + 1, 0, new byte[BatchHeader.SIZE_BYTES]);
+      int entryCount = random.nextInt(1, 5);
+      for (int index = 0; index < entryCount; index++) {
+        byte[] entry = new byte[random.nextInt(40)];
+        random.nextBytes(entry);
+        batch.addEntry(entry, 0, entry.length);
+        entries.add(ByteString.copyFrom(entry));
+      }
+      batch.finish();
+      output.write(batch.getBytes(), 0, batch.getSizeBytes());
+      endOffsets.addAll(Collections.nCopies(entryCount, output.size()));
+    }
+    return new EncodedSegment(output.toByteArray(), entries, endOffsets);
+  }
+
+  private static void decodeInRandomChunks(byte[] bytes, Random random, List<ByteString> output) {
+    var decoder =
+        new SegmentDecoder(
+            1,
+            (lsn, entry, offset, length) -> {
+              assertThat(lsn).isEqualTo(output.size() + 1);
+              output.add(ByteString.copyFrom(entry, offset, length));
+            });
+    int offset = 0;
+    while (offset < bytes.length) {
+      int endOffset = Math.min(bytes.length, offset + 1 + random.nextInt(1 << random.nextInt(9)));
+      decoder.decodeChunk(Arrays.copyOfRange(bytes, offset, endOffset));
+      offset = endOffset;
+    }
+  }
+
+  @Test
+  void decodesExactlyTheCompleteBatchesOfAnyPrefix() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var random = new Random(seed);
+      EncodedSegment segment = encodeRandomSegment(random);
+      int length = segment.bytes().length - (seed % 2) * random.nextInt(segment.bytes().length);
+      int expectedCount = (int) segment.endOffsets().stream().filter(end -> end <= length).count();
+      List<ByteString> entries = new ArrayList<>();
+      decodeInRandomChunks(Arrays.copyOf(segment.bytes(), length), random, entries);
+      assertThat(entries)
+          .as("seed=%d", seed)
+          .isEqualTo(segment.entries().subList(0, expectedCount));
+    }
+  }
+
+  @Test
+  void reportsAnyChangedByteAsCorruptionAndYieldsNoWrongEntry() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var random = new Random(seed);
+      EncodedSegment segment = encodeRandomSegment(random);
+      segment.bytes()[random.nextInt(segment.bytes().length)] ^= (byte) random.nextInt(1, 256);
+      List<ByteString> entries = new ArrayList<>();
+      assertThatThrownBy(() -> decodeInRandomChunks(segment.bytes(), random, entries), "%d", seed)
+          .matches(failure -> StoreException.getCode(failure) == ErrorCode.CORRUPTED);
+      assertThat(entries).isEqualTo(segment.entries().subList(0, entries.size()));
+    }
+  }
+
+  @Test
+  void rejectsRandomPayloadWithValidChecksums() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var random = new Random(seed);
+      int payloadBytes = random.nextInt(1, 100);
+      byte[] bytes = new byte[BatchHeader.SIZE_BYTES + payloadBytes];
+      random.nextBytes(bytes);
+      int checksum = BatchHeader.computeChecksum(bytes, BatchHeader.SIZE_BYTES, payloadBytes);
+      new BatchHeader(payloadBytes, 1, checksum).encode(bytes);
+      assertThatThrownBy(() -> decodeInRandomChunks(bytes, random, new ArrayList<>()))
+          .hasMessageContaining("invalid length");
+    }
+  }
+}
