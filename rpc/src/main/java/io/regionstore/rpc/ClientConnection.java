@@ -1,0 +1,258 @@
+package io.regionstore.rpc;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.regionstore.runtime.ErrorCode;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An outbound connection and the calls that await a response on it. Times are those of the {@link
+ * TimeoutClock}.
+ */
+final class ClientConnection extends Connection {
+  static final int IDLE_TIMEOUT_SECONDS = 60;
+  static final int MAX_PENDING_CALLS = 1 << 16;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Admits one retransmitted SYN, so that a new SYN leaves every second during a partition. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A timeout after this much silence retires the connection. */
+  private static final long MAX_SILENCE_NANOS = Duration.ofMillis(500).toNanos();
+
+  private enum State {
+    /** Calls are buffered, and none has been sent. */
+    CONNECTING,
+    OPEN,
+    /** Takes no new call, and closes after its last one: a slow response is still delivered. */
+    RETIRED,
+    CLOSED
+  }
+
+  private record PendingCall<R>(
+      RpcMethod<?, R> method, Duration timeout, long deadlineNanos, CompletableFuture<R> result) {}
+
+  private final RpcClient client;
+  private final RpcClient.Route route;
+  private final Map<Long, PendingCall<?>> callsById = new LinkedHashMap<>();
+  private final long connectDeadlineNanos;
+  private State state = State.CONNECTING;
+  private long lastCallId;
+
+  /** At or before every deadline of this connection. */
+  private long earliestDeadlineNanos;
+
+  /** When the first call after the last read was made. */
+  private long silentSinceNanos = NEVER;
+
+  ClientConnection(Channel channel, RpcClient client, RpcClient.Route route, long nowNanos) {
+    super(channel);
+    this.client = client;
+    this.route = route;
+    this.connectDeadlineNanos = nowNanos + CONNECT_TIMEOUT.toNanos();
+    this.earliestDeadlineNanos = connectDeadlineNanos;
+  }
+
+  RpcClient.Route getRoute() {
+    return route;
+  }
+
+  boolean hasPendingCalls() {
+    return !callsById.isEmpty();
+  }
+
+  long getEarliestDeadlineNanos() {
+    return earliestDeadlineNanos;
+  }
+
+  void connect(InetSocketAddress socketAddress) {
+    channel.connect(socketAddress).addListener(attempt -> finishConnect(attempt.cause()));
+  }
+
+  <Q, R> CompletableFuture<R> sendCall(
+      RpcMethod<Q, R> method, Q request, Duration timeout, long nowNanos) {
+    if (writer.isFull() || callsById.size() >= MAX_PENDING_CALLS) {
+      return failedFuture(
+          new RpcException(
+              ErrorCode.UNAVAILABLE, "the request queue to " + route.address() + " is full"));
+    }
+    try {
+      writer.writeFrame(
+          WireFormat.REQUEST, method.id(), ++lastCallId, method.requestCodec(), request);
+    } catch (RuntimeException exception) {
+      return failedFuture(exception);
+    }
+    long deadlineNanos = nowNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), NEVER / 2);
+    var result = new CompletableFuture<R>();
+    callsById.put(lastCallId, new PendingCall<>(method, timeout, deadlineNanos, result));
+    earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
+    silentSinceNanos = Math.min(silentSinceNanos, nowNanos);
+    idleSeconds = 0;
+    return result;
+  }
+
+  /** Fails the calls whose deadline has passed, and retires the connection if it is silent. */
+  void expireCalls(long nowNanos) {
+    if (state == State.CONNECTING && nowNanos >= connectDeadlineNanos) {
+      failConnect(ErrorCode.UNAVAILABLE, "no answer within " + CONNECT_TIMEOUT.toMillis() + " ms");
+      return;
+    }
+    earliestDeadlineNanos = state == State.CONNECTING ? connectDeadlineNanos : NEVER;
+    var expiredCalls = new ArrayList<PendingCall<?>>();
+    for (Iterator<PendingCall<?>> calls = callsById.values().iterator(); calls.hasNext(); ) {
+      PendingCall<?> call = calls.next();
+      if (call.deadlineNanos() <= nowNanos) {
+        calls.remove();
+        expiredCalls.add(call);
+      } else {
+        earliestDeadlineNanos = Math.min(earliestDeadlineNanos, call.deadlineNanos());
+      }
+    }
+    if (state == State.OPEN
+        && !expiredCalls.isEmpty()
+        && nowNanos - MAX_SILENCE_NANOS >= silentSinceNanos) {
+      state = State.RETIRED;
+      client.removeRoute(this);
+      // A reset at close keeps the kernel from retransmitting calls that have timed out.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+    closeIfDrained();
+    for (PendingCall<?> call : expiredCalls) {
+      failCall(
+          call,
+          ErrorCode.OUTCOME_UNKNOWN,
+          "no response within " + call.timeout().toMillis() + " ms");
+    }
+  }
+
+  /** Closes the connection and fails its calls. */
+  void close(String reason) {
+    close(state == State.CONNECTING ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN, reason);
+  }
+
+  @Override
+  void closeIfIdle() {
+    if (callsById.isEmpty() && ++idleSeconds >= IDLE_TIMEOUT_SECONDS) {
+      close("the connection is idle");
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    silentSinceNanos = NEVER;
+    super.channelRead(context, message);
+    closeIfDrained();
+  }
+
+  @Override
+  public void handleFrame(int type, int errorNumber, long callId, ByteBuf body)
+      throws ProtocolException {
+    if (type != WireFormat.RESPONSE && type != WireFormat.ERROR) {
+      throw new ProtocolException("expected a response or error frame, got type=" + type);
+    }
+    PendingCall<?> call = callsById.remove(callId);
+    if (type == WireFormat.ERROR) {
+      ErrorCode code = ErrorCode.fromNumber(errorNumber);
+      String message = WireFormat.TEXT_CODEC.decode(body);
+      if (call != null) {
+        call.result().completeExceptionally(new RpcException(code, message));
+      } else if (callId == WireFormat.CONNECTION_CALL_ID) {
+        close(code == ErrorCode.UNAVAILABLE ? code : ErrorCode.OUTCOME_UNKNOWN, message);
+      }
+    } else if (call != null) {
+      completeCall(call, body);
+    }
+  }
+
+  @Override
+  void handleProtocolError(String description) {
+    close(decoder.hasPreamble() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, description);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close("the connection was closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (!(failure instanceof IOException)) {
+      LOGGER.error("The connection to {} failed", route.address(), failure);
+    }
+    close("the connection was lost: " + failure.getMessage());
+  }
+
+  private void finishConnect(@Nullable Throwable failure) {
+    if (state != State.CONNECTING) {
+      return;
+    }
+    if (failure != null) {
+      // ConnectException also stands for local errors, such as a lack of ephemeral ports.
+      String message = String.valueOf(failure.getMessage());
+      boolean isRefused = failure instanceof ConnectException && message.contains("refused");
+      failConnect(isRefused ? ErrorCode.CONNECTION_REFUSED : ErrorCode.UNAVAILABLE, message);
+    } else if (channel.localAddress().equals(channel.remoteAddress())) {
+      // TCP connects a socket to itself if its ephemeral port is the unbound destination port.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      failConnect(ErrorCode.CONNECTION_REFUSED, "no process listens there");
+    } else {
+      state = State.OPEN;
+      writer.flush();
+    }
+  }
+
+  private void failConnect(ErrorCode code, String reason) {
+    close(code, "cannot connect: " + reason);
+  }
+
+  private void closeIfDrained() {
+    if (state == State.RETIRED && callsById.isEmpty()) {
+      close("the connection was replaced");
+    }
+  }
+
+  private void close(ErrorCode code, String reason) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    state = State.CLOSED;
+    client.removeConnection(this);
+    closeChannel();
+    List<PendingCall<?>> calls = List.copyOf(callsById.values());
+    callsById.clear();
+    calls.forEach(call -> failCall(call, code, reason));
+  }
+
+  private <R> void completeCall(PendingCall<R> call, ByteBuf body) {
+    try {
+      call.result().complete(call.method().responseCodec().decode(body));
+    } catch (RuntimeException exception) {
+      failCall(call, ErrorCode.INTERNAL, "malformed response: " + exception.getMessage());
+    }
+  }
+
+  private void failCall(PendingCall<?> call, ErrorCode code, String reason) {
+    String message = call.method().name() + " to " + route.address() + ": " + reason;
+    call.result().completeExceptionally(new RpcException(code, message));
+  }
+}

@@ -1,0 +1,74 @@
+package io.regionstore.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.ProtocolException;
+
+/** What both ends of a connection share. All state is confined to the event loop. */
+abstract class Connection extends ChannelInboundHandlerAdapter
+    implements FrameDecoder.FrameListener {
+  final Channel channel;
+  final FrameWriter writer;
+  final FrameDecoder decoder;
+
+  /** Idle checks since the last read. They are counted, so a pause of this process adds none. */
+  int idleSeconds;
+
+  private boolean isDiscardingInput;
+
+  Connection(Channel channel) {
+    this.channel = channel;
+    this.writer = new FrameWriter(channel);
+    this.decoder = new FrameDecoder(channel.alloc(), this);
+  }
+
+  /** Called once a second. */
+  abstract void closeIfIdle();
+
+  /** Called at most once, when the peer has violated the {@link WireFormat}. */
+  abstract void handleProtocolError(String description);
+
+  /**
+   * Builds the channel's pipeline. TLS would be one {@code SslHandler} in front of this handler.
+   */
+  final void installHandlers() {
+    channel.pipeline().addLast(this);
+  }
+
+  final boolean isDiscardingInput() {
+    return isDiscardingInput;
+  }
+
+  final void discardInput() {
+    isDiscardingInput = true;
+  }
+
+  /** Closes the socket and frees the buffers. It may be called repeatedly. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
+  final void closeChannel() {
+    discardInput();
+    decoder.release();
+    writer.release();
+    channel.close();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      if (!isDiscardingInput) {
+        idleSeconds = 0;
+        decoder.decode(input);
+      }
+    } catch (ProtocolException exception) {
+      handleProtocolError(String.valueOf(exception.getMessage()));
+    } finally {
+      input.release();
+      if (isDiscardingInput) {
+        decoder.release();
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.regionstore.rpc;
+
+import static io.regionstore.rpc.WireFormat.HEADER_BYTES;
+import static io.regionstore.rpc.WireFormat.PREAMBLE_BYTES;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.net.ProtocolException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a byte stream in the {@link WireFormat} into frames.
+ *
+ * <p>A frame that lies within one socket read is passed on in place. Any other is copied into a
+ * buffer of at most {@link #GROWTH_FACTOR} times the bytes received, whatever length it claims.
+ */
+final class FrameDecoder {
+  static final int GROWTH_FACTOR = 4;
+
+  /** Receives frames. {@code body} is valid only during the call. */
+  interface FrameListener {
+    void handleFrame(int type, int subject, long callId, ByteBuf body) throws ProtocolException;
+  }
+
+  private final ByteBufAllocator allocator;
+  private final FrameListener listener;
+  private boolean hasPreamble;
+
+  /** The start of a preamble or frame whose end has not arrived. */
+  private @Nullable ByteBuf fragment;
+
+  FrameDecoder(ByteBufAllocator allocator, FrameListener listener) {
+    this.allocator = allocator;
+    this.listener = listener;
+  }
+
+  boolean hasPreamble() {
+    return hasPreamble;
+  }
+
+  /** Consumes all of {@code input}. After an exception, only {@link #release} may be called. */
+  void decode(ByteBuf input) throws ProtocolException {
+    while (input.isReadable()) {
+      int requiredBytes = getRequiredBytes(fragment == null ? input : fragment);
+      if (fragment == null && input.readableBytes() >= requiredBytes) {
+        consume(input, requiredBytes);
+        continue;
+      }
+      ByteBuf extended = extendFragment(input, requiredBytes);
+      if (extended.readableBytes() == getRequiredBytes(extended)) {
+        fragment = null;
+        try {
+          consume(extended, extended.readableBytes());
+        } finally {
+          extended.release();
+        }
+      }
+    }
+  }
+
+  /** Frees the buffered part of an incomplete frame. */
+  void release() {
+    if (fragment != null) {
+      fragment.release();
+      fragment = null;
+    }
+  }
+
+  /** Returns the size of what starts {@code buffer}, or of a header while that is incomplete. */
+  private int getRequiredBytes(ByteBuf buffer) throws ProtocolException {
+    if (!hasPreamble) {
+      return PREAMBLE_BYTES;
+    }
+    if (buffer.readableBytes() < HEADER_BYTES) {
+      return HEADER_BYTES;
+    }
+    long bodyLength = buffer.getUnsignedInt(buffer.readerIndex());
+    if (bodyLength > Transport.MAX_MESSAGE_BYTES) {
+      throw new ProtocolException(
+          "the frame claims %d bytes, and the limit is %d"
+              .formatted(bodyLength, Transport.MAX_MESSAGE_BYTES));
+    }
+    return HEADER_BYTES + (int) bodyLength;
+  }
+
+  private ByteBuf extendFragment(ByteBuf input, int requiredBytes) {
+    int bufferedBytes = fragment == null ? 0 : fragment.readableBytes();
+    int newBytes = Math.min(input.readableBytes(), requiredBytes - bufferedBytes);
+    int capacity = Math.min(requiredBytes, GROWTH_FACTOR * (bufferedBytes + newBytes));
+    if (fragment == null) {
+      fragment = allocator.ioBuffer(capacity);
+    } else if (fragment.writableBytes() < newBytes) {
+      fragment.capacity(capacity);
+    }
+    return fragment.writeBytes(input, newBytes);
+  }
+
+  private void consume(ByteBuf buffer, int length) throws ProtocolException {
+    int start = buffer.readerIndex();
+    buffer.skipBytes(length);
+    if (hasPreamble) {
+      listener.handleFrame(
+          buffer.getUnsignedShort(start + WireFormat.TYPE_OFFSET),
+          buffer.getUnsignedShort(start + WireFormat.SUBJECT_OFFSET),
+          buffer.getLong(start + WireFormat.CALL_ID_OFFSET),
+          buffer.slice(start + HEADER_BYTES, length - HEADER_BYTES));
+    } else {
+      checkPreamble(buffer.getInt(start), buffer.getInt(start + Integer.BYTES));
+      hasPreamble = true;
+    }
+  }
+
+  private static void checkPreamble(int magic, int version) throws ProtocolException {
+    if (magic != WireFormat.MAGIC) {
+      throw new ProtocolException(
+          "not the regionstore protocol: the stream starts with 0x%08x, expected 0x%08x"
+              .formatted(magic, WireFormat.MAGIC));
+    }
+    if (version != WireFormat.VERSION) {
+      throw new ProtocolException(
+          "unsupported protocol version %d, expected %d".formatted(version, WireFormat.VERSION));
+    }
+  }
+}

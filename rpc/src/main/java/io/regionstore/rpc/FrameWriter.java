@@ -1,0 +1,108 @@
+package io.regionstore.rpc;
+
+import static io.regionstore.rpc.WireFormat.HEADER_BYTES;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.ArrayDeque;
+
+/**
+ * Encodes one connection's outbound frames into one pooled buffer, and hands that to the socket
+ * once per turn of the event loop. An idle connection holds no buffer.
+ */
+final class FrameWriter {
+  /** No request or response is queued behind this many unsent bytes. */
+  static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  private static final int MIN_BUFFER_BYTES = 512;
+
+  /** A buffer of this size takes no further frame, so that growing it never copies more. */
+  private static final int FULL_BUFFER_BYTES = 64 << 10;
+
+  private final Channel channel;
+  private final Runnable flushTask = this::flush;
+  private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(1);
+  private int nextBufferBytes = MIN_BUFFER_BYTES;
+  private long queuedBytes;
+  private boolean hasPreamble;
+  private boolean isFlushScheduled;
+
+  FrameWriter(Channel channel) {
+    this.channel = channel;
+  }
+
+  /** Returns whether the bytes that the socket has not accepted have reached their bound. */
+  boolean isFull() {
+    return queuedBytes >= MAX_QUEUED_BYTES;
+  }
+
+  /** Queues a frame. Queues nothing, and throws, if the codec fails or the body is too large. */
+  <T> void writeFrame(int type, int subject, long callId, Codec<T> codec, T message) {
+    ByteBuf buffer = getOpenBuffer();
+    int start = buffer.writerIndex();
+    int end = start;
+    try {
+      buffer.writeInt(0).writeShort(type).writeShort(subject).writeLong(callId);
+      codec.encode(message, buffer);
+      int bodyLength = buffer.writerIndex() - start - HEADER_BYTES;
+      if (bodyLength > Transport.MAX_MESSAGE_BYTES) {
+        throw new StoreException(
+            ErrorCode.INVALID_ARGUMENT,
+            "the message has %d bytes, and the limit is %d"
+                .formatted(bodyLength, Transport.MAX_MESSAGE_BYTES));
+      }
+      buffer.setInt(start, bodyLength);
+      end = buffer.writerIndex();
+    } finally {
+      buffer.writerIndex(end);
+      queuedBytes += end - start;
+      scheduleFlush();
+    }
+  }
+
+  /** Writes the queued frames to the channel, unless it is not connected. */
+  void flush() {
+    isFlushScheduled = false;
+    if (!channel.isActive() || buffers.isEmpty()) {
+      return;
+    }
+    for (ByteBuf buffer = buffers.poll(); buffer != null; buffer = buffers.poll()) {
+      int length = buffer.readableBytes();
+      nextBufferBytes = Math.max(MIN_BUFFER_BYTES, Math.min(length, 2 * FULL_BUFFER_BYTES));
+      // Netty closes the channel after a failed write.
+      ChannelFuture written = channel.write(buffer);
+      written.addListener(unused -> queuedBytes -= length);
+    }
+    channel.flush();
+  }
+
+  /** Frees the frames that were never written to the channel. */
+  void release() {
+    buffers.forEach(ByteBuf::release);
+    buffers.clear();
+  }
+
+  private ByteBuf getOpenBuffer() {
+    ByteBuf buffer = buffers.peekLast();
+    if (buffer == null || buffer.readableBytes() >= FULL_BUFFER_BYTES) {
+      buffer = channel.alloc().ioBuffer(nextBufferBytes);
+      buffers.add(buffer);
+      if (!hasPreamble) {
+        hasPreamble = true;
+        buffer.writeInt(WireFormat.MAGIC).writeInt(WireFormat.VERSION);
+        queuedBytes += WireFormat.PREAMBLE_BYTES;
+      }
+    }
+    return buffer;
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && channel.isActive()) {
+      isFlushScheduled = true;
+      channel.eventLoop().execute(flushTask);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.regionstore.rpc;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Failpoint;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Real time, randomness and threads, around a Netty event loop. */
+final class NettyEnvironment implements Environment, EventLoop {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyEnvironment.class);
+
+  private final EventExecutor loop;
+  private final Executor backgroundExecutor;
+  private final Executor diskExecutor;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  NettyEnvironment(EventExecutor loop, Executor backgroundExecutor, Executor diskExecutor) {
+    this.loop = loop;
+    this.backgroundExecutor = backgroundExecutor;
+    this.diskExecutor = diskExecutor;
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return this;
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return backgroundExecutor;
+  }
+
+  @Override
+  public Executor getDiskExecutor() {
+    return diskExecutor;
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void reachFailpoint(Failpoint failpoint) {}
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(() -> runTask(task));
+  }
+
+  @Override
+  public ScheduledTask schedule(Duration delay, Runnable task) {
+    Future<?> future =
+        loop.schedule(
+            () -> runTask(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      LOGGER.error("A task on the event loop failed", failure);
+    }
+  }
+}

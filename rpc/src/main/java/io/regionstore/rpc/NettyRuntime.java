@@ -1,0 +1,168 @@
+package io.regionstore.rpc;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/**
+ * The {@link Environment} and {@link Transport} of a real process. One Netty event loop runs the
+ * protocol code and carries every socket. All threads are daemons. The methods of this class may be
+ * called from any thread.
+ */
+public final class NettyRuntime implements AutoCloseable {
+  private static final int MAX_CONNECTIONS_PER_DIRECTION = 1 << 16;
+  private static final int RESOLVER_THREAD_COUNT = 2;
+  private static final long THREAD_IDLE_TIMEOUT_SECONDS = 60;
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+  private final List<ExecutorService> pools = new ArrayList<>();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final Sockets sockets;
+  private final EventLoop loop;
+  private final NettyEnvironment environment;
+  private final RpcClient client;
+  private final RpcServer server;
+  private final Transport transport = new NettyTransport();
+
+  NettyRuntime(
+      String threadNamePrefix,
+      int backgroundThreadCount,
+      int diskThreadCount,
+      int maxConnectionCount) {
+    sockets = new Sockets(createThreadFactory(threadNamePrefix + "-loop"));
+    loop = sockets.getLoop();
+    environment =
+        new NettyEnvironment(
+            loop,
+            createPool(threadNamePrefix + "-background", backgroundThreadCount),
+            createPool(threadNamePrefix + "-disk", diskThreadCount));
+    Executor resolverExecutor = createPool(threadNamePrefix + "-resolver", RESOLVER_THREAD_COUNT);
+    client = new RpcClient(sockets, environment, resolverExecutor, maxConnectionCount);
+    server = new RpcServer(maxConnectionCount);
+    scheduleIdleCheck();
+  }
+
+  /** Starts the event loop. A pool starts its threads, at least one, when it is given tasks. */
+  public static NettyRuntime create(
+      String threadNamePrefix, int backgroundThreadCount, int diskThreadCount) {
+    return new NettyRuntime(
+        threadNamePrefix, backgroundThreadCount, diskThreadCount, MAX_CONNECTIONS_PER_DIRECTION);
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public Transport getTransport() {
+    return transport;
+  }
+
+  /**
+   * Accepts connections at {@code address} until {@link #close}. Blocks until the port is bound, so
+   * it must not be called on the event loop.
+   *
+   * @throws StoreException if the host is unknown or the port cannot be bound
+   */
+  public void listen(Address address) {
+    var socketAddress = new InetSocketAddress(address.host(), address.port());
+    if (socketAddress.isUnresolved()) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "cannot listen on " + address + ": unknown host");
+    }
+    ChannelFuture binding = sockets.bind(socketAddress, server::acceptConnection);
+    Throwable failure = binding.awaitUninterruptibly().cause();
+    if (failure != null) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "cannot listen on " + address + ": " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  /**
+   * Fails the pending calls, closes every socket and stops the threads. Off the event loop, it
+   * returns when the ports are free. The executors reject tasks afterwards.
+   */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // terminationFuture() is the same future.
+  public void close() {
+    if (!isClosed.getAndSet(true)) {
+      environment.execute(
+          () -> {
+            try {
+              client.close();
+              server.close();
+            } finally {
+              pools.forEach(ExecutorService::shutdown);
+              loop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            }
+          });
+    }
+    if (!loop.inEventLoop()) {
+      loop.terminationFuture().awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private void scheduleIdleCheck() {
+    environment.schedule(
+        Duration.ofSeconds(1),
+        () -> {
+          scheduleIdleCheck();
+          client.closeIdleConnections();
+          server.closeIdleConnections();
+        });
+  }
+
+  /** The queue has no bound of its own: each submitter limits its outstanding tasks. */
+  private Executor createPool(String name, int threadCount) {
+    int poolSize = Math.max(1, threadCount);
+    var pool =
+        new ThreadPoolExecutor(
+            poolSize,
+            poolSize,
+            THREAD_IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            createThreadFactory(name));
+    pool.allowCoreThreadTimeOut(true);
+    pools.add(pool);
+    return pool;
+  }
+
+  private static DefaultThreadFactory createThreadFactory(String name) {
+    return new DefaultThreadFactory(name, /* daemon= */ true);
+  }
+
+  private final class NettyTransport implements Transport {
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+      if (!loop.inEventLoop()) {
+        throw new IllegalStateException(
+            "%s was called on thread %s, not on the event loop"
+                .formatted(method.name(), Thread.currentThread().getName()));
+      }
+      return client.sendCall(address, method, request, timeout);
+    }
+
+    @Override
+    public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+      server.addEndpoint(method, handler);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.regionstore.rpc;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.netty.buffer.ByteBuf;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Serializes a protobuf message into a buffer's own memory, and parses it from there. */
+record ProtobufCodec<T extends MessageLite>(Parser<T> parser) implements Codec<T> {
+  @Override
+  public void encode(T message, ByteBuf output) {
+    int size = message.getSerializedSize();
+    if (size == 0) {
+      return;
+    }
+    int start = output.ensureWritable(size).writerIndex();
+    CodedOutputStream stream = CodedOutputStream.newInstance(output.internalNioBuffer(start, size));
+    try {
+      message.writeTo(stream);
+      stream.flush();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    output.writerIndex(start + size);
+  }
+
+  @Override
+  public T decode(ByteBuf input) {
+    try {
+      return parser.parseFrom(input.nioBuffer());
+    } catch (InvalidProtocolBufferException exception) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "malformed message: " + exception.getMessage());
+    }
+  }
+}

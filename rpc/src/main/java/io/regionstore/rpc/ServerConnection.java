@@ -1,0 +1,172 @@
+package io.regionstore.rpc;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.net.ProtocolException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An accepted connection: runs the handler of each request and sends its result. */
+final class ServerConnection extends Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerConnection.class);
+  private static final int PREAMBLE_TIMEOUT_SECONDS = 10;
+  private static final int REJECTION_TIMEOUT_SECONDS = 2;
+  private static final int MAX_ERROR_LENGTH = 16 << 10;
+
+  /** Longer than the client's, so that a live client closes first and no request races a close. */
+  private static final int IDLE_TIMEOUT_SECONDS = 3 * ClientConnection.IDLE_TIMEOUT_SECONDS;
+
+  private final RpcServer server;
+  private int runningCallCount;
+
+  ServerConnection(Channel channel, RpcServer server) {
+    super(channel);
+    this.server = server;
+  }
+
+  @Override
+  public void handleFrame(int type, int methodId, long callId, ByteBuf body)
+      throws ProtocolException {
+    if (type != WireFormat.REQUEST || callId == WireFormat.CONNECTION_CALL_ID) {
+      throw new ProtocolException(
+          "expected a request frame, got type=%d callId=%d".formatted(type, callId));
+    }
+    RpcServer.Endpoint<?, ?> endpoint = server.findEndpoint(methodId);
+    if (endpoint == null) {
+      sendError(callId, ErrorCode.UNAVAILABLE, "this process does not serve methodId=" + methodId);
+    } else if (writer.isFull()) {
+      sendError(callId, ErrorCode.UNAVAILABLE, "the connection's response queue is full");
+    } else {
+      runHandler(endpoint, callId, body);
+    }
+  }
+
+  @Override
+  void handleProtocolError(String description) {
+    reject(ErrorCode.INVALID_ARGUMENT, description);
+  }
+
+  /**
+   * Sends a last error. The socket stays open until the peer closes it or a timeout passes, because
+   * a close with unread input resets the connection, which can discard the error.
+   */
+  void reject(ErrorCode code, String description) {
+    LOGGER.warn("Closing the connection from {}: {}", channel.remoteAddress(), description);
+    sendError(WireFormat.CONNECTION_CALL_ID, code, description);
+    discardInput();
+  }
+
+  @Override
+  void closeIfIdle() {
+    boolean isWaitingForHandler = runningCallCount > 0 && !isDiscardingInput();
+    idleSeconds = isWaitingForHandler ? 0 : idleSeconds + 1;
+    if (idleSeconds >= getIdleTimeoutSeconds()) {
+      closeChannel();
+    }
+  }
+
+  /** Stops reading requests from a peer that does not read its responses. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closeChannel();
+    server.removeConnection(this);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (!(failure instanceof IOException)) {
+      LOGGER.error("The connection from {} failed", channel.remoteAddress(), failure);
+    }
+    closeChannel();
+  }
+
+  private int getIdleTimeoutSeconds() {
+    if (isDiscardingInput()) {
+      return REJECTION_TIMEOUT_SECONDS;
+    }
+    return decoder.hasPreamble() ? IDLE_TIMEOUT_SECONDS : PREAMBLE_TIMEOUT_SECONDS;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The caller receives the failure.
+  private <Q, R> void runHandler(RpcServer.Endpoint<Q, R> endpoint, long callId, ByteBuf body) {
+    RpcMethod<Q, R> method = endpoint.method();
+    Q request;
+    try {
+      request = method.requestCodec().decode(body);
+    } catch (RuntimeException exception) {
+      sendError(
+          callId,
+          ErrorCode.INVALID_ARGUMENT,
+          "malformed %s request: %s".formatted(method.name(), exception.getMessage()));
+      return;
+    }
+    runningCallCount++;
+    try {
+      endpoint
+          .handler()
+          .apply(request)
+          .whenComplete((response, failure) -> finishCall(method, callId, response, failure));
+    } catch (RuntimeException | Error failure) {
+      finishCall(method, callId, null, failure);
+    }
+  }
+
+  private <R> void finishCall(
+      RpcMethod<?, R> method, long callId, @Nullable R response, @Nullable Throwable failure) {
+    if (!channel.eventLoop().inEventLoop()) {
+      channel.eventLoop().execute(() -> finishCall(method, callId, response, failure));
+      return;
+    }
+    runningCallCount--;
+    if (failure != null) {
+      sendFailure(method, callId, Futures.unwrap(failure));
+    } else if (writer.isFull()) {
+      sendError(callId, ErrorCode.OUTCOME_UNKNOWN, "the response was dropped: its queue is full");
+    } else if (!isDiscardingInput()) {
+      try {
+        writer.writeFrame(
+            WireFormat.RESPONSE, 0, callId, method.responseCodec(), requireNonNull(response));
+      } catch (RuntimeException | OutOfMemoryError encodingFailure) {
+        sendDefect(method, callId, encodingFailure);
+      }
+    }
+  }
+
+  private void sendFailure(RpcMethod<?, ?> method, long callId, Throwable failure) {
+    if (failure instanceof StoreException exception) {
+      // A relayed CONNECTION_REFUSED would tell the caller that this process is dead.
+      ErrorCode code =
+          exception.getCode() == ErrorCode.CONNECTION_REFUSED
+              ? ErrorCode.UNAVAILABLE
+              : exception.getCode();
+      sendError(callId, code, String.valueOf(exception.getMessage()));
+    } else {
+      sendDefect(method, callId, failure);
+    }
+  }
+
+  private void sendDefect(RpcMethod<?, ?> method, long callId, Throwable failure) {
+    LOGGER.error("The handler of {} failed", method.name(), failure);
+    sendError(callId, ErrorCode.INTERNAL, method.name() + " failed: " + failure);
+  }
+
+  private void sendError(long callId, ErrorCode code, String message) {
+    if (!isDiscardingInput()) {
+      String text = message.substring(0, Math.min(message.length(), MAX_ERROR_LENGTH));
+      writer.writeFrame(WireFormat.ERROR, code.getNumber(), callId, WireFormat.TEXT_CODEC, text);
+    }
+  }
+}

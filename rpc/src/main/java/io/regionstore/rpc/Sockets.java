@@ -1,0 +1,93 @@
+package io.regionstore.rpc;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+
+/** Creates Netty's event loop and its channels: epoll where it is available, and NIO elsewhere. */
+final class Sockets {
+  /** Tasks that keep submitting tasks yield to socket reads after this time. */
+  private static final long TASK_QUANTUM_MILLIS = 1;
+
+  /** A server stops reading a connection above the high mark, and resumes below the low mark. */
+  private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
+
+  private static final int MIN_READ_BYTES = 512;
+  private static final int FIRST_READ_BYTES = 4 << 10;
+  private static final int MAX_READ_BYTES = 512 << 10;
+
+  /** Bounds the time for which one busy connection delays the others. */
+  private static final int MAX_READS_PER_TURN = 4;
+
+  private final boolean usesEpoll = Epoll.isAvailable();
+  private final EventLoop loop;
+
+  Sockets(ThreadFactory threadFactory) {
+    loop =
+        new SingleThreadIoEventLoop(
+            null,
+            threadFactory,
+            usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_QUANTUM_MILLIS);
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  /** Returns an unconnected channel that is registered with the loop. Called on the loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, so connect fails.
+  Channel openChannel() {
+    Channel channel = usesEpoll ? new EpollSocketChannel() : new NioSocketChannel();
+    configureChannel(channel);
+    loop.register(channel);
+    return channel;
+  }
+
+  /** Binds {@code address}, and passes each accepted channel to {@code acceptor} on the loop. */
+  ChannelFuture bind(InetSocketAddress address, Consumer<Channel> acceptor) {
+    return new ServerBootstrap()
+        .group(loop)
+        .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                configureChannel(channel);
+                acceptor.accept(channel);
+              }
+            })
+        .bind(address);
+  }
+
+  private static void configureChannel(Channel channel) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel
+        .config()
+        .setWriteBufferWaterMark(WATER_MARK)
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, FIRST_READ_BYTES, MAX_READ_BYTES)
+                .maxMessagesPerRead(MAX_READS_PER_TURN));
+  }
+}
