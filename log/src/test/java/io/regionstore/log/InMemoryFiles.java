@@ -1,0 +1,206 @@
+package io.regionstore.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileService.FileSummary;
+import io.regionstore.fileservice.FileWriter;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Files with the contract of {@link FileService}, whose bytes and faults a test controls. */
+final class InMemoryFiles {
+  private static final Duration LATENCY = Duration.ofNanos(300_000);
+
+  /** One file. Tests may change any field. */
+  static final class StoredFile {
+    long creatorId;
+    byte[] bytes = new byte[0];
+    boolean isFenced;
+    boolean isSealed;
+    boolean isStalled;
+    boolean shouldReplace;
+
+    /** Whether the next append stores a random prefix of its bytes and fails. */
+    boolean tearsNextAppend;
+  }
+
+  final NavigableMap<Long, StoredFile> filesById = new TreeMap<>();
+  int failingReadCount;
+  int appendCount;
+  int barrierCount;
+  long readBytes;
+  private long lastFileId;
+
+  FileService createClient(Environment environment) {
+    return new Client(environment);
+  }
+
+  private StoredFile getFile(long fileId) {
+    StoredFile file = filesById.get(fileId);
+    if (file == null) {
+      throw new StoreException(ErrorCode.NOT_FOUND, "fileId=" + fileId);
+    }
+    return file;
+  }
+
+  private final class Client implements FileService {
+    private final Environment environment;
+
+    Client(Environment environment) {
+      this.environment = environment;
+    }
+
+    /** Runs {@code operation} between two delays, so that other processes can interleave. */
+    <T> CompletableFuture<T> callRemotely(Supplier<T> operation) {
+      EventLoop loop = environment.getEventLoop();
+      return Futures.sleep(loop, LATENCY)
+          .thenApply(_ -> operation.get())
+          .thenCompose(result -> Futures.sleep(loop, LATENCY).thenApply(_ -> result));
+    }
+
+    @Override
+    public CompletableFuture<FileWriter> createFile(FileKind kind, long creatorId) {
+      return callRemotely(
+          () -> {
+            var file = new StoredFile();
+            file.creatorId = creatorId;
+            filesById.put(++lastFileId, file);
+            return new Writer(this, lastFileId, file);
+          });
+    }
+
+    @Override
+    public CompletableFuture<byte[]> read(long fileId, long offset, int length) {
+      return callRemotely(
+          () -> {
+            if (failingReadCount > 0) {
+              failingReadCount--;
+              throw new StoreException(ErrorCode.OUTCOME_UNKNOWN, "the read timed out");
+            }
+            StoredFile file = getFile(fileId);
+            assertThat(file.isSealed).isTrue();
+            assertThat(offset + length).isLessThanOrEqualTo(file.bytes.length);
+            readBytes += length;
+            return Arrays.copyOfRange(file.bytes, (int) offset, (int) offset + length);
+          });
+    }
+
+    @Override
+    public CompletableFuture<Long> fenceAndSeal(long fileId) {
+      Duration delay = Duration.ofNanos(environment.getRandom().nextLong(3_000_000));
+      return Futures.sleep(environment.getEventLoop(), delay)
+          .thenApply(
+              _ -> {
+                StoredFile file = getFile(fileId);
+                file.isFenced = true;
+                file.isSealed = true;
+                return (long) file.bytes.length;
+              });
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteFile(long fileId) {
+      return callRemotely(() -> Optional.ofNullable(filesById.remove(fileId)))
+          .thenAccept(removed -> removed.ifPresent(file -> file.isFenced = true));
+    }
+
+    @Override
+    public CompletableFuture<List<FileSummary>> listFiles() {
+      return callRemotely(
+          () ->
+              filesById.keySet().stream()
+                  .map(
+                      id ->
+                          new FileSummary(
+                              id,
+                              FileKind.LOG_SEGMENT,
+                              getFile(id).creatorId,
+                              getFile(id).isSealed))
+                  .toList());
+    }
+  }
+
+  private final class Writer implements FileWriter {
+    private final Client client;
+    private final long fileId;
+    private final StoredFile file;
+    private boolean hasFailed;
+
+    Writer(Client client, long fileId, StoredFile file) {
+      this.client = client;
+      this.fileId = fileId;
+      this.file = file;
+    }
+
+    private CompletableFuture<Void> callReplicas(Runnable operation) {
+      if (file.isStalled) {
+        return new CompletableFuture<>();
+      }
+      return client
+          .callRemotely(
+              () -> {
+                if (file.isFenced || hasFailed) {
+                  throw new StoreException(ErrorCode.FENCED, "fileId=" + fileId);
+                }
+                operation.run();
+                return true;
+              })
+          .thenRun(() -> {});
+    }
+
+    @Override
+    public long getFileId() {
+      return fileId;
+    }
+
+    @Override
+    public CompletableFuture<Void> append(byte[] bytes, int offset, int length) {
+      appendCount++;
+      byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+      return callReplicas(
+          () -> {
+            hasFailed = file.tearsNextAppend;
+            int storedBytes =
+                hasFailed ? client.environment.getRandom().nextInt(length + 1) : length;
+            int endOffset = file.bytes.length;
+            file.bytes = Arrays.copyOf(file.bytes, endOffset + storedBytes);
+            System.arraycopy(copy, 0, file.bytes, endOffset, storedBytes);
+            if (hasFailed) {
+              throw new StoreException(ErrorCode.OUTCOME_UNKNOWN, "the append timed out");
+            }
+          });
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmNotFenced() {
+      barrierCount++;
+      return callReplicas(() -> {});
+    }
+
+    @Override
+    public boolean shouldReplace() {
+      return file.shouldReplace;
+    }
+
+    @Override
+    public CompletableFuture<Void> seal() {
+      return callReplicas(() -> file.isSealed = true);
+    }
+
+    @Override
+    public void abandon() {}
+  }
+}
