@@ -1,0 +1,60 @@
+package io.regionstore.bench;
+
+import io.regionstore.client.ClientOptions;
+import io.regionstore.commandsupport.ClientArguments;
+import io.regionstore.commandsupport.OutputArguments;
+import io.regionstore.workload.Benchmark;
+import io.regionstore.workload.FleetBenchmark;
+import io.regionstore.workload.FleetOptions;
+import io.regionstore.workload.Report;
+import io.regionstore.workload.StoreDriver;
+import io.regionstore.workload.WorkloadBenchmark;
+import io.regionstore.workload.WorkloadOptions;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+/**
+ * {@code regionstore bench}: benchmarks of a running cluster. A wrong answer gives exit status 1.
+ */
+@Command(
+    name = "bench",
+    description = "Measure a running cluster, checking every answer.",
+    footer = "%nExample:%n  regionstore bench fleet --rate 20000 --vehicles 40000 --duration 30s")
+public final class BenchCommand {
+  @Command(
+      name = "fleet",
+      description =
+          "Ingest vehicle readings at a fixed rate while dashboards read them and regions split, then audit every row.",
+      footer = "%nExample:%n  regionstore bench fleet --rate 80000 --duration 3m --format json")
+  int runFleet(
+      @Mixin FleetOptions options, @Mixin ClientArguments cluster, @Mixin OutputArguments output)
+      throws InterruptedException {
+    return runBenchmark(
+        cluster, output, driver -> new FleetBenchmark(driver, options, output::printProgress));
+  }
+
+  @Command(
+      name = "workload",
+      description = "Run a named workload in a closed loop, then audit every row.",
+      footer = "%nExample:%n  regionstore bench workload ycsb-a --records 100000 --duration 20s")
+  int runWorkload(
+      @Mixin WorkloadOptions options, @Mixin ClientArguments cluster, @Mixin OutputArguments output)
+      throws InterruptedException {
+    return runBenchmark(
+        cluster, output, driver -> new WorkloadBenchmark(driver, options, output::printProgress));
+  }
+
+  private static int runBenchmark(
+      ClientArguments cluster,
+      OutputArguments output,
+      Function<StoreDriver, Benchmark> benchmarkFactory)
+      throws InterruptedException {
+    try (var driver = new RegionStoreDriver(ClientOptions.forSeeds(cluster.getSeeds()))) {
+      Report report = benchmarkFactory.apply(driver).run();
+      output.printResult(report.getFields(), report::formatTable);
+      return report.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+}

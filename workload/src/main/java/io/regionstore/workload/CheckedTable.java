@@ -1,0 +1,104 @@
+package io.regionstore.workload;
+
+import io.regionstore.workload.ReadCheck.Query;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/** Records writes in the ledger and checks reads against it. Thread-safe. */
+final class CheckedTable {
+  /** Bounds the ledger, in which each row of unknown outcome stays for the rest of the run. */
+  private static final long MAX_UNKNOWN_ROW_COUNT = 2_000_000;
+
+  private final Ledger ledger;
+  private final RowFormat format;
+  private final Violations violations = new Violations();
+  private final LongAdder unknownRowCount = new LongAdder();
+
+  CheckedTable(int seriesCount, RowFormat format) {
+    this.ledger = new Ledger(seriesCount);
+    this.format = format;
+  }
+
+  Ledger getLedger() {
+    return ledger;
+  }
+
+  RowFormat getFormat() {
+    return format;
+  }
+
+  Violations getViolations() {
+    return violations;
+  }
+
+  long getUnknownRowCount() {
+    return unknownRowCount.sum();
+  }
+
+  /** Writes the rows at {@code positions}, which are pending or already acknowledged. */
+  CompletableFuture<Reply> writeRows(TableConnection connection, long... positions) {
+    if (getUnknownRowCount() > MAX_UNKNOWN_ROW_COUNT) {
+      throw new IllegalStateException(
+          "the writes of more than %d rows have failed".formatted(MAX_UNKNOWN_ROW_COUNT));
+    }
+    List<Row> rows = new ArrayList<>(positions.length);
+    for (long position : positions) {
+      rows.add(format.createRow(position));
+    }
+    return connection
+        .putRows(rows)
+        .handle(
+            (result, error) -> {
+              if (error != null) {
+                unknownRowCount.add(positions.length);
+                throw error instanceof CompletionException wrapped
+                    ? wrapped
+                    : new CompletionException(error);
+              }
+              for (long position : positions) {
+                ledger.acknowledge(position);
+              }
+              return new Reply(positions.length, null);
+            });
+  }
+
+  /** Starts {@code read}, which must execute {@code query}, and attaches its check. */
+  CompletableFuture<Reply> readRows(Query query, Supplier<CompletableFuture<List<Row>>> read) {
+    ReadCheck check = new ReadCheck(ledger, format, query);
+    return read.get()
+        .thenApply(rows -> new Reply(rows.size(), () -> check.verifyRows(rows, violations)));
+  }
+
+  CompletableFuture<Reply> scanRows(TableConnection connection, Query query) {
+    return readRows(query, () -> startScan(connection, query));
+  }
+
+  /** Reads and checks all pages of {@code range}, blocking, and returns the row count. */
+  long auditRange(TableConnection connection, Query range) {
+    long rowCount = 0;
+    for (Query page = range; page.start() < page.end(); ) {
+      ReadCheck check = new ReadCheck(ledger, format, page);
+      List<Row> rows = startScan(connection, page).join();
+      rowCount += rows.size();
+      if (!check.verifyRows(rows, violations) || rows.size() < page.limit()) {
+        break;
+      }
+      page = page.resumeAfter(format.decodeKey(rows.get(rows.size() - 1).key()));
+    }
+    return rowCount;
+  }
+
+  /** The outermost bounds are left open, so that a row outside all series is found. */
+  private CompletableFuture<List<Row>> startScan(TableConnection connection, Query query) {
+    boolean reachesTableEnd = query.end() == Positions.pack(ledger.getSeriesCount(), 0);
+    return connection.scanRows(
+        query.start() == 0 ? new byte[0] : format.encodeKey(query.start()),
+        reachesTableEnd ? new byte[0] : format.encodeKey(query.end()),
+        query.isReverse(),
+        query.limit());
+  }
+}

@@ -1,0 +1,156 @@
+package io.regionstore.workload;
+
+import java.util.Arrays;
+
+/**
+ * Records which positions have been sent and acknowledged. Thread-safe.
+ *
+ * <p>Each series allocates consecutive sequence numbers. The ledger stores the next number and the
+ * exceptions: positions that are withheld (allocated but not sent) or pending (in flight, or of
+ * unknown outcome). Every other allocated position is acknowledged, so memory does not grow with
+ * the row count. State is in primitive arrays, which keeps the collector's pauses out of the
+ * measured latencies.
+ */
+final class Ledger {
+  private static final int STRIPE_COUNT = 4096;
+  private static final int[] NO_SEQUENCES = {};
+
+  /** The state of one series at one instant. */
+  record Snapshot(int nextSequence, int[] pendingSequences, int[] withheldSequences) {
+    boolean isSent(int sequence) {
+      return sequence < nextSequence
+          && countInRange(withheldSequences, sequence, sequence + 1) == 0;
+    }
+
+    boolean isAcknowledged(int sequence) {
+      return countAcknowledged(sequence, sequence + 1) == 1;
+    }
+
+    /** Counts the acknowledged sequence numbers in {@code [start, end)}. */
+    int countAcknowledged(int start, int end) {
+      return Math.max(0, Math.min(end, nextSequence) - start)
+          - countInRange(pendingSequences, start, end)
+          - countInRange(withheldSequences, start, end);
+    }
+
+    private static int countInRange(int[] sequences, int start, int end) {
+      int count = 0;
+      for (int sequence : sequences) {
+        count += sequence >= start && sequence < end ? 1 : 0;
+      }
+      return count;
+    }
+  }
+
+  /** The series with one remainder modulo {@code STRIPE_COUNT}. Guarded by its own monitor. */
+  private static final class Stripe {
+    final int[] nextSequences;
+    final PositionSet pendingPositions = new PositionSet();
+    final PositionSet withheldPositions = new PositionSet();
+
+    Stripe(int seriesCount) {
+      nextSequences = new int[seriesCount];
+    }
+
+    long allocatePosition(int series) {
+      return Positions.pack(series, nextSequences[series / STRIPE_COUNT]++);
+    }
+  }
+
+  /** A small unordered set. */
+  private static final class PositionSet {
+    private long[] positions = new long[4];
+    private int size;
+
+    void add(long position) {
+      if (size == positions.length) {
+        positions = Arrays.copyOf(positions, 2 * size);
+      }
+      positions[size++] = position;
+    }
+
+    boolean remove(long position) {
+      for (int index = 0; index < size; index++) {
+        if (positions[index] == position) {
+          positions[index] = positions[--size];
+          return true;
+        }
+      }
+      return false;
+    }
+
+    int[] listSequences(int series) {
+      int count = 0;
+      for (int index = 0; index < size; index++) {
+        count += Positions.getSeries(positions[index]) == series ? 1 : 0;
+      }
+      int[] sequences = count == 0 ? NO_SEQUENCES : new int[count];
+      for (int index = 0; count > 0; index++) {
+        if (Positions.getSeries(positions[index]) == series) {
+          sequences[--count] = Positions.getSequence(positions[index]);
+        }
+      }
+      return sequences;
+    }
+  }
+
+  private final int seriesCount;
+  private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
+
+  Ledger(int seriesCount) {
+    this.seriesCount = seriesCount;
+    Arrays.setAll(stripes, index -> new Stripe(seriesCount / STRIPE_COUNT + 1));
+  }
+
+  int getSeriesCount() {
+    return seriesCount;
+  }
+
+  /** Allocates the next position of {@code series}, which the caller is about to send. */
+  long allocatePending(int series) {
+    Stripe stripe = stripes[series % STRIPE_COUNT];
+    synchronized (stripe) {
+      long position = stripe.allocatePosition(series);
+      stripe.pendingPositions.add(position);
+      return position;
+    }
+  }
+
+  /** Allocates the next position of {@code series}, which must be absent until it is released. */
+  long allocateWithheld(int series) {
+    Stripe stripe = stripes[series % STRIPE_COUNT];
+    synchronized (stripe) {
+      long position = stripe.allocatePosition(series);
+      stripe.withheldPositions.add(position);
+      return position;
+    }
+  }
+
+  /** Makes {@code position} pending if it is withheld. */
+  void releaseWithheld(long position) {
+    Stripe stripe = stripes[Positions.getSeries(position) % STRIPE_COUNT];
+    synchronized (stripe) {
+      if (stripe.withheldPositions.remove(position)) {
+        stripe.pendingPositions.add(position);
+      }
+    }
+  }
+
+  /** Records an acknowledgement. Idempotent. */
+  void acknowledge(long position) {
+    Stripe stripe = stripes[Positions.getSeries(position) % STRIPE_COUNT];
+    synchronized (stripe) {
+      stripe.pendingPositions.remove(position);
+    }
+  }
+
+  Snapshot takeSnapshot(int series) {
+    Stripe stripe = stripes[series % STRIPE_COUNT];
+    synchronized (stripe) {
+      return new Snapshot(
+          stripe.nextSequences[series / STRIPE_COUNT],
+          stripe.pendingPositions.listSequences(series),
+          stripe.withheldPositions.listSequences(series));
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package io.regionstore.workload;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a successful operation.
+ *
+ * @param verification checks the answer; too slow for an I/O thread
+ */
+record Reply(int rowCount, @Nullable Runnable verification) {}

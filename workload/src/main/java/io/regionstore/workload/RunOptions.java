@@ -1,0 +1,108 @@
+package io.regionstore.workload;
+
+import io.regionstore.runtime.Units;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The picocli options that all benchmarks share. */
+public class RunOptions {
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      converter = PositiveDurationConverter.class,
+      description = "Length of the measurement. Default: 60s.")
+  Duration duration = Duration.ofSeconds(60);
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "Load before the measurement; checked, but not timed. Default: 10s.")
+  Duration warmup = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seed of all keys and values. Default: 1.")
+  long seed = 1;
+
+  @Option(
+      names = "--table",
+      paramLabel = "NAME",
+      description =
+          "Table to create. One left by an earlier benchmark is replaced. Default: bench.")
+  String tableName = "bench";
+
+  @Option(
+      names = "--keep-table",
+      description = "Do not drop the table. It is always kept after a violation.")
+  boolean keepsTable;
+
+  @Option(
+      names = "--max-region-size",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description =
+          "Size at which a region splits, such as 64MiB. Default: chosen from the rate and the duration for fleet, and otherwise the default of the store.")
+  long maxRegionSizeBytes;
+
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      converter = CountConverter.class,
+      description = "Clients, each with one sending thread. Default: one per 3 cores, at most 6.")
+  int clientCount = Math.max(1, Math.min(6, Runtime.getRuntime().availableProcessors() / 3));
+
+  @Option(
+      names = "--server-pids",
+      paramLabel = "PID",
+      split = ",",
+      description = "Server processes on this machine whose CPU time per row is reported.")
+  List<Long> serverPids = List.of();
+
+  RunOptions() {}
+
+  private static <T> T convertText(String text, Function<String, T> parser) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException exception) {
+      throw new TypeConversionException(exception.getMessage());
+    }
+  }
+
+  static final class CountConverter implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return convertText(text, Units::parseCount);
+    }
+  }
+
+  static final class SizeConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return convertText(text, Units::parseSize);
+    }
+  }
+
+  static final class DurationConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      return convertText(text, Units::parseDuration);
+    }
+  }
+
+  static final class PositiveDurationConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      Duration duration = convertText(text, Units::parseDuration);
+      if (duration.isZero()) {
+        throw new TypeConversionException("expected a positive duration, got '" + text + "'");
+      }
+      return duration;
+    }
+  }
+}
