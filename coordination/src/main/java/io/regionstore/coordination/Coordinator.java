@@ -1,0 +1,76 @@
+package io.regionstore.coordination;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Settings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One member of the embedded ZooKeeper ensemble.
+ *
+ * <p>It uses four consecutive ports on its own host address: the client port, then ZooKeeper's
+ * quorum and election ports, then the port on which the caller makes {@code transport} listen.
+ *
+ * <p>{@link #start} does not wait for the other members. A new ensemble forms when all of them have
+ * started, and after that any majority serves. See {@link DiskGuard} for when a member may vote.
+ */
+public final class Coordinator implements Service {
+  private final Settings settings;
+  private final Address clientAddress;
+  private final Path dataDirectory;
+  private final Environment environment;
+  private final Transport transport;
+  private CompletableFuture<DiskGuard> guard =
+      Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has not started");
+
+  public Coordinator(
+      Settings settings,
+      Address clientAddress,
+      Path dataDirectory,
+      Environment environment,
+      Transport transport) {
+    this.settings = settings;
+    this.clientAddress = clientAddress;
+    this.dataDirectory = dataDirectory;
+    this.environment = environment;
+    this.transport = transport;
+  }
+
+  @Override
+  public CompletableFuture<Void> start() {
+    guard = Futures.invoke(this::createGuard);
+    return guard.thenAccept(DiskGuard::start);
+  }
+
+  @Override
+  public CompletableFuture<Void> stop() {
+    // A coordinator that failed to start has nothing to stop.
+    return guard
+        .thenApply(Optional::of)
+        .exceptionally(_ -> Optional.empty())
+        .thenCompose(started -> started.map(DiskGuard::stop).orElseGet(Futures::completedVoid));
+  }
+
+  private CompletableFuture<DiskGuard> createGuard() {
+    var ensemble = Ensemble.create(settings.get(CoordinatorSettings.COORDINATORS), clientAddress);
+    var zooKeeper = new EmbeddedZooKeeper(settings, ensemble, dataDirectory);
+    Duration absentMemberTimeout = settings.get(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT);
+    return DurableFiles.supplyOnDisk(
+            environment,
+            () -> {
+              zooKeeper.checkPorts();
+              return GenerationFile.open(environment, dataDirectory, ensemble);
+            })
+        .thenApply(
+            generations ->
+                new DiskGuard(
+                    environment, transport, ensemble, zooKeeper, generations, absentMemberTimeout));
+  }
+}

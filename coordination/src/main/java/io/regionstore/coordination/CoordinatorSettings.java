@@ -1,0 +1,42 @@
+package io.regionstore.coordination;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the coordinators, and how other roles find them. */
+public final class CoordinatorSettings {
+  public static final Setting<List<Address>> COORDINATORS =
+      new Setting<>(
+          "coordinators",
+          "",
+          "The client addresses of the 3 or 5 coordinators, as HOST:PORT,... in the same order on"
+              + " every process. Each coordinator also uses the three ports after its own.",
+          Address::parseList);
+
+  public static final Setting<Duration> FAILURE_TIMEOUT =
+      Setting.ofDuration(
+          "coordinator.failure-timeout",
+          "1s",
+          "The silence after which a leader and a follower give each other up. It must exceed the"
+              + " slowest fsync.");
+
+  public static final Setting<Duration> JOIN_TIMEOUT =
+      Setting.ofDuration(
+          "coordinator.join-timeout",
+          "10s",
+          "The time that a follower has to connect to a new leader and copy its data.");
+
+  public static final Setting<Duration> ABSENT_MEMBER_TIMEOUT =
+      Setting.ofDuration(
+          "coordinator.absent-member-timeout",
+          "15s",
+          "How long a restarted coordinator waits for a member that might know its disk to be old."
+              + " After that, the absent member counts as the ensemble's one lost disk.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(COORDINATORS, FAILURE_TIMEOUT, JOIN_TIMEOUT, ABSENT_MEMBER_TIMEOUT);
+
+  private CoordinatorSettings() {}
+}

@@ -1,0 +1,200 @@
+package io.regionstore.coordination;
+
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One ZooKeeper member in this process, and its data in the directory {@code zookeeper}.
+ *
+ * <p>Without a snapshot, the member starts at zxid -1: it takes no part in an election, and joins a
+ * leader that the others have elected. Every method but {@link #isServing} blocks.
+ */
+final class EmbeddedZooKeeper {
+  /** ZooKeeper reads these options only from system properties. */
+  private static final Map<String, String> SYSTEM_PROPERTIES =
+      Map.of(
+          "zookeeper.db.autocreate", "false",
+          "zookeeper.forceSync", "yes",
+          "zookeeper.admin.enableServer", "false",
+          "zookeeper.preAllocSize", "8192", // KiB
+          "zookeeper.cnxTimeout", "1000",
+          "zookeeper.fastleader.maxNotificationInterval", "400",
+          "zookeeper.leader.maxTimeToWaitForEpoch", "1000",
+          "zookeeper.nio.numSelectorThreads", "1",
+          "zookeeper.nio.numWorkerThreads", "2",
+          "zookeeper.commitProcessor.numWorkerThreads", "2");
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
+  private static final int TICK_MILLIS = 100;
+  private static final int FAST_LEADER_ELECTION = 3;
+  private static final int MAX_SESSION_TIMEOUT_MILLIS = 60_000;
+  private static final int UNLIMITED_CONNECTIONS = 0;
+  private static final int LISTEN_BACKLOG = 1024;
+  private static final int RETAINED_SNAPSHOT_COUNT = 5;
+
+  private final Ensemble ensemble;
+  private final Path directory;
+  private final int failureTicks;
+  private final int joinTicks;
+  private volatile @Nullable QuorumPeer peer;
+
+  EmbeddedZooKeeper(Settings settings, Ensemble ensemble, Path dataDirectory) {
+    this.ensemble = ensemble;
+    this.directory = dataDirectory.resolve("zookeeper");
+    this.failureTicks = convertToTicks(settings.get(CoordinatorSettings.FAILURE_TIMEOUT));
+    this.joinTicks = convertToTicks(settings.get(CoordinatorSettings.JOIN_TIMEOUT));
+    SYSTEM_PROPERTIES.forEach(System::setProperty);
+    ZooKeeperLogging.applyDefaultLevel();
+  }
+
+  /** Returns whether this member leads or follows in an established quorum. */
+  boolean isServing() {
+    QuorumPeer currentPeer = peer;
+    return currentPeer != null && currentPeer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+  }
+
+  /** Fails now for a port that ZooKeeper would bind only later, such as when it first leads. */
+  void checkPorts() {
+    int index = ensemble.ownIndex();
+    for (Address address :
+        List.of(
+            ensemble.members().get(index),
+            ensemble.getQuorumAddress(index),
+            ensemble.getElectionAddress(index))) {
+      try (var socket = new ServerSocket()) {
+        socket.setReuseAddress(true);
+        socket.bind(resolveAddress(address));
+      } catch (IOException exception) {
+        throw new StoreException(
+            ErrorCode.UNAVAILABLE, "cannot listen on " + address + ": " + exception.getMessage());
+      }
+    }
+  }
+
+  /**
+   * Lets a new member vote, by writing an empty snapshot unless it has one. ZooKeeper's own {@code
+   * initialize} file is deleted before that snapshot is durable, so a crash could undo it.
+   */
+  synchronized void initializeData() throws IOException {
+    FileTxnSnapLog files = openFiles();
+    try {
+      if (files.findNValidSnapshots(1).isEmpty()) {
+        files.save(new DataTree(), new ConcurrentHashMap<>(), /* syncSnap= */ true);
+      }
+      DurableFiles.syncDirectory(files.getSnapDir().toPath());
+      DurableFiles.syncDirectory(directory);
+    } finally {
+      files.close();
+    }
+  }
+
+  /**
+   * Renames the data to {@code zookeeper.old}, so that the member cannot vote until it has joined.
+   */
+  synchronized void retireData() throws IOException {
+    Path oldDirectory = directory.resolveSibling("zookeeper.old");
+    if (Files.exists(directory)) {
+      if (Files.exists(oldDirectory)) {
+        PathUtils.deleteDirectory(oldDirectory);
+      }
+      Files.move(directory, oldDirectory);
+    }
+    DurableFiles.syncDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
+  }
+
+  /** Starts the member. Returns false if its data cannot be loaded. */
+  synchronized boolean start() throws IOException {
+    QuorumPeer newPeer = createPeer();
+    try {
+      newPeer.start();
+      peer = newPeer;
+      return true;
+    } catch (RuntimeException exception) {
+      LOGGER.error("Cannot load the ZooKeeper data in {}", directory, exception);
+      newPeer.shutdown();
+      return false;
+    }
+  }
+
+  synchronized void stop() {
+    QuorumPeer currentPeer = peer;
+    peer = null;
+    if (currentPeer != null) {
+      currentPeer.shutdown();
+    }
+  }
+
+  /** Deletes old snapshots, and the transaction logs that only they need. */
+  synchronized void purgeSnapshots() throws IOException {
+    PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
+  }
+
+  private QuorumPeer createPeer() throws IOException {
+    var serversById = new HashMap<Long, QuorumServer>();
+    for (int index = 0; index < ensemble.getMemberCount(); index++) {
+      long serverId = index + 1L;
+      serversById.put(
+          serverId,
+          new QuorumServer(
+              serverId,
+              resolveAddress(ensemble.getQuorumAddress(index)),
+              resolveAddress(ensemble.getElectionAddress(index))));
+    }
+    var newPeer = new QuorumPeer();
+    newPeer.setMyid(ensemble.ownIndex() + 1L);
+    newPeer.setTxnFactory(openFiles());
+    newPeer.setZKDatabase(new ZKDatabase(newPeer.getTxnFactory()));
+    newPeer.setQuorumVerifier(new QuorumMaj(serversById), /* writeToDisk= */ false);
+    newPeer.initConfigInZKDatabase();
+    newPeer.setElectionType(FAST_LEADER_ELECTION);
+    newPeer.setTickTime(TICK_MILLIS);
+    newPeer.setSyncLimit(failureTicks);
+    newPeer.setInitLimit(joinTicks);
+    newPeer.setConnectToLearnerMasterLimit(failureTicks);
+    newPeer.setMaxSessionTimeout(MAX_SESSION_TIMEOUT_MILLIS);
+    newPeer.setCnxnFactory(
+        ServerCnxnFactory.createFactory(
+            resolveAddress(ensemble.members().get(ensemble.ownIndex())),
+            UNLIMITED_CONNECTIONS,
+            LISTEN_BACKLOG));
+    return newPeer;
+  }
+
+  private FileTxnSnapLog openFiles() throws IOException {
+    return new FileTxnSnapLog(directory.toFile(), directory.toFile());
+  }
+
+  private static InetSocketAddress resolveAddress(Address address) {
+    return new InetSocketAddress(address.host(), address.port());
+  }
+
+  private static int convertToTicks(Duration duration) {
+    return Math.clamp(duration.toMillis() / TICK_MILLIS, 2, Integer.MAX_VALUE / TICK_MILLIS);
+  }
+}

@@ -1,0 +1,72 @@
+package io.regionstore.coordination;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The coordinators' client addresses, and the index of this process among them. */
+record Ensemble(List<Address> members, int ownIndex) {
+  private static final int QUORUM_PORT_OFFSET = 1;
+  private static final int ELECTION_PORT_OFFSET = 2;
+  private static final int TRANSPORT_PORT_OFFSET = 3;
+  private static final int MAX_PORT = 65_535;
+
+  /** Throws {@code INVALID_ARGUMENT} unless {@code members} is valid and has {@code ownAddress}. */
+  static Ensemble create(List<Address> members, Address ownAddress) {
+    var ensemble = new Ensemble(members, members.indexOf(ownAddress));
+    ensemble.checkCondition(
+        members.size() == 3 || members.size() == 5, "expected 3 or 5 addresses");
+    ensemble.checkCondition(
+        members.contains(ownAddress), "expected it to list this coordinator, " + ownAddress);
+    var usedAddresses = new HashSet<Address>();
+    for (int index = 0; index < members.size(); index++) {
+      for (int offset = 0; offset <= TRANSPORT_PORT_OFFSET; offset++) {
+        Address address = ensemble.getAddress(index, offset);
+        ensemble.checkCondition(
+            address.port() <= MAX_PORT && usedAddresses.add(address),
+            "each coordinator needs four consecutive ports, and " + address + " is not available");
+      }
+    }
+    return ensemble;
+  }
+
+  int getMemberCount() {
+    return members.size();
+  }
+
+  /** Returns how many peers form a majority together with this member. */
+  int getQuorumPeerCount() {
+    return members.size() / 2;
+  }
+
+  Address getQuorumAddress(int index) {
+    return getAddress(index, QUORUM_PORT_OFFSET);
+  }
+
+  Address getElectionAddress(int index) {
+    return getAddress(index, ELECTION_PORT_OFFSET);
+  }
+
+  Address getTransportAddress(int index) {
+    return getAddress(index, TRANSPORT_PORT_OFFSET);
+  }
+
+  String formatMembers() {
+    return members.stream().map(Address::toString).collect(Collectors.joining(","));
+  }
+
+  private Address getAddress(int index, int portOffset) {
+    return new Address(members.get(index).host(), members.get(index).port() + portOffset);
+  }
+
+  private void checkCondition(boolean condition, String expectation) {
+    if (!condition) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "invalid setting coordinators=" + formatMembers() + ": " + expectation);
+    }
+  }
+}

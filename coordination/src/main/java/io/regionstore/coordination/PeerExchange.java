@@ -1,0 +1,139 @@
+package io.regionstore.coordination;
+
+import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
+import io.regionstore.rpc.Lane;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges known generations with the other coordinators, and remembers their answers. Each side
+ * stores what it learns before it acts on it or answers. Confined to the event loop.
+ */
+final class PeerExchange {
+  static final RpcMethod<MemberStatus, MemberStatus> EXCHANGE_STATUS =
+      RpcMethod.ofProtobuf(
+          400, "ExchangeStatus", Lane.CONTROL, MemberStatus.parser(), MemberStatus.parser());
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final class Peer {
+    final int index;
+    boolean isCallPending;
+
+    /** The last answer since this process started. */
+    @Nullable MemberStatus status;
+
+    /** Why the last call failed, or null if it succeeded. */
+    @Nullable String error = "no answer yet";
+
+    Peer(int index) {
+      this.index = index;
+    }
+  }
+
+  private final Ensemble ensemble;
+  private final Transport transport;
+  private final GenerationFile generations;
+  private final BooleanSupplier isServing;
+  private final List<Peer> peers;
+  private boolean isClosed;
+
+  PeerExchange(
+      Ensemble ensemble,
+      Transport transport,
+      GenerationFile generations,
+      BooleanSupplier isServing) {
+    this.ensemble = ensemble;
+    this.transport = transport;
+    this.generations = generations;
+    this.isServing = isServing;
+    this.peers =
+        IntStream.range(0, ensemble.getMemberCount())
+            .filter(index -> index != ensemble.ownIndex())
+            .mapToObj(Peer::new)
+            .toList();
+    transport.serve(EXCHANGE_STATUS, status -> storeStatus(status).thenApply(_ -> buildStatus()));
+  }
+
+  /** Calls every peer that has no call pending. */
+  void callPeers() {
+    peers.stream().filter(peer -> !peer.isCallPending).forEach(this::callPeer);
+  }
+
+  /** Stops writing to the disk. */
+  CompletableFuture<Void> close() {
+    isClosed = true;
+    return generations.awaitUpdates();
+  }
+
+  int countAnsweredPeers() {
+    return countPeers(_ -> true);
+  }
+
+  /** Counts the peers that have stored this disk's generation. */
+  int countInformedPeers() {
+    return countPeers(
+        status ->
+            status.getKnownGenerations(ensemble.ownIndex()) >= generations.getDiskGeneration());
+  }
+
+  /** Returns whether the last call to some peer found it in an established quorum. */
+  boolean isQuorumServing() {
+    return peers.stream()
+        .anyMatch(peer -> peer.error == null && peer.status != null && peer.status.getIsServing());
+  }
+
+  List<String> listErrors() {
+    return peers.stream().map(peer -> peer.error).filter(Objects::nonNull).toList();
+  }
+
+  private int countPeers(Predicate<MemberStatus> condition) {
+    return (int)
+        peers.stream().filter(peer -> peer.status != null && condition.test(peer.status)).count();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // peer.error receives the failure.
+  private void callPeer(Peer peer) {
+    peer.isCallPending = true;
+    transport
+        .call(
+            ensemble.getTransportAddress(peer.index), EXCHANGE_STATUS, buildStatus(), CALL_TIMEOUT)
+        .thenCompose(status -> storeStatus(status).thenRun(() -> peer.status = status))
+        .whenComplete(
+            (_, failure) -> {
+              peer.isCallPending = false;
+              peer.error = failure == null ? null : Futures.unwrap(failure).toString();
+            });
+  }
+
+  private CompletableFuture<Void> storeStatus(MemberStatus status) {
+    if (isClosed) {
+      return Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has stopped");
+    }
+    if (!status.getCoordinators().equals(ensemble.formatMembers())) {
+      return Futures.fail(
+          ErrorCode.INVALID_ARGUMENT,
+          "the members disagree: coordinators=%s and coordinators=%s"
+              .formatted(status.getCoordinators(), ensemble.formatMembers()));
+    }
+    return generations.mergeGenerations(status.getKnownGenerationsList());
+  }
+
+  private MemberStatus buildStatus() {
+    return MemberStatus.newBuilder()
+        .setCoordinators(ensemble.formatMembers())
+        .addAllKnownGenerations(generations.getKnownGenerations())
+        .setIsServing(isServing.getAsBoolean())
+        .build();
+  }
+}

@@ -1,0 +1,243 @@
+package io.regionstore.coordination;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.coordination.ZooKeeperSession.Reply;
+import io.regionstore.coordination.ZooKeeperSession.Request;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.common.PathUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link CoordinationStore} on a ZooKeeper ensemble.
+ *
+ * <p>ZooKeeper's writes, failed ones included, are ordered by a quorum. Its reads are local, and
+ * {@code sync()} is answered by a leader alone, even a deposed one. So each read here follows a
+ * <b>barrier</b>: an empty transaction that a quorum commits, and that the session's member has
+ * applied before it answers. The reads of one turn of the event loop share a barrier.
+ *
+ * <p>A read is retried on other members. A write is retried only if it was never sent.
+ */
+public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
+  /** Path and value together. A member drops a connection whose request reaches 1 MiB. */
+  static final int MAX_RECORD_BYTES = 1_000_000;
+
+  /** No attempt of a call starts later than this. */
+  private static final Duration RETRY_WINDOW = Duration.ofSeconds(5);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperStore.class);
+  private static final byte[] EMPTY_VALUE = {};
+  private static final Request<Void> BARRIER =
+      (client, callback) ->
+          client.multi(
+              List.of(Op.check("/", ANY_VERSION)),
+              (code, _, _, _) -> callback.accept(code, null),
+              null);
+
+  private final Environment environment;
+  private final SessionProvider sessions;
+  private volatile boolean isClosed;
+
+  /** A barrier that has not been sent, so that any call which begins now may use it. */
+  private @Nullable CompletableFuture<ZooKeeperSession> nextBarrier;
+
+  private ZooKeeperStore(Environment environment, List<Address> members) {
+    this.environment = environment;
+    this.sessions = new SessionProvider(environment, members);
+  }
+
+  /** Returns at once, on any thread. Calls wait for the connection. */
+  public static ZooKeeperStore connect(Environment environment, List<Address> members) {
+    if (members.isEmpty()) {
+      throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the list of coordinators is empty");
+    }
+    return new ZooKeeperStore(environment, members);
+  }
+
+  @Override
+  public CompletableFuture<Optional<VersionedRecord>> read(String path) {
+    Request<VersionedRecord> request =
+        (client, callback) ->
+            client.getData(
+                path,
+                false,
+                (code, _, _, value, stat) ->
+                    callback.accept(
+                        code,
+                        stat == null
+                            ? null
+                            : new VersionedRecord(
+                                Objects.requireNonNullElse(value, EMPTY_VALUE), stat.getVersion())),
+                null);
+    return sendRead(path, request).thenApply(reply -> Optional.ofNullable(reply.value()));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listChildren(String path) {
+    Request<List<String>> request =
+        (client, callback) ->
+            client.getChildren(
+                path,
+                false,
+                (code, _, _, names) ->
+                    callback.accept(code, names == null ? null : names.stream().sorted().toList()),
+                null);
+    return sendRead(path, request)
+        .thenApply(reply -> Objects.requireNonNullElse(reply.value(), List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> create(String path, byte[] value) {
+    Request<Void> request =
+        (client, callback) ->
+            client.create(
+                path,
+                value,
+                ZooDefs.Ids.OPEN_ACL_UNSAFE,
+                CreateMode.PERSISTENT,
+                (code, _, _, _) -> callback.accept(code, null),
+                null);
+    return sendWrite(path, value, request)
+        .thenCompose(
+            code ->
+                code == Code.NONODE
+                    ? create(path.substring(0, path.lastIndexOf('/')), EMPTY_VALUE)
+                        .thenCompose(_ -> create(path, value))
+                    : completedFuture(code == Code.OK));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> compareAndSet(String path, int expectedVersion, byte[] value) {
+    if (expectedVersion < 0) {
+      // ZooKeeper would treat -1 as any version.
+      return Futures.fail(
+          ErrorCode.INVALID_ARGUMENT, "expectedVersion=" + expectedVersion + " is negative");
+    }
+    Request<Void> request =
+        (client, callback) ->
+            client.setData(
+                path, value, expectedVersion, (code, _, _, _) -> callback.accept(code, null), null);
+    return sendWrite(path, value, request).thenApply(code -> code == Code.OK);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> delete(String path, int expectedVersion) {
+    Request<Void> request =
+        (client, callback) ->
+            client.delete(path, expectedVersion, (code, _, _) -> callback.accept(code, null), null);
+    return sendWrite(path, EMPTY_VALUE, request).thenApply(code -> code == Code.OK);
+  }
+
+  /** Fails the pending calls and ends the session. It may be called on any thread. */
+  @Override
+  public void close() {
+    isClosed = true;
+    try {
+      environment.getEventLoop().execute(sessions::close);
+    } catch (RejectedExecutionException exception) {
+      LOGGER.debug("The event loop was closed first, so the session ends with the process");
+    }
+  }
+
+  private <T> CompletableFuture<Reply<T>> sendRead(String path, Request<T> request) {
+    return retryWithinWindow(
+        Futures::isTransient,
+        () -> {
+          checkRecord(path, EMPTY_VALUE);
+          return awaitBarrier().thenCompose(session -> session.send(request));
+        });
+  }
+
+  private CompletableFuture<Code> sendWrite(String path, byte[] value, Request<Void> request) {
+    return retryWithinWindow(
+            failure -> StoreException.getCode(failure) == ErrorCode.UNAVAILABLE,
+            () -> {
+              checkRecord(path, value);
+              return awaitSession().thenCompose(session -> session.send(request));
+            })
+        .thenApply(
+            reply ->
+                switch (reply.code()) {
+                  case NOTEMPTY -> throw createInvalidPathFailure(path, "the record has children");
+                  case BADARGUMENTS ->
+                      throw createInvalidPathFailure(path, "ZooKeeper reserves it");
+                  default -> reply.code();
+                });
+  }
+
+  /** Returns a session whose member has applied every write that completed before this call. */
+  private CompletableFuture<ZooKeeperSession> awaitBarrier() {
+    if (nextBarrier == null) {
+      var barrier = new CompletableFuture<ZooKeeperSession>();
+      nextBarrier = barrier;
+      environment.getEventLoop().execute(() -> sendBarrier(barrier));
+    }
+    return nextBarrier;
+  }
+
+  private void sendBarrier(CompletableFuture<ZooKeeperSession> barrier) {
+    nextBarrier = null;
+    Futures.forward(
+        awaitSession().thenCompose(session -> session.send(BARRIER).thenApply(_ -> session)),
+        barrier);
+  }
+
+  private CompletableFuture<ZooKeeperSession> awaitSession() {
+    return isClosed
+        ? Futures.fail(ErrorCode.UNAVAILABLE, "the coordination store is closed")
+        : sessions.awaitSession();
+  }
+
+  private <T> CompletableFuture<T> retryWithinWindow(
+      Predicate<Throwable> isRetryable, Supplier<CompletableFuture<T>> attempt) {
+    EventLoop loop = environment.getEventLoop();
+    long startNanos = loop.getMonotonicNanos();
+    return Futures.retry(
+        environment,
+        failure ->
+            !isClosed
+                && isRetryable.test(failure)
+                && loop.getMonotonicNanos() - startNanos < RETRY_WINDOW.toNanos(),
+        attempt);
+  }
+
+  private static void checkRecord(String path, byte[] value) {
+    try {
+      PathUtils.validatePath(path);
+    } catch (IllegalArgumentException exception) {
+      throw createInvalidPathFailure(path, String.valueOf(exception.getMessage()));
+    }
+    long recordBytes = (long) path.getBytes(StandardCharsets.UTF_8).length + value.length;
+    if (recordBytes > MAX_RECORD_BYTES) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the coordination record %s has %d bytes, and the limit is %d"
+              .formatted(path, recordBytes, MAX_RECORD_BYTES));
+    }
+  }
+
+  private static StoreException createInvalidPathFailure(String path, String reason) {
+    return new StoreException(
+        ErrorCode.INVALID_ARGUMENT, "cannot use path '" + path + "': " + reason);
+  }
+}

@@ -1,0 +1,196 @@
+package io.regionstore.coordination;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.awaitility.Awaitility.await;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.Settings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.commons.io.file.PathUtils;
+
+/** Real coordinators in this JVM, on free loopback ports, and one store that uses them. */
+final class TestEnsemble implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int PORTS_PER_MEMBER = 4;
+
+  /** Below the ephemeral range, so that no outbound connection takes a stopped member's port. */
+  private static final int MIN_PORT = 10_000;
+
+  private static final int MAX_PORT = 20_000;
+
+  private record Member(NettyRuntime runtime, Coordinator coordinator) {}
+
+  private final Path directory;
+  private final List<Address> addresses;
+  private final Map<Integer, Member> membersByIndex = new HashMap<>();
+  private final NettyRuntime clientRuntime = NettyRuntime.create("client", 1, 1);
+  private final ZooKeeperStore store;
+  private Settings settings;
+
+  TestEnsemble(Path directory, int memberCount) {
+    this.directory = directory;
+    int basePort = findFreePorts(memberCount * PORTS_PER_MEMBER);
+    addresses =
+        IntStream.range(0, memberCount)
+            .mapToObj(index -> new Address("127.0.0.1", basePort + index * PORTS_PER_MEMBER))
+            .toList();
+    settings = new Settings(Map.of("coordinators", new Ensemble(addresses, 0).formatMembers()));
+    store = ZooKeeperStore.connect(getClientEnvironment(), addresses);
+  }
+
+  List<Address> getAddresses() {
+    return addresses;
+  }
+
+  Environment getClientEnvironment() {
+    return clientRuntime.getEnvironment();
+  }
+
+  Path getDirectory(int index) {
+    return directory.resolve("member-" + index);
+  }
+
+  /** Applies to the members that start afterwards. */
+  void setSetting(Setting<?> setting, String text) {
+    settings = settings.withValue(setting, text);
+  }
+
+  void startMembers(int... indexes) {
+    for (int index : indexes) {
+      NettyRuntime runtime = NettyRuntime.create("member-" + index, 1, 2);
+      Environment environment = runtime.getEnvironment();
+      var coordinator =
+          new Coordinator(
+              settings,
+              addresses.get(index),
+              getDirectory(index),
+              environment,
+              runtime.getTransport());
+      membersByIndex.put(index, new Member(runtime, coordinator));
+      runtime.listen(new Ensemble(addresses, index).getTransportAddress(index));
+      runOnLoop(environment, coordinator::start);
+    }
+  }
+
+  /** ZooKeeper hands nothing over at shutdown, so the others see this as a crash. */
+  void stopMembers(int... indexes) {
+    for (int index : indexes) {
+      Member member = membersByIndex.remove(index);
+      runOnLoop(member.runtime().getEnvironment(), member.coordinator()::stop);
+      member.runtime().close();
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> arePortsFree(addresses.get(index).port(), PORTS_PER_MEMBER));
+    }
+  }
+
+  void wipeDisk(int index) throws IOException {
+    PathUtils.deleteDirectory(getDirectory(index));
+  }
+
+  void saveDisk(int index) throws IOException {
+    PathUtils.copyDirectory(getDirectory(index), directory.resolve("saved-" + index));
+  }
+
+  void restoreDisk(int index) throws IOException {
+    wipeDisk(index);
+    Files.move(directory.resolve("saved-" + index), getDirectory(index));
+  }
+
+  /** Returns whether ZooKeeper reports the member as a leader or follower. */
+  boolean isServing(int index) {
+    return queryStatus(index).contains("Mode: ");
+  }
+
+  int findLeader() {
+    return await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                membersByIndex.keySet().stream()
+                    .filter(index -> queryStatus(index).contains("Mode: leader"))
+                    .findAny(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  void waitUntilAllServe() {
+    await().atMost(TIMEOUT).until(() -> membersByIndex.keySet().stream().allMatch(this::isServing));
+  }
+
+  <T> T call(Function<CoordinationStore, CompletableFuture<T>> operation) {
+    return runOnLoop(getClientEnvironment(), () -> operation.apply(store));
+  }
+
+  /** Repeats an idempotent {@code operation} until it has a definite result. */
+  <T> T callUntilDefinite(Function<CoordinationStore, CompletableFuture<T>> operation) {
+    return call(
+        _ ->
+            Futures.retry(
+                getClientEnvironment(), Futures::isTransient, () -> operation.apply(store)));
+  }
+
+  @Override
+  public void close() {
+    store.close();
+    stopMembers(membersByIndex.keySet().stream().mapToInt(Integer::intValue).toArray());
+    clientRuntime.close();
+  }
+
+  private String queryStatus(int index) {
+    try (var socket = new Socket(addresses.get(index).host(), addresses.get(index).port())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket.getOutputStream().write("srvr".getBytes(StandardCharsets.US_ASCII));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
+    } catch (IOException exception) {
+      return exception.toString();
+    }
+  }
+
+  private static <T> T runOnLoop(Environment environment, Supplier<CompletableFuture<T>> action) {
+    return completedFuture(action)
+        .thenComposeAsync(Supplier::get, environment.getEventLoop())
+        .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+        .join();
+  }
+
+  private static int findFreePorts(int portCount) {
+    return new Random()
+        .ints(MAX_PORT - MIN_PORT, MIN_PORT, MAX_PORT)
+        .filter(basePort -> arePortsFree(basePort, portCount))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean arePortsFree(int basePort, int portCount) {
+    try {
+      for (int port = basePort; port < basePort + portCount; port++) {
+        new ServerSocket(port, 0, InetAddress.getLoopbackAddress()).close();
+      }
+      return true;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+}
