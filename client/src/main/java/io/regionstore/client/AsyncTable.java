@@ -38,8 +38,8 @@ public interface AsyncTable {
   }
 
   /**
-   * Applies each mutation atomically and independently, and those of one key in list order. The
-   * future never fails: <b>check the result</b> for each row's outcome.
+   * Applies each mutation atomically and independently, and those of one key in list order, up to
+   * the first that fails. The future never fails: <b>check the result</b> for each row's outcome.
    */
   CompletableFuture<BatchResult> mutateBatch(List<RowMutation> mutations);
 

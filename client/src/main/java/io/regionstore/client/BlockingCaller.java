@@ -1,18 +1,18 @@
 package io.regionstore.client;
 
+import io.regionstore.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts an asynchronous operation and waits for it, on any thread but the event loop. */
 final class BlockingCaller {
-  private final BooleanSupplier isOnEventLoop;
+  private final EventLoop loop;
 
-  BlockingCaller(BooleanSupplier isOnEventLoop) {
-    this.isOnEventLoop = isOnEventLoop;
+  BlockingCaller(EventLoop loop) {
+    this.loop = loop;
   }
 
   /** Waits for an operation that changes nothing. An interrupt is a refusal. */
@@ -26,7 +26,7 @@ final class BlockingCaller {
   }
 
   void checkMayBlock() {
-    if (isOnEventLoop.getAsBoolean()) {
+    if (loop.isCurrentThread()) {
       throw new IllegalStateException(
           "a blocking call on the event loop thread '%s' would deadlock; use the asynchronous API or another thread"
               .formatted(Thread.currentThread().getName()));

@@ -14,12 +14,15 @@ import java.util.List;
  * @param adminTimeout how long a flush, compaction or check may take: 1 hour by default. Other
  *     administrative calls use {@code operationTimeout}
  * @param connectTimeout how long the first operation waits for any seed to answer: 5 s by default
+ * @param maxPendingBytes the heap that outstanding operations may hold before new ones are refused:
+ *     256 MiB by default. A bulk writer has its own bound
  */
 public record ClientOptions(
     List<Address> seeds,
     Duration operationTimeout,
     Duration adminTimeout,
-    Duration connectTimeout) {
+    Duration connectTimeout,
+    long maxPendingBytes) {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
   public ClientOptions {
@@ -30,6 +33,7 @@ public record ClientOptions(
     checkTimeout("operationTimeout", operationTimeout, Limits.MAX_RETRY_WINDOW);
     checkTimeout("adminTimeout", adminTimeout, MAX_TIMEOUT);
     checkTimeout("connectTimeout", connectTimeout, MAX_TIMEOUT);
+    Arguments.checkRange("maxPendingBytes", maxPendingBytes, 1, Long.MAX_VALUE);
   }
 
   /** Returns the default options for {@code seeds}, given as {@code HOST:PORT,...}. */
@@ -43,19 +47,23 @@ public record ClientOptions(
 
   public static ClientOptions forSeeds(List<Address> seeds) {
     return new ClientOptions(
-        seeds, Duration.ofSeconds(30), Duration.ofHours(1), Duration.ofSeconds(5));
+        seeds, Duration.ofSeconds(30), Duration.ofHours(1), Duration.ofSeconds(5), 256 << 20);
   }
 
   public ClientOptions withOperationTimeout(Duration timeout) {
-    return new ClientOptions(seeds, timeout, adminTimeout, connectTimeout);
+    return new ClientOptions(seeds, timeout, adminTimeout, connectTimeout, maxPendingBytes);
   }
 
   public ClientOptions withAdminTimeout(Duration timeout) {
-    return new ClientOptions(seeds, operationTimeout, timeout, connectTimeout);
+    return new ClientOptions(seeds, operationTimeout, timeout, connectTimeout, maxPendingBytes);
   }
 
   public ClientOptions withConnectTimeout(Duration timeout) {
-    return new ClientOptions(seeds, operationTimeout, adminTimeout, timeout);
+    return new ClientOptions(seeds, operationTimeout, adminTimeout, timeout, maxPendingBytes);
+  }
+
+  public ClientOptions withMaxPendingBytes(long sizeBytes) {
+    return new ClientOptions(seeds, operationTimeout, adminTimeout, connectTimeout, sizeBytes);
   }
 
   private static void checkTimeout(String parameter, Duration timeout, Duration maximum) {

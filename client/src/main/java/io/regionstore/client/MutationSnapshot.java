@@ -9,7 +9,7 @@ import java.util.List;
  *     family ids are indexes in {@code families}, plus 1, because the schema is not known yet
  */
 record MutationSnapshot(byte[] key, List<String> families, byte[] packedMutations, int length) {
-  int getSizeBytes() {
-    return key.length + length;
+  long estimateHeapBytes() {
+    return (long) key.length + packedMutations.length + ClientContext.OPERATION_OVERHEAD_BYTES;
   }
 }

@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 
@@ -18,7 +19,6 @@ import io.regionstore.runtime.Environment;
  * <p>Connections open on first use, so an unreachable cluster or an unknown table fails the first
  * operation, not the call that returns the client or the table.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public interface RegionStoreClient extends AutoCloseable {
   /** Returns a client with its own thread. {@code seeds} is {@code HOST:PORT,...}. */
   static RegionStoreClient connect(String seeds) {
@@ -27,7 +27,9 @@ public interface RegionStoreClient extends AutoCloseable {
 
   /** Returns a client with its own thread. */
   static RegionStoreClient connect(ClientOptions options) {
-    throw new UnsupportedOperationException("no implementation for " + options);
+    NettyRuntime runtime = NettyRuntime.create("regionstore-client", 1, 1);
+    return new DefaultClient(
+        runtime.getEnvironment(), runtime.getTransport(), options, runtime::close);
   }
 
   /**
@@ -36,7 +38,7 @@ public interface RegionStoreClient extends AutoCloseable {
    */
   static RegionStoreClient create(
       Environment environment, Transport transport, ClientOptions options) {
-    throw new UnsupportedOperationException("no implementation for " + options);
+    return new DefaultClient(environment, transport, options, () -> {});
   }
 
   Table getTable(String name);

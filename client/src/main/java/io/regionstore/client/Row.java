@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
 
 /**
  * The selected cells of one row, as of one instant. Immutable. Each call decodes what it returns
@@ -19,19 +18,14 @@ public final class Row {
   private final byte[] buffer;
   private final int cellsOffset;
   private final int cellsLength;
-  private final IntFunction<String> familyNames;
+  private final Schema schema;
 
-  Row(
-      byte[] key,
-      byte[] buffer,
-      int cellsOffset,
-      int cellsLength,
-      IntFunction<String> familyNames) {
+  Row(byte[] key, byte[] buffer, int cellsOffset, int cellsLength, Schema schema) {
     this.key = key;
     this.buffer = buffer;
     this.cellsOffset = cellsOffset;
     this.cellsLength = cellsLength;
-    this.familyNames = familyNames;
+    this.schema = schema;
   }
 
   public byte[] getKey() {
@@ -58,7 +52,7 @@ public final class Row {
       int start = cursor.getQualifierOffset();
       int end = start + cursor.getQualifierLength();
       if (Arrays.equals(buffer, start, end, qualifier, 0, qualifier.length)
-          && familyNames.apply(cursor.getFamilyId()).equals(family)) {
+          && schema.getFamilyName(cursor.getFamilyId()).equals(family)) {
         return Optional.of(decodeCell(cursor));
       }
     }
@@ -77,7 +71,7 @@ public final class Row {
 
   private Cell decodeCell(MutationCursor cursor) {
     return new Cell(
-        familyNames.apply(cursor.getFamilyId()),
+        schema.getFamilyName(cursor.getFamilyId()),
         cursor.copyQualifier(),
         cursor.getTimestampMicros(),
         cursor.copyValue());

@@ -38,6 +38,15 @@ public final class RowUpdate {
     return withRule(new Rule(family, qualifier.clone(), 0, suffix.clone()));
   }
 
+  long getPayloadBytes() {
+    return rules.stream()
+        .mapToLong(
+            rule ->
+                rule.qualifier().length
+                    + (rule.suffix() == null ? Long.BYTES : rule.suffix().length))
+        .sum();
+  }
+
   private RowUpdate withRule(Rule rule) {
     Arguments.checkQualifier(rule.qualifier());
     return new RowUpdate(key, Arguments.appendElement(rules, rule));

@@ -34,6 +34,17 @@ public final class PackedMutations {
     output.writeByte(DELETE_ROW_TAG);
   }
 
+  /** Copies the current mutation of {@code source}, which has a family, with {@code familyId}. */
+  public static void writeWithFamily(ByteWriter output, MutationCursor source, int familyId) {
+    var reader = new ByteReader();
+    reader.reset(source.getArray(), source.getOffset(), source.getLength());
+    output.writeByte(reader.readByte());
+    reader.readVarint();
+    output.writeVarint(familyId);
+    int end = source.getOffset() + source.getLength();
+    output.writeBytes(source.getArray(), reader.getPosition(), end - reader.getPosition());
+  }
+
   public static void writeDeleteFamily(ByteWriter output, int familyId) {
     output.writeByte(DELETE_FAMILY_TAG);
     output.writeVarint(familyId);

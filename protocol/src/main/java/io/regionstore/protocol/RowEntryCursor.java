@@ -1,5 +1,6 @@
 package io.regionstore.protocol;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -37,11 +38,25 @@ public final class RowEntryCursor {
       long operationTimeNanos,
       byte[] result,
       ByteWriter mutations) {
+    ByteBuffer buffer = ByteBuffer.wrap(mutations.getArray(), 0, mutations.getLength());
+    writeEntry(output, key, clientId, operationTimeNanos, result, buffer);
+  }
+
+  /** Appends one entry with the remaining bytes of the heap buffer {@code mutations}. */
+  @SuppressWarnings("ByteBufferBackingArray") // The offset is applied.
+  public static void writeEntry(
+      ByteWriter output,
+      byte[] key,
+      long clientId,
+      long operationTimeNanos,
+      byte[] result,
+      ByteBuffer mutations) {
     output.writeField(key);
     output.writeLong(clientId);
     output.writeLong(operationTimeNanos);
     output.writeField(result);
-    output.writeField(mutations.getArray(), 0, mutations.getLength());
+    output.writeField(
+        mutations.array(), mutations.arrayOffset() + mutations.position(), mutations.remaining());
   }
 
   /** Positions this cursor before the first of the given entries. */

@@ -73,6 +73,11 @@ final class NettyEnvironment implements Environment, EventLoop {
   }
 
   @Override
+  public boolean isCurrentThread() {
+    return loop.inEventLoop();
+  }
+
+  @Override
   public long getMonotonicNanos() {
     return System.nanoTime();
   }

@@ -17,6 +17,9 @@ public interface EventLoop extends Executor {
   /** Returns the monotonic time. It is comparable only within this process. */
   long getMonotonicNanos();
 
+  /** Returns whether the calling thread runs this loop. May be called from any thread. */
+  boolean isCurrentThread();
+
   /** A task that has been scheduled. */
   interface ScheduledTask {
     /** Prevents the task from running, unless it has started. */

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -56,6 +57,23 @@ public final class Futures {
             target.completeExceptionally(unwrap(failure));
           }
         });
+  }
+
+  /**
+   * Ends a chain with one handler per outcome. {@code failureHandler} receives the unwrapped
+   * failure of {@code source}, or what {@code valueHandler} throws.
+   */
+  public static <T> void handleOutcome(
+      CompletableFuture<T> source, Consumer<T> valueHandler, Consumer<Throwable> failureHandler) {
+    logFailure(
+        source
+            .thenAccept(valueHandler)
+            .exceptionally(
+                failure -> {
+                  failureHandler.accept(unwrap(failure));
+                  return null;
+                }),
+        "a failure handler");
   }
 
   /** Ends a chain whose result nobody awaits. Logs a defect with its stack trace. */

@@ -239,6 +239,11 @@ public final class SimulatedProcess {
     }
 
     @Override
+    public boolean isCurrentThread() {
+      return true;
+    }
+
+    @Override
     public long getMonotonicNanos() {
       return monotonicOriginNanos + simulation.getNowNanos();
     }

@@ -1,0 +1,132 @@
+package io.regionstore.client;
+
+import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.CheckReport;
+import io.regionstore.protocol.ClusterStatus;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.RegionSummary;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.RetentionRules;
+import io.regionstore.protocol.ServerSummary;
+import io.regionstore.protocol.TableSchema;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+
+/** Converts between the value classes of the public API and the administrative messages. */
+final class AdminMessages {
+  private AdminMessages() {}
+
+  static TableSchema encodeTable(TableDefinition table) {
+    TableSchema.Builder schema =
+        TableSchema.newBuilder()
+            .setName(table.name())
+            .setMaxRegionSizeBytes(table.maxRegionSizeBytes())
+            .setSeriesPrefixLength(table.seriesPrefixLength());
+    table
+        .families()
+        .forEach(family -> schema.addFamilies(encodeFamily(family.name(), family.retention())));
+    return schema.build();
+  }
+
+  static TableDefinition decodeTable(TableSchema schema) {
+    return new TableDefinition(
+        schema.getName(),
+        schema.getFamiliesList().stream()
+            .map(
+                family ->
+                    new FamilyDefinition(family.getName(), decodeRetention(family.getRetention())))
+            .toList(),
+        schema.getMaxRegionSizeBytes(),
+        schema.getSeriesPrefixLength());
+  }
+
+  static void addChange(AlterTableRequest.Builder request, TableChange change) {
+    if (change instanceof TableChange.AddFamily add) {
+      request.addFamilyChangesBuilder().setAdd(encodeFamily(add.family(), add.retention()));
+    } else if (change instanceof TableChange.SetRetention set) {
+      request.addFamilyChangesBuilder().setUpdate(encodeFamily(set.family(), set.retention()));
+    } else if (change instanceof TableChange.DropFamily drop) {
+      request.addFamilyChangesBuilder().setDrop(drop.family());
+    } else {
+      request.setMaxRegionSizeBytes(((TableChange.SetMaxRegionSize) change).sizeBytes());
+    }
+  }
+
+  static RegionInfo decodeRegion(RegionSummary region) {
+    return new RegionInfo(
+        region.getRegionId(),
+        region.getStartKey().toByteArray(),
+        region.getEndKey().toByteArray(),
+        region.getEpoch(),
+        region.getServerName(),
+        region.getState().name().toLowerCase(Locale.ROOT),
+        region.getSizeBytes(),
+        region.getFileCount(),
+        region.getReferenceCount());
+  }
+
+  static ClusterSummary decodeClusterStatus(ClusterStatus status) {
+    return new ClusterSummary(
+        status.getMasterName(),
+        status.getRegionServersList().stream().map(AdminMessages::decodeServer).toList(),
+        status.getLiveFileServerCount(),
+        status.getRegionCount(),
+        status.getOnlineRegionCount(),
+        status.getGarbageFileCount());
+  }
+
+  static CheckResult decodeCheckReport(CheckReport report) {
+    return new CheckResult(
+        List.copyOf(report.getViolationsList()),
+        report.getSplitsInTransition(),
+        report.getUnderReplicatedFiles(),
+        report.getGarbageFiles());
+  }
+
+  private static ServerInfo decodeServer(ServerSummary server) {
+    return new ServerInfo(
+        server.getName(), server.getAddress(), server.getRegionCount(), server.getIsDraining());
+  }
+
+  private static FamilySchema encodeFamily(String name, Retention retention) {
+    return FamilySchema.newBuilder().setName(name).setRetention(encodeRetention(retention)).build();
+  }
+
+  private static RetentionRule encodeRetention(Retention retention) {
+    var rule = RetentionRule.newBuilder();
+    if (retention instanceof Retention.MaxVersions maxVersions) {
+      rule.setMaxVersions(maxVersions.versionCount());
+    } else if (retention instanceof Retention.MaxAge maxAge) {
+      rule.setMaxAgeMicros(TimeUnit.MICROSECONDS.convert(maxAge.maxAge()));
+    } else if (retention instanceof Retention.AnyOf anyOf) {
+      rule.setAnyOf(encodeRules(anyOf.rules()));
+    } else if (retention instanceof Retention.AllOf allOf) {
+      rule.setAllOf(encodeRules(allOf.rules()));
+    }
+    return rule.build();
+  }
+
+  private static RetentionRules encodeRules(List<Retention> rules) {
+    return RetentionRules.newBuilder()
+        .addAllRules(rules.stream().map(AdminMessages::encodeRetention).toList())
+        .build();
+  }
+
+  private static Retention decodeRetention(RetentionRule rule) {
+    return switch (rule.getRuleCase()) {
+      case MAX_VERSIONS -> new Retention.MaxVersions(rule.getMaxVersions());
+      case MAX_AGE_MICROS ->
+          new Retention.MaxAge(Duration.of(rule.getMaxAgeMicros(), ChronoUnit.MICROS));
+      case ANY_OF -> new Retention.AnyOf(decodeRules(rule.getAnyOf()));
+      case ALL_OF -> new Retention.AllOf(decodeRules(rule.getAllOf()));
+      case RULE_NOT_SET -> Retention.KEEP_ALL;
+    };
+  }
+
+  private static List<Retention> decodeRules(RetentionRules rules) {
+    return rules.getRulesList().stream().map(AdminMessages::decodeRetention).toList();
+  }
+}

@@ -1,0 +1,58 @@
+package io.regionstore.client;
+
+import io.regionstore.client.TableWriter.OutcomeListener;
+import io.regionstore.client.TableWriter.RowWrite;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the rows of one batch, and collects their outcomes. */
+final class BatchWrite implements OutcomeListener {
+  private final int rowCount;
+  private final List<RowFailure> failures = new ArrayList<>();
+  private final CompletableFuture<BatchResult> result = new CompletableFuture<>();
+  private int finishedCount;
+
+  private BatchWrite(int rowCount) {
+    this.rowCount = rowCount;
+  }
+
+  static CompletableFuture<BatchResult> start(
+      TableWriter writer, List<MutationSnapshot> mutations) {
+    var batch = new BatchWrite(mutations.size());
+    var sequencer = new RowSequencer(writer, batch);
+    for (int index = 0; index < mutations.size(); index++) {
+      sequencer.add(mutations.get(index), index);
+    }
+    batch.completeIfFinished();
+    return batch.result;
+  }
+
+  /** Returns the result of a batch that the client did not admit. */
+  static BatchResult refuseAll(List<MutationSnapshot> mutations, RequestRefusedException refusal) {
+    return new BatchResult(
+        mutations.size(),
+        IntStream.range(0, mutations.size())
+            .mapToObj(index -> new RowFailure(index, mutations.get(index).key().clone(), refusal))
+            .toList());
+  }
+
+  @Override
+  public void handleOutcome(RowWrite write, @Nullable RegionStoreException failure) {
+    if (failure != null) {
+      failures.add(new RowFailure(write.index, write.key.clone(), failure));
+    }
+    finishedCount++;
+    completeIfFinished();
+  }
+
+  private void completeIfFinished() {
+    if (finishedCount == rowCount) {
+      failures.sort(Comparator.comparingLong(RowFailure::index));
+      result.complete(new BatchResult(rowCount, List.copyOf(failures)));
+    }
+  }
+}

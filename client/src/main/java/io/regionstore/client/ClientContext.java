@@ -1,0 +1,96 @@
+package io.regionstore.client;
+
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * What all parts of one client share, and the only way from another thread onto its event loop.
+ *
+ * <p>Unless it states otherwise, every package-private class with mutable state is confined to that
+ * loop. A public method never runs protocol code inline, so a dependent action that calls the
+ * client cannot re-enter it.
+ */
+final class ClientContext {
+  /** An estimate of the heap that an operation takes beside its key and values. */
+  static final int OPERATION_OVERHEAD_BYTES = 200;
+
+  static final String CLOSED_MESSAGE = "the client is closed";
+
+  final EventLoop loop;
+  final RandomGenerator random;
+  final Transport transport;
+  final ClientOptions options;
+  final RetryTiming timing;
+  final OperationIdGenerator operationIds;
+  final ServerDirectory directory;
+
+  private volatile boolean isClosed;
+  private long pendingBytes;
+
+  ClientContext(Environment environment, Transport transport, ClientOptions options) {
+    this.loop = environment.getEventLoop();
+    this.random = environment.getRandom();
+    this.transport = transport;
+    this.options = options;
+    this.timing = new RetryTiming(loop, random);
+    this.operationIds = new OperationIdGenerator(loop, random);
+    this.directory = new ServerDirectory(loop, random, transport, options);
+  }
+
+  /** Thread-safe. */
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Thread-safe. */
+  void markClosed() {
+    isClosed = true;
+  }
+
+  /** Queues {@code task} on the loop, or returns false if the loop has stopped. Thread-safe. */
+  boolean tryExecute(Runnable task) {
+    try {
+      loop.execute(task);
+      return true;
+    } catch (RejectedExecutionException stopped) {
+      return false;
+    }
+  }
+
+  /**
+   * Runs {@code action} on the loop, or refuses it if the client is closed or holds {@link
+   * ClientOptions#maxPendingBytes} already. Thread-safe.
+   *
+   * @param payloadBytes the heap that the action holds until it completes
+   */
+  <T> CompletableFuture<T> submit(long payloadBytes, Supplier<CompletableFuture<T>> action) {
+    var result = new CompletableFuture<T>();
+    if (!tryExecute(() -> admit(payloadBytes + OPERATION_OVERHEAD_BYTES, action, result))) {
+      result.completeExceptionally(new RequestRefusedException(CLOSED_MESSAGE));
+    }
+    return result;
+  }
+
+  private <T> void admit(
+      long sizeBytes, Supplier<CompletableFuture<T>> action, CompletableFuture<T> result) {
+    if (isClosed) {
+      result.completeExceptionally(new RequestRefusedException(CLOSED_MESSAGE));
+    } else if (pendingBytes >= options.maxPendingBytes()) {
+      result.completeExceptionally(
+          new RequestRefusedException(
+              "outstanding operations hold %d bytes, and maxPendingBytes is %d; wait for them, or use a BulkWriter"
+                  .formatted(pendingBytes, options.maxPendingBytes())));
+    } else {
+      pendingBytes += sizeBytes;
+      Futures.forward(
+          Futures.invoke(action).whenComplete((value, failure) -> pendingBytes -= sizeBytes),
+          result);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.regionstore.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.client.MasterCall.Kind;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.CreateTableRequest;
+import io.regionstore.protocol.DropTableRequest;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.MoveRegionRequest;
+import io.regionstore.protocol.SplitRegionRequest;
+import io.regionstore.protocol.TableRequest;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Builds each administrative request on the caller's thread, and runs it as a {@link MasterCall}.
+ */
+final class DefaultAsyncAdmin implements AsyncAdmin {
+  private static final Empty NO_ARGUMENTS = Empty.getDefaultInstance();
+
+  private final ClientContext context;
+
+  // Confined to the event loop.
+  private final Set<MasterCall<?, ?>> outstandingCalls = new LinkedHashSet<>();
+
+  DefaultAsyncAdmin(ClientContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public CompletableFuture<TableDefinition> createTable(
+      TableDefinition definition, List<byte[]> splitKeys) {
+    CreateTableRequest.Builder request =
+        CreateTableRequest.newBuilder().setSchema(AdminMessages.encodeTable(definition));
+    return Futures.invoke(
+            () -> {
+              splitKeys.forEach(key -> request.addSplitKeys(encodeKey(key)));
+              return submitCall(
+                  Kind.WRITE,
+                  AdminMethods.CREATE_TABLE,
+                  () -> request.setRequestId(context.random.nextLong()).build());
+            })
+        .thenApply(AdminMessages::decodeTable);
+  }
+
+  @Override
+  public CompletableFuture<TableDefinition> alterTable(
+      String tableName, List<TableChange> changes) {
+    AlterTableRequest.Builder request = AlterTableRequest.newBuilder().setTableName(tableName);
+    changes.forEach(change -> AdminMessages.addChange(request, change));
+    return submitCall(
+            Kind.WRITE,
+            AdminMethods.ALTER_TABLE,
+            () -> request.setRequestId(context.random.nextLong()).build())
+        .thenApply(AdminMessages::decodeTable);
+  }
+
+  @Override
+  public CompletableFuture<Void> dropTable(String tableName) {
+    return callForTable(Kind.READ, AdminMethods.DESCRIBE_TABLE, tableName)
+        .thenApply(schema -> DropTableRequest.newBuilder().setTableId(schema.getTableId()).build())
+        .thenCompose(request -> submitCall(Kind.WRITE, AdminMethods.DROP_TABLE, () -> request))
+        .thenAccept(unused -> {});
+  }
+
+  @Override
+  public CompletableFuture<List<TableDefinition>> listTables() {
+    return submitCall(Kind.READ, AdminMethods.LIST_TABLES, () -> NO_ARGUMENTS)
+        .thenApply(list -> list.getSchemasList().stream().map(AdminMessages::decodeTable).toList());
+  }
+
+  @Override
+  public CompletableFuture<TableDefinition> describeTable(String tableName) {
+    return callForTable(Kind.READ, AdminMethods.DESCRIBE_TABLE, tableName)
+        .thenApply(AdminMessages::decodeTable);
+  }
+
+  @Override
+  public CompletableFuture<Void> flushTable(String tableName) {
+    return callForTable(Kind.LONG_WRITE, AdminMethods.FLUSH_TABLE, tableName)
+        .thenAccept(unused -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> compactTable(String tableName) {
+    return callForTable(Kind.LONG_WRITE, AdminMethods.COMPACT_TABLE, tableName)
+        .thenAccept(unused -> {});
+  }
+
+  @Override
+  public CompletableFuture<List<RegionInfo>> listRegions(String tableName) {
+    return callForTable(Kind.READ, AdminMethods.LIST_REGIONS, tableName)
+        .thenApply(
+            list -> list.getRegionsList().stream().map(AdminMessages::decodeRegion).toList());
+  }
+
+  @Override
+  public CompletableFuture<Void> splitRegion(String tableName, byte[] key) {
+    return Futures.invoke(
+            () -> {
+              var request =
+                  SplitRegionRequest.newBuilder().setTableName(tableName).setKey(encodeKey(key));
+              return submitCall(Kind.WRITE, AdminMethods.SPLIT_REGION, request::build);
+            })
+        .thenAccept(unused -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> moveRegion(long regionId, String serverName) {
+    var request = MoveRegionRequest.newBuilder().setRegionId(regionId).setServerName(serverName);
+    return submitCall(Kind.WRITE, AdminMethods.MOVE_REGION, request::build)
+        .thenAccept(unused -> {});
+  }
+
+  @Override
+  public CompletableFuture<ClusterSummary> getClusterStatus() {
+    return submitCall(Kind.READ, AdminMethods.GET_CLUSTER_STATUS, () -> NO_ARGUMENTS)
+        .thenApply(AdminMessages::decodeClusterStatus);
+  }
+
+  @Override
+  public CompletableFuture<CheckResult> checkCluster() {
+    return submitCall(Kind.LONG_READ, AdminMethods.CHECK, () -> NO_ARGUMENTS)
+        .thenApply(AdminMessages::decodeCheckReport);
+  }
+
+  /** Runs on the event loop. */
+  void abortCalls() {
+    List.copyOf(outstandingCalls)
+        .forEach(call -> call.fail(ErrorCode.UNAVAILABLE, ClientContext.CLOSED_MESSAGE));
+  }
+
+  private static ByteString encodeKey(byte[] key) {
+    return UnsafeByteOperations.unsafeWrap(Arguments.copyKey(key));
+  }
+
+  private <R> CompletableFuture<R> callForTable(
+      Kind kind, RpcMethod<TableRequest, R> method, String tableName) {
+    return submitCall(kind, method, TableRequest.newBuilder().setTableName(tableName)::build);
+  }
+
+  /** Calls {@code requestFactory} once, on the event loop. */
+  private <Q, R> CompletableFuture<R> submitCall(
+      Kind kind, RpcMethod<Q, R> method, Supplier<Q> requestFactory) {
+    return context.submit(
+        0,
+        () -> {
+          var call = new MasterCall<>(context, kind, method, requestFactory.get());
+          outstandingCalls.add(call);
+          call.start();
+          return call.result.whenComplete((response, failure) -> outstandingCalls.remove(call));
+        });
+  }
+}

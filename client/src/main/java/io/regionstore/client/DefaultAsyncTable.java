@@ -1,0 +1,141 @@
+package io.regionstore.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Takes snapshots of the arguments on the caller's thread, and starts operations on the loop. */
+final class DefaultAsyncTable implements AsyncTable {
+  private final ClientContext context;
+  private final BlockingCaller caller;
+  private final TableRouter router;
+  private final TableWriter writer;
+
+  DefaultAsyncTable(String name, ClientContext context, BlockingCaller caller) {
+    this.context = context;
+    this.caller = caller;
+    this.router = new TableRouter(name, context);
+    this.writer = new TableWriter(router);
+  }
+
+  @Override
+  public String getName() {
+    return router.tableName;
+  }
+
+  @Override
+  public CompletableFuture<Void> mutate(RowMutation mutation) {
+    MutationSnapshot snapshot = mutation.takeSnapshot();
+    return context.submit(snapshot.estimateHeapBytes(), () -> startWrite(snapshot));
+  }
+
+  @Override
+  public CompletableFuture<BatchResult> mutateBatch(List<RowMutation> mutations) {
+    var snapshots = new ArrayList<MutationSnapshot>(mutations.size());
+    long sizeBytes = 0;
+    for (RowMutation mutation : mutations) {
+      MutationSnapshot snapshot = mutation.takeSnapshot();
+      snapshots.add(snapshot);
+      sizeBytes += snapshot.estimateHeapBytes();
+    }
+    return context
+        .submit(sizeBytes, () -> BatchWrite.start(writer, snapshots))
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof RequestRefusedException refusal
+                    ? completedFuture(BatchWrite.refuseAll(snapshots, refusal))
+                    : failedFuture(failure));
+  }
+
+  @Override
+  public BulkWriter newBulkWriter() {
+    return new BufferedBulkWriter(
+        context, writer, caller, BulkWriter.DEFAULT_MAX_BUFFERED_BYTES, null);
+  }
+
+  @Override
+  public BulkWriter newBulkWriter(long maxBufferedBytes, Consumer<RowFailure> failureListener) {
+    return new BufferedBulkWriter(context, writer, caller, maxBufferedBytes, failureListener);
+  }
+
+  @Override
+  public CompletableFuture<List<Optional<Row>>> getAll(List<byte[]> keys, Selection selection) {
+    return Futures.invoke(
+        () -> {
+          List<byte[]> copies = keys.stream().map(Arguments::copyKey).toList();
+          return context.submit(
+              (long) copies.size() * ClientContext.OPERATION_OVERHEAD_BYTES,
+              () -> MultiGet.start(router, copies, selection));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> checkAndMutate(
+      Condition condition, RowMutation ifTrue, RowMutation ifFalse) {
+    MutationSnapshot trueSnapshot = ifTrue.takeSnapshot();
+    MutationSnapshot falseSnapshot = ifFalse.takeSnapshot();
+    return context.submit(
+        trueSnapshot.estimateHeapBytes() + falseSnapshot.estimateHeapBytes(),
+        () -> UpdateOperation.startCheckAndMutate(router, condition, trueSnapshot, falseSnapshot));
+  }
+
+  @Override
+  public CompletableFuture<Row> update(RowUpdate update) {
+    return context.submit(
+        update.getPayloadBytes(), () -> UpdateOperation.startReadModifyWrite(router, update));
+  }
+
+  @Override
+  public AsyncScanner newScanner(Scan scan) {
+    return new PrefetchingScanner(context, new ScanCursor(router, scan));
+  }
+
+  @Override
+  public CompletableFuture<List<Row>> scanToList(Scan scan) {
+    var rows = new ArrayList<Row>();
+    return consumePages(scan, rows::addAll).thenApply(unused -> rows);
+  }
+
+  @Override
+  public CompletableFuture<Long> countRows(Scan scan) {
+    var rowCount = new AtomicLong();
+    return consumePages(
+            scan.withSelection(scan.selection.withKeysOnly()),
+            page -> rowCount.addAndGet(page.size()))
+        .thenApply(unused -> rowCount.get());
+  }
+
+  /** Runs on the event loop. */
+  void abortOperations() {
+    router.abortOperations();
+  }
+
+  private CompletableFuture<Void> startWrite(MutationSnapshot mutation) {
+    var result = new CompletableFuture<Void>();
+    TableWriter.OutcomeListener listener =
+        (write, failure) ->
+            Futures.forward(
+                failure == null ? Futures.completedVoid() : failedFuture(failure), result);
+    writer.createWrite(mutation, 0, listener).start();
+    return result;
+  }
+
+  private CompletableFuture<Void> consumePages(Scan scan, Consumer<List<Row>> consumer) {
+    var cursor = new ScanCursor(router, scan);
+    return context.submit(
+        0,
+        () ->
+            cursor.readPagesWhile(
+                page -> {
+                  consumer.accept(page);
+                  return true;
+                }));
+  }
+}

@@ -1,0 +1,47 @@
+package io.regionstore.client;
+
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+
+/** Maps the errors of attempts to the exception classes of the public API. */
+final class Failures {
+  private Failures() {}
+
+  /** Returns whether an attempt that failed with {@code code} may have taken effect. */
+  static boolean isAmbiguous(ErrorCode code) {
+    return switch (code) {
+      case INVALID_ARGUMENT, NOT_FOUND, ALREADY_EXISTS, UNAVAILABLE, CONNECTION_REFUSED -> false;
+      case OUTCOME_UNKNOWN, FENCED, CORRUPTED, INTERNAL -> true;
+    };
+  }
+
+  /** Returns whether another attempt, perhaps at another server, may succeed. */
+  static boolean isRetryable(Throwable failure) {
+    return Futures.isTransient(failure) || StoreException.getCode(failure) == ErrorCode.FENCED;
+  }
+
+  static String getMessage(Throwable failure) {
+    Throwable cause = Futures.unwrap(failure);
+    return cause instanceof StoreException ? String.valueOf(cause.getMessage()) : cause.toString();
+  }
+
+  /**
+   * Returns the final failure of an operation.
+   *
+   * @param mayHaveTakenEffect whether the operation has an effect and any attempt was ambiguous
+   */
+  static RegionStoreException createFailure(
+      boolean mayHaveTakenEffect, ErrorCode code, String message) {
+    if (mayHaveTakenEffect) {
+      return new OutcomeUnknownException("the outcome is unknown: " + message, null);
+    }
+    return switch (code) {
+      case INVALID_ARGUMENT, NOT_FOUND, ALREADY_EXISTS ->
+          new InvalidRequestException(code, message, null);
+      case CORRUPTED, INTERNAL -> new RequestRefusedException(code, message, null);
+      case UNAVAILABLE, CONNECTION_REFUSED, OUTCOME_UNKNOWN, FENCED ->
+          new RequestRefusedException(message);
+    };
+  }
+}

@@ -1,0 +1,97 @@
+package io.regionstore.client;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A read-only call that any of several servers can answer. It turns to the next server as soon as
+ * one fails or is slow, and the first answer wins. While a silent server keeps the call open, those
+ * that failed are asked again.
+ */
+final class HedgedCall<R> {
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
+
+  private final EventLoop loop;
+  private final Function<Address, CompletableFuture<R>> sender;
+  private final Consumer<Address> unresponsiveServerListener;
+  private final Queue<Address> untriedServers;
+  private final Queue<Address> failedServers = new ArrayDeque<>();
+  private final Set<Address> awaitedServers = new LinkedHashSet<>();
+  private final Map<Address, String> failureMessages = new LinkedHashMap<>();
+  private final CompletableFuture<R> result = new CompletableFuture<>();
+  private long retryEndNanos;
+
+  HedgedCall(
+      EventLoop loop,
+      List<Address> servers,
+      Function<Address, CompletableFuture<R>> sender,
+      Consumer<Address> unresponsiveServerListener) {
+    this.loop = loop;
+    this.untriedServers = new ArrayDeque<>(servers);
+    this.sender = sender;
+    this.unresponsiveServerListener = unresponsiveServerListener;
+  }
+
+  /** Fails with a server's definite error, or with {@code UNAVAILABLE} and every server's error. */
+  CompletableFuture<R> start(Duration retryWindow) {
+    retryEndNanos = loop.getMonotonicNanos() + retryWindow.toNanos();
+    sendHedge();
+    return result;
+  }
+
+  private void sendHedge() {
+    if (result.isDone()) {
+      return;
+    }
+    awaitedServers.forEach(unresponsiveServerListener);
+    if (!untriedServers.isEmpty()) {
+      sendAttempt(untriedServers.remove());
+    } else if (!failedServers.isEmpty() && loop.getMonotonicNanos() - retryEndNanos < 0) {
+      sendAttempt(failedServers.remove());
+    }
+    loop.schedule(HEDGE_DELAY, this::sendHedge);
+  }
+
+  private void sendAttempt(Address server) {
+    awaitedServers.add(server);
+    Futures.handleOutcome(
+        sender.apply(server), result::complete, failure -> handleFailure(server, failure));
+  }
+
+  private void handleFailure(Address server, Throwable failure) {
+    if (result.isDone()) {
+      return;
+    }
+    ErrorCode code = StoreException.getCode(failure);
+    if (code == ErrorCode.NOT_FOUND || code == ErrorCode.INVALID_ARGUMENT) {
+      result.completeExceptionally(failure);
+      return;
+    }
+    awaitedServers.remove(server);
+    failedServers.add(server);
+    failureMessages.put(server, server + " (" + Failures.getMessage(failure) + ")");
+    unresponsiveServerListener.accept(server);
+    if (!untriedServers.isEmpty()) {
+      sendAttempt(untriedServers.remove());
+    } else if (awaitedServers.isEmpty()) {
+      result.completeExceptionally(
+          new StoreException(
+              ErrorCode.UNAVAILABLE,
+              "no server is available: tried " + String.join(", ", failureMessages.values())));
+    }
+  }
+}

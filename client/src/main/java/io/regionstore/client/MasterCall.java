@@ -1,0 +1,167 @@
+package io.regionstore.client;
+
+import io.regionstore.protocol.ClusterInfo;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One administrative request, repeated until the active master answers it.
+ *
+ * <p>It keeps asking random servers for the master, also while an attempt is outstanding, and sends
+ * to any master that has no outstanding attempt. So it follows a failover from a silent master, and
+ * never repeats a request to one that is only slow. The master makes repeats harmless.
+ */
+final class MasterCall<Q, R> {
+  /** What a request does, which decides its timeout and the class of its failure. */
+  enum Kind {
+    READ(false, false),
+    LONG_READ(false, true),
+    WRITE(true, false),
+    LONG_WRITE(true, true);
+
+    private final boolean isWrite;
+    private final boolean isLong;
+
+    Kind(boolean isWrite, boolean isLong) {
+      this.isWrite = isWrite;
+      this.isLong = isLong;
+    }
+  }
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  final CompletableFuture<R> result = new CompletableFuture<>();
+
+  private final ClientContext context;
+  private final Kind kind;
+  private final RpcMethod<Q, R> method;
+  private final Q request;
+  private final long startNanos;
+  private final Set<String> awaitedMasters = new LinkedHashSet<>();
+  private EventLoop.ScheduledTask deadlineTimer = () -> {};
+  private EventLoop.ScheduledTask pollTimer = () -> {};
+  private boolean isAmbiguous;
+  private String retryCause;
+
+  MasterCall(ClientContext context, Kind kind, RpcMethod<Q, R> method, Q request) {
+    this.context = context;
+    this.kind = kind;
+    this.method = method;
+    this.request = request;
+    this.startNanos = context.loop.getMonotonicNanos();
+    this.retryCause = "no active master is known from " + context.directory.listServers();
+  }
+
+  void start() {
+    resetDeadline();
+    pollMaster();
+  }
+
+  void fail(ErrorCode code, String message) {
+    deadlineTimer.cancel();
+    boolean mayHaveTakenEffect = kind.isWrite && (isAmbiguous || !awaitedMasters.isEmpty());
+    result.completeExceptionally(Failures.createFailure(mayHaveTakenEffect, code, message));
+  }
+
+  /** Allows one operation timeout from now. A long request renews that while its master lives. */
+  private void resetDeadline() {
+    Duration timeout = context.options.operationTimeout();
+    if (kind.isLong) {
+      timeout = Collections.min(List.of(timeout, getRemainingAdminTimeout()));
+    }
+    deadlineTimer.cancel();
+    deadlineTimer = context.loop.schedule(timeout, this::failWithTimeout);
+  }
+
+  private Duration getRemainingAdminTimeout() {
+    return context.options.adminTimeout().minusNanos(context.timing.getElapsedNanos(startNanos));
+  }
+
+  private void failWithTimeout() {
+    fail(
+        ErrorCode.UNAVAILABLE,
+        "%s timed out after %d ms: %s"
+            .formatted(
+                method.name(),
+                TimeUnit.NANOSECONDS.toMillis(context.timing.getElapsedNanos(startNanos)),
+                awaitedMasters.isEmpty() ? retryCause : "no response from " + awaitedMasters));
+  }
+
+  private void pollMaster() {
+    if (!result.isDone()) {
+      Futures.handleOutcome(
+          context.directory.fetchClusterInfo(), this::handleClusterInfo, this::handlePollFailure);
+    }
+  }
+
+  private void handleClusterInfo(ClusterInfo info) {
+    String master = info.getMasterAddress();
+    if (result.isDone()) {
+      return;
+    }
+    if (awaitedMasters.contains(master)) {
+      if (kind.isLong) {
+        resetDeadline();
+      }
+    } else if (!master.isEmpty()) {
+      sendAttempt(master);
+    }
+    schedulePoll();
+  }
+
+  private void handlePollFailure(Throwable failure) {
+    retryCause = Failures.getMessage(failure);
+    if (context.directory.hasReachedCluster()) {
+      schedulePoll();
+    } else {
+      fail(ErrorCode.UNAVAILABLE, retryCause);
+    }
+  }
+
+  private void schedulePoll() {
+    pollTimer.cancel();
+    Duration delay =
+        awaitedMasters.isEmpty()
+            ? context.timing.drawBackoff(startNanos, RetryTiming.MAX_BACKOFF_NANOS)
+            : POLL_INTERVAL;
+    pollTimer = context.loop.schedule(delay, this::pollMaster);
+  }
+
+  private void sendAttempt(String master) {
+    Duration timeout =
+        kind.isLong ? getRemainingAdminTimeout() : context.timing.getAttemptTimeout(startNanos);
+    CompletableFuture<R> attempt =
+        context.transport.call(Address.parse(master), method, request, timeout);
+    awaitedMasters.add(master);
+    Futures.handleOutcome(
+        attempt,
+        response -> {
+          deadlineTimer.cancel();
+          result.complete(response);
+        },
+        failure -> handleAttemptFailure(master, failure));
+  }
+
+  private void handleAttemptFailure(String master, Throwable failure) {
+    ErrorCode code = StoreException.getCode(failure);
+    awaitedMasters.remove(master);
+    isAmbiguous |= Failures.isAmbiguous(code);
+    retryCause = Failures.getMessage(failure);
+    if (Failures.isRetryable(failure)) {
+      schedulePoll();
+    } else {
+      fail(code, retryCause);
+    }
+  }
+}

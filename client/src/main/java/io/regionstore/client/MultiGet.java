@@ -1,0 +1,110 @@
+package io.regionstore.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
+import io.regionstore.rpc.Address;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads a list of keys, with one request per server. It fails as soon as one row does. */
+final class MultiGet {
+  private final class RowRead extends Operation {
+    private final int index;
+
+    RowRead(byte[] key, int index) {
+      super(key, /* isReverse= */ false);
+      this.index = index;
+    }
+
+    @Override
+    boolean isWrite() {
+      return false;
+    }
+
+    @Override
+    void sendAttempt(Schema schema, Address owner) {
+      selection.columns.forEach(column -> schema.getFamilyId(column.family()));
+      grouper.add(schema, owner, this, key.length + ESTIMATED_ROW_BYTES);
+    }
+
+    @Override
+    void reportFailure(RegionStoreException failure) {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  /** Bounds the keys of a request, as if it carried the rows too. */
+  private static final int ESTIMATED_ROW_BYTES = 512;
+
+  private final TableRouter router;
+  private final Selection selection;
+  private final RequestGrouper<RowRead> grouper;
+  private final List<Optional<Row>> rows;
+  private final CompletableFuture<List<Optional<Row>>> result = new CompletableFuture<>();
+  private int finishedCount;
+
+  private MultiGet(TableRouter router, Selection selection, int keyCount) {
+    this.router = router;
+    this.selection = selection;
+    this.grouper = new RequestGrouper<>(router.context.loop, this::sendRequest);
+    this.rows = new ArrayList<>(Collections.nCopies(keyCount, Optional.empty()));
+  }
+
+  static CompletableFuture<List<Optional<Row>>> start(
+      TableRouter router, List<byte[]> keys, Selection selection) {
+    var multiGet = new MultiGet(router, selection, keys.size());
+    for (int index = 0; index < keys.size(); index++) {
+      router.start(multiGet.new RowRead(keys.get(index), index));
+    }
+    multiGet.completeIfFinished();
+    return multiGet.result;
+  }
+
+  private void sendRequest(Schema schema, Address server, List<RowRead> reads, int sizeBytes) {
+    // A response cannot tell a row without cells from an absent one, so the client drops the cells.
+    CellSelection cells = schema.encodeSelection(selection).toBuilder().clearIsKeysOnly().build();
+    GetRequest.Builder request =
+        GetRequest.newBuilder()
+            .setTableId(schema.getTableId())
+            .setSchemaVersion(schema.getVersion())
+            .setSelection(cells);
+    reads.forEach(read -> request.addKeys(UnsafeByteOperations.unsafeWrap(read.key)));
+    router.calls.sendCall(
+        server,
+        DataMethods.GET,
+        request.build(),
+        reads,
+        (call, response) -> handleResponse(schema, call, response));
+  }
+
+  private void handleResponse(Schema schema, Call<RowRead> call, GetResponse response) {
+    response.getRefusalsList().forEach(refusal -> router.retryPolicy.handleRefusal(call, refusal));
+    for (int index = 0; index < response.getRowsCount(); index++) {
+      RowRead read = call.operations.get(index);
+      ByteString cells = response.getRows(index);
+      if (call.tryRelease(read)) {
+        router.finish(read);
+        finishedCount++;
+        if (!cells.isEmpty()) {
+          Row row = schema.decodeRow(read.key, selection.isKeysOnly ? ByteString.EMPTY : cells);
+          rows.set(read.index, Optional.of(row));
+        }
+      }
+    }
+    call.releaseRemaining().forEach(router::route);
+    completeIfFinished();
+  }
+
+  private void completeIfFinished() {
+    if (finishedCount == rows.size()) {
+      result.complete(Collections.unmodifiableList(rows));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.regionstore.client;
+
+import io.regionstore.client.OperationIdGenerator.OperationId;
+import io.regionstore.rpc.Address;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Work that is routed by one key and retried as a unit: a row of a write or get, an update, or a
+ * scan page. It has no future and no timer of its own, since a batch has one per row.
+ */
+abstract class Operation {
+  final byte[] key;
+
+  /** Whether the operation is for the keys just below {@link #key}. */
+  final boolean isReverse;
+
+  long startNanos;
+  boolean isFinished;
+
+  /** The call whose response decides the present attempt, if one is outstanding. */
+  @Nullable Call<?> call;
+
+  /** Whether an earlier attempt may have been executed. */
+  boolean isAmbiguous;
+
+  /** The schema of the latest attempt. */
+  @Nullable Schema attemptSchema;
+
+  /** Why the latest attempt or lookup failed. */
+  @Nullable String retryCause;
+
+  // The links of OperationList.
+  @Nullable Operation older;
+  @Nullable Operation newer;
+
+  private @Nullable OperationId id;
+
+  Operation(byte[] key, boolean isReverse) {
+    this.key = key;
+    this.isReverse = isReverse;
+  }
+
+  /** Returns whether the operation changes the table. */
+  abstract boolean isWrite();
+
+  /**
+   * Sends an attempt to {@code owner}, in this turn of the loop or the next.
+   *
+   * @throws InvalidRequestException if the operation is not valid under {@code schema}
+   */
+  abstract void sendAttempt(Schema schema, Address owner);
+
+  /** Reports the final failure. Only {@link TableRouter} calls it, at most once. */
+  abstract void reportFailure(RegionStoreException failure);
+
+  /** Returns whether the operation must fail instead of going to a new table of the same name. */
+  boolean isBoundToTable() {
+    return mayHaveTakenEffect();
+  }
+
+  final boolean mayHaveTakenEffect() {
+    return isWrite() && (isAmbiguous || call != null);
+  }
+
+  /** Returns the id that all attempts share. The first attempt generates it. */
+  final OperationId getOrGenerateId(OperationIdGenerator generator) {
+    if (id == null) {
+      id = generator.generateId(0);
+    }
+    return id;
+  }
+
+  final void replaceId(OperationId newId) {
+    if (mayHaveTakenEffect()) {
+      throw new IllegalStateException("id=" + id + " may have been applied, and must not change");
+    }
+    id = newId;
+  }
+}

@@ -1,0 +1,52 @@
+package io.regionstore.client;
+
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Issues operation ids: a random client id and strictly increasing nanoseconds of cluster time.
+ * Cluster time is the latest time in a server's response plus the monotonic time since then.
+ */
+final class OperationIdGenerator {
+  /** Identifies an operation in all its attempts. */
+  record OperationId(long clientId, long timeNanos) {}
+
+  /** The lead over cluster time at which the ids restart from it, under a new client id. */
+  private static final long MAX_LEAD_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private long clientId = RowEntryCursor.NO_CLIENT_ID;
+  private long clusterTimeOffsetNanos;
+  private long lastTimeNanos;
+
+  OperationIdGenerator(EventLoop loop, RandomGenerator random) {
+    this.loop = loop;
+    this.random = random;
+  }
+
+  /** Adopts the cluster time in a response. A server that does not know it sends 0. */
+  void observeClusterTime(long clusterTimeMicros) {
+    if (clusterTimeMicros > 0) {
+      long clusterTimeNanos = TimeUnit.MICROSECONDS.toNanos(clusterTimeMicros);
+      clusterTimeOffsetNanos = clusterTimeNanos - loop.getMonotonicNanos();
+      if (lastTimeNanos - clusterTimeNanos > MAX_LEAD_NANOS) {
+        clientId = RowEntryCursor.NO_CLIENT_ID;
+        lastTimeNanos = 0;
+      }
+    }
+  }
+
+  /** Returns a new id whose time is above {@code discardedTimeNanos}. */
+  OperationId generateId(long discardedTimeNanos) {
+    while (clientId == RowEntryCursor.NO_CLIENT_ID) {
+      clientId = random.nextLong();
+    }
+    long clusterTimeNanos = loop.getMonotonicNanos() + clusterTimeOffsetNanos;
+    lastTimeNanos = Math.max(clusterTimeNanos, Math.max(lastTimeNanos, discardedTimeNanos) + 1);
+    return new OperationId(clientId, lastTimeNanos);
+  }
+}

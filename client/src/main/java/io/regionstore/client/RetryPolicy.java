@@ -1,0 +1,102 @@
+package io.regionstore.client;
+
+import io.regionstore.protocol.Refusal;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/** Decides what follows an attempt that was refused or failed. */
+final class RetryPolicy {
+  private final ClientContext context;
+  private final TableRouter router;
+
+  RetryPolicy(ClientContext context, TableRouter router) {
+    this.context = context;
+    this.router = router;
+  }
+
+  void handleRefusal(Call<?> call, Refusal refusal) {
+    if (refusal.hasLocation()) {
+      router.locator.addLocation(refusal.getLocation());
+    }
+    List<? extends Operation> operations = call.releaseRefused(refusal);
+    String detail = refusal.getMessage().isEmpty() ? "" : " (" + refusal.getMessage() + ")";
+    String cause = call.server + " answered " + refusal.getReason() + detail;
+    operations.forEach(operation -> operation.retryCause = cause);
+    switch (refusal.getReason()) {
+      case NOT_SERVING -> operations.forEach(operation -> relocate(operation, call.server));
+      case STALE_SCHEMA -> operations.forEach(router.locator::awaitLookup);
+      case OVERLOADED -> backOff(operations, refusal, RetryTiming.MAX_OVERLOAD_BACKOFF_NANOS);
+      case INVALID ->
+          operations.forEach(
+              operation ->
+                  router.fail(operation, ErrorCode.INVALID_ARGUMENT, refusal.getMessage()));
+      case STALE_OPERATION_ID -> {
+        operations.forEach(operation -> renewId(operation, refusal));
+        backOff(operations, refusal, RetryTiming.MAX_BACKOFF_NANOS);
+      }
+      case OFFLINE, REASON_UNSPECIFIED, UNRECOGNIZED -> {
+        operations.forEach(this::refreshLocationIfStalled);
+        backOff(operations, refusal, RetryTiming.MAX_BACKOFF_NANOS);
+      }
+    }
+  }
+
+  void handleCallFailure(Call<?> call, Throwable failure) {
+    ErrorCode code = StoreException.getCode(failure);
+    String cause = Failures.getMessage(failure);
+    for (Operation operation : call.releaseRemaining()) {
+      operation.isAmbiguous |= Failures.isAmbiguous(code);
+      operation.retryCause = cause;
+      // Only a lookup can tell whether the table is gone or just unknown to this server.
+      if (Failures.isRetryable(failure) || code == ErrorCode.NOT_FOUND) {
+        relocate(operation, call.server);
+      } else {
+        router.fail(operation, code, cause);
+      }
+    }
+  }
+
+  private void relocate(Operation operation, Address failedServer) {
+    if (router.locator.hasOtherOwner(operation, failedServer)) {
+      router.route(operation);
+    } else {
+      router.locator.awaitLookup(operation);
+    }
+  }
+
+  /** A server that is cut off from the master may keep a region offline that it has lost. */
+  private void refreshLocationIfStalled(Operation operation) {
+    if (context.timing.getElapsedNanos(operation.startNanos) >= RetryTiming.STALL_THRESHOLD_NANOS) {
+      router.locator.refreshLocation(operation);
+    }
+  }
+
+  private void renewId(Operation operation, Refusal refusal) {
+    if (operation.mayHaveTakenEffect()) {
+      router.fail(
+          operation,
+          ErrorCode.OUTCOME_UNKNOWN,
+          "an attempt got no response, and the region no longer has receipts of that age");
+    } else {
+      operation.replaceId(
+          context.operationIds.generateId(refusal.getDiscardedOperationTimeNanos()));
+    }
+  }
+
+  private void backOff(
+      List<? extends Operation> operations, Refusal refusal, long maxBackoffNanos) {
+    if (operations.isEmpty()) {
+      return;
+    }
+    Duration backoff = context.timing.drawBackoff(operations.get(0).startNanos, maxBackoffNanos);
+    Duration statedDelay =
+        Duration.ofNanos(1000 * Integer.toUnsignedLong(refusal.getRetryDelayMicros()));
+    // Half of the backoff is added to the stated delay as jitter.
+    Duration delay = Collections.max(List.of(backoff, statedDelay.plus(backoff.dividedBy(2))));
+    context.loop.schedule(delay, () -> operations.forEach(router::route));
+  }
+}

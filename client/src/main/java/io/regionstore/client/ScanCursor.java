@@ -1,0 +1,151 @@
+package io.regionstore.client;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The position of a scan: the key range that no page has covered yet. It advances only by what a
+ * response states that it covered, so retries, splits and stale locations cannot skip or repeat a
+ * row.
+ */
+final class ScanCursor {
+  private final TableRouter router;
+  private final Scan scan;
+  private KeyRange remainingRange;
+  private long remainingRowCount;
+
+  /** The schema of the latest page. All pages come from the same table. */
+  private @Nullable Schema pageSchema;
+
+  ScanCursor(TableRouter router, Scan scan) {
+    this.router = router;
+    this.scan = scan;
+    this.remainingRange = scan.range;
+    this.remainingRowCount = scan.maxRowCount;
+  }
+
+  boolean isFinished() {
+    return remainingRowCount <= 0 || remainingRange.isEmpty();
+  }
+
+  /**
+   * Passes each page's rows, which may be none, to {@code consumer} until that returns false or the
+   * scan ends. Only one read may be outstanding.
+   */
+  CompletableFuture<Void> readPagesWhile(Predicate<List<Row>> consumer) {
+    var result = new CompletableFuture<Void>();
+    continueRead(/* needsPage= */ true, consumer, result);
+    return result;
+  }
+
+  private void continueRead(
+      boolean needsPage, Predicate<List<Row>> consumer, CompletableFuture<Void> result) {
+    if (needsPage && !isFinished()) {
+      router.start(new PageRead(consumer, result));
+    } else {
+      Futures.forward(Futures.completedVoid(), result);
+    }
+  }
+
+  private void advance(int rowCount, ByteString resumeKey) {
+    remainingRowCount = resumeKey.isEmpty() ? 0 : remainingRowCount - rowCount;
+    remainingRange =
+        scan.isReverse
+            ? new KeyRange(remainingRange.start(), resumeKey)
+            : new KeyRange(resumeKey, remainingRange.end());
+  }
+
+  private int getMaxPageRowCount() {
+    if (scan.maxPageRowCount > 0) {
+      return (int) Math.min(remainingRowCount, scan.maxPageRowCount);
+    }
+    return remainingRowCount > Integer.MAX_VALUE ? 0 : (int) remainingRowCount;
+  }
+
+  private static List<Row> decodeRows(Schema schema, byte[] buffer) {
+    var rows = new ArrayList<Row>();
+    var reader = new ByteReader();
+    reader.reset(buffer, 0, buffer.length);
+    while (reader.hasRemaining()) {
+      int keyLength = reader.readVarint();
+      int keyOffset = reader.skipBytes(keyLength);
+      int cellsLength = reader.readVarint();
+      byte[] key = Arrays.copyOfRange(buffer, keyOffset, keyOffset + keyLength);
+      rows.add(new Row(key, buffer, reader.skipBytes(cellsLength), cellsLength, schema));
+    }
+    return rows;
+  }
+
+  private final class PageRead extends Operation {
+    private final Predicate<List<Row>> consumer;
+    private final CompletableFuture<Void> result;
+
+    PageRead(Predicate<List<Row>> consumer, CompletableFuture<Void> result) {
+      super(
+          (scan.isReverse ? remainingRange.end() : remainingRange.start()).toByteArray(),
+          scan.isReverse);
+      this.consumer = consumer;
+      this.result = result;
+      this.attemptSchema = pageSchema;
+    }
+
+    @Override
+    boolean isWrite() {
+      return false;
+    }
+
+    @Override
+    boolean isBoundToTable() {
+      return pageSchema != null;
+    }
+
+    @Override
+    void sendAttempt(Schema schema, Address owner) {
+      ScanRequest request =
+          ScanRequest.newBuilder()
+              .setTableId(schema.getTableId())
+              .setSchemaVersion(schema.getVersion())
+              .setStartKey(remainingRange.start())
+              .setEndKey(remainingRange.end())
+              .setIsReverse(isReverse)
+              .setMaxRowCount(getMaxPageRowCount())
+              .setSelection(schema.encodeSelection(scan.selection))
+              .build();
+      router.calls.sendCall(
+          owner,
+          DataMethods.SCAN,
+          request,
+          List.of(this),
+          (call, response) -> handleResponse(schema, call, response));
+    }
+
+    @Override
+    void reportFailure(RegionStoreException failure) {
+      result.completeExceptionally(failure);
+    }
+
+    private void handleResponse(Schema schema, Call<?> call, ScanResponse response) {
+      if (response.hasRefusal()) {
+        router.retryPolicy.handleRefusal(call, response.getRefusal());
+      } else if (call.holds(this)) {
+        List<Row> rows = decodeRows(schema, response.getRows().toByteArray());
+        router.finish(this);
+        pageSchema = schema;
+        advance(rows.size(), response.getResumeKey());
+        continueRead(consumer.test(rows), consumer, result);
+      }
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.regionstore.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.ColumnSelector;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.MutationType;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.TableSchema;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One version of a table's schema, which translates between family names and ids. Immutable. A
+ * method throws {@link InvalidRequestException} if it meets an unknown family name.
+ */
+final class Schema {
+  private final TableSchema message;
+  private final Map<String, Integer> familyIdsByName = new LinkedHashMap<>();
+  private final Map<Integer, String> familyNamesById = new HashMap<>();
+
+  Schema(TableSchema message) {
+    this.message = message;
+    for (FamilySchema family : message.getFamiliesList()) {
+      familyIdsByName.put(family.getName(), family.getFamilyId());
+      familyNamesById.put(family.getFamilyId(), family.getName());
+    }
+  }
+
+  long getTableId() {
+    return message.getTableId();
+  }
+
+  int getVersion() {
+    return message.getVersion();
+  }
+
+  int getFamilyId(String family) {
+    Integer familyId = familyIdsByName.get(family);
+    if (familyId == null) {
+      throw new InvalidRequestException(
+          "table '%s' has no family '%s'; its families are %s"
+              .formatted(message.getName(), family, familyIdsByName.keySet()));
+    }
+    return familyId;
+  }
+
+  /** Returns {@code #id} for a dropped family, which the stored result of a retry may name. */
+  String getFamilyName(int familyId) {
+    String family = familyNamesById.get(familyId);
+    return family == null ? "#" + familyId : family;
+  }
+
+  /** Returns the packed mutations with this schema's family ids, without a copy if they match. */
+  ByteBuffer encodeMutations(MutationSnapshot mutation) {
+    List<String> families = mutation.families();
+    boolean hasMatchingIds = true;
+    for (int index = 0; index < families.size(); index++) {
+      hasMatchingIds &= getFamilyId(families.get(index)) == index + 1;
+    }
+    if (hasMatchingIds) {
+      return ByteBuffer.wrap(mutation.packedMutations(), 0, mutation.length());
+    }
+    var output = new ByteWriter(mutation.length() + Long.BYTES);
+    var cursor = new MutationCursor();
+    cursor.reset(mutation.packedMutations(), 0, mutation.length());
+    while (cursor.advance()) {
+      if (cursor.getType() == MutationType.DELETE_ROW) {
+        PackedMutations.writeDeleteRow(output);
+      } else {
+        int familyId = getFamilyId(families.get(cursor.getFamilyId() - 1));
+        PackedMutations.writeWithFamily(output, cursor, familyId);
+      }
+    }
+    return ByteBuffer.wrap(output.getArray(), 0, output.getLength());
+  }
+
+  CellSelection encodeSelection(Selection selection) {
+    CellSelection.Builder encoded =
+        CellSelection.newBuilder()
+            .setStartTimestampMicros(selection.startMicros)
+            .setEndTimestampMicros(selection.endMicros)
+            .setMaxVersions(selection.maxVersions)
+            .setIsKeysOnly(selection.isKeysOnly);
+    for (Selection.Column column : selection.columns) {
+      var selector = ColumnSelector.newBuilder().setFamilyId(getFamilyId(column.family()));
+      if (column.qualifier() != null) {
+        selector.setQualifier(UnsafeByteOperations.unsafeWrap(column.qualifier()));
+      }
+      encoded.addColumns(selector);
+    }
+    return encoded.build();
+  }
+
+  Row decodeRow(byte[] key, ByteString packedCells) {
+    return new Row(key, packedCells.toByteArray(), 0, packedCells.size(), this);
+  }
+}

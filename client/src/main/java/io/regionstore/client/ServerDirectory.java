@@ -1,0 +1,139 @@
+package io.regionstore.client;
+
+import io.regionstore.protocol.ClusterInfo;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.LocateResponse;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The servers that the client asks for locations and for the active master: a few random region
+ * servers, and the seeds as a fallback. Lookups stay with one region server while its answers help,
+ * so that a client needs few connections and puts no load on the master.
+ */
+final class ServerDirectory {
+  private static final int MAX_LOOKUP_SERVER_COUNT = 4;
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final long DEMOTION_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MIN_REFRESH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_REFRESH_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final Transport transport;
+  private final ClientOptions options;
+  private final List<Address> lookupServers = new ArrayList<>();
+  private final Map<Address, Long> demotionEndNanosByServer = new LinkedHashMap<>();
+  private @Nullable CompletableFuture<ClusterInfo> latestRefresh;
+  private long latestRefreshNanos;
+  private boolean hasReachedCluster;
+
+  ServerDirectory(
+      EventLoop loop, RandomGenerator random, Transport transport, ClientOptions options) {
+    this.loop = loop;
+    this.random = random;
+    this.transport = transport;
+    this.options = options;
+  }
+
+  /** Returns whether any server has ever answered. Until then, failures are not retried. */
+  boolean hasReachedCluster() {
+    return hasReachedCluster;
+  }
+
+  /** Returns the servers in order of preference. */
+  List<Address> listServers() {
+    return Stream.concat(lookupServers.stream(), options.seeds().stream()).distinct().toList();
+  }
+
+  /** Asks a random server for the master and the region servers. Concurrent calls are coalesced. */
+  CompletableFuture<ClusterInfo> fetchClusterInfo() {
+    if (latestRefresh == null || latestRefresh.isDone()) {
+      latestRefreshNanos = loop.getMonotonicNanos();
+      latestRefresh =
+          callAnyServer(
+                  shuffle(listServers()), DataMethods.GET_CLUSTER_INFO, Empty.getDefaultInstance())
+              .thenApply(this::adoptClusterInfo);
+    }
+    return latestRefresh;
+  }
+
+  CompletableFuture<LocateResponse> locate(LocateRequest request) {
+    if (!hasReachedCluster) {
+      return fetchClusterInfo().thenCompose(unused -> locate(request));
+    }
+    refreshIfOlderThan(MAX_REFRESH_INTERVAL_NANOS);
+    return callAnyServer(listServers(), DataMethods.LOCATE, request);
+  }
+
+  /** Turns to another server after an answer that did not help, since its map may be stale. */
+  void rotateLookupServer() {
+    Collections.rotate(lookupServers, -1);
+    refreshIfOlderThan(MIN_REFRESH_INTERVAL_NANOS);
+  }
+
+  /** Makes {@code server} the last choice for a while. */
+  void demoteServer(Address server) {
+    demotionEndNanosByServer.put(server, loop.getMonotonicNanos() + DEMOTION_NANOS);
+    if (lookupServers.remove(server)) {
+      lookupServers.add(server);
+    }
+  }
+
+  private void refreshIfOlderThan(long maxAgeNanos) {
+    if (hasReachedCluster && loop.getMonotonicNanos() - latestRefreshNanos > maxAgeNanos) {
+      // After a failure the list stays, and the lookups themselves report the cause.
+      Futures.handleOutcome(fetchClusterInfo(), info -> {}, failure -> {});
+    }
+  }
+
+  private ClusterInfo adoptClusterInfo(ClusterInfo info) {
+    hasReachedCluster = true;
+    if (info.getRegionServerAddressesCount() > 0) {
+      lookupServers.clear();
+      shuffle(info.getRegionServerAddressesList()).stream()
+          .limit(MAX_LOOKUP_SERVER_COUNT)
+          .map(Address::parse)
+          .forEach(lookupServers::add);
+    }
+    return info;
+  }
+
+  private <Q, R> CompletableFuture<R> callAnyServer(
+      List<Address> servers, RpcMethod<Q, R> method, Q request) {
+    long nowNanos = loop.getMonotonicNanos();
+    demotionEndNanosByServer.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
+    Duration timeout = hasReachedCluster ? CALL_TIMEOUT : options.connectTimeout();
+    return new HedgedCall<R>(
+            loop,
+            servers.stream()
+                .sorted(Comparator.comparing(demotionEndNanosByServer::containsKey))
+                .toList(),
+            server -> transport.call(server, method, request, timeout),
+            this::demoteServer)
+        .start(hasReachedCluster ? CALL_TIMEOUT : Duration.ZERO);
+  }
+
+  private <T> List<T> shuffle(List<T> elements) {
+    var shuffled = new ArrayList<>(elements);
+    Collections.shuffle(shuffled, new Random(random.nextLong()));
+    return shuffled;
+  }
+}

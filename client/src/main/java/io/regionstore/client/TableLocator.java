@@ -1,0 +1,188 @@
+package io.regionstore.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.LocateResponse;
+import io.regionstore.protocol.RegionLocation;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a table's schema and location cache, and looks them up.
+ *
+ * <p>Operations in one cached interval, or in one gap between intervals, share a lookup, which also
+ * fetches the neighbouring regions. While lookups bring nothing new, they back off and rotate among
+ * the servers. That backoff also paces the operations that wait for them.
+ */
+final class TableLocator {
+  private static final int LOCATIONS_PER_LOOKUP = 32;
+  private static final int MAX_CONCURRENT_LOOKUPS = 8;
+
+  /** After this long without a lookup, the backoff starts from zero again. */
+  private static final long BACKOFF_RESET_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final ClientContext context;
+  private final TableRouter router;
+  private final NavigableMap<byte[], List<Operation>> waitersByIntervalStart =
+      new TreeMap<>(Arrays::compareUnsigned);
+  private LocationCache cache = new LocationCache();
+  private @Nullable Schema schema;
+
+  /** When the lookup that last confirmed {@link #schema} was sent. */
+  private long schemaConfirmedNanos;
+
+  /** When the present run of lookups without a new result began. */
+  private OptionalLong backoffStartNanos = OptionalLong.empty();
+
+  private long lastLookupEndNanos;
+
+  TableLocator(ClientContext context, TableRouter router) {
+    this.context = context;
+    this.router = router;
+  }
+
+  @Nullable Schema getSchema() {
+    return schema;
+  }
+
+  /** Returns whether the schema has every change that preceded the start of {@code operation}. */
+  boolean isSchemaCurrentFor(Operation operation) {
+    return schemaConfirmedNanos - operation.startNanos >= 0;
+  }
+
+  @Nullable Address findOwner(Operation operation) {
+    return cache.findInterval(operation.key, operation.isReverse).owner();
+  }
+
+  boolean hasOtherOwner(Operation operation, Address server) {
+    Address owner = findOwner(operation);
+    return owner != null && !owner.equals(server);
+  }
+
+  /** Returns whether {@code location} was newer than the cache. */
+  boolean addLocation(RegionLocation location) {
+    return schema != null
+        && location.getTableId() == schema.getTableId()
+        && cache.addLocation(location);
+  }
+
+  /** Routes {@code operation} again after a lookup, whether or not that succeeds. */
+  void awaitLookup(Operation operation) {
+    joinLookup(operation).add(operation);
+  }
+
+  /** Looks up the location of {@code operation} without delaying it. */
+  void refreshLocation(Operation operation) {
+    joinLookup(operation);
+  }
+
+  /** Returns the waiters of the lookup for {@code operation}, or of any lookup at the bound. */
+  private List<Operation> joinLookup(Operation operation) {
+    byte[] intervalStart = cache.findInterval(operation.key, operation.isReverse).startKey();
+    List<Operation> waiters = waitersByIntervalStart.get(intervalStart);
+    if (waiters != null) {
+      return waiters;
+    }
+    if (waitersByIntervalStart.size() >= MAX_CONCURRENT_LOOKUPS) {
+      return waitersByIntervalStart.firstEntry().getValue();
+    }
+    waiters = new ArrayList<>();
+    waitersByIntervalStart.put(intervalStart, waiters);
+    LocateRequest request =
+        LocateRequest.newBuilder()
+            .setTableName(router.tableName)
+            .setKey(UnsafeByteOperations.unsafeWrap(operation.key))
+            .setIsReverse(operation.isReverse)
+            .setMaxLocationCount(LOCATIONS_PER_LOOKUP)
+            .build();
+    context.loop.schedule(drawLookupDelay(), () -> sendLookup(intervalStart, request));
+    return waiters;
+  }
+
+  private Duration drawLookupDelay() {
+    if (context.timing.getElapsedNanos(lastLookupEndNanos) > BACKOFF_RESET_NANOS) {
+      backoffStartNanos = OptionalLong.empty();
+    }
+    return backoffStartNanos.isEmpty()
+        ? Duration.ZERO
+        : context.timing.drawBackoff(backoffStartNanos.getAsLong(), RetryTiming.MAX_BACKOFF_NANOS);
+  }
+
+  private void sendLookup(byte[] intervalStart, LocateRequest request) {
+    if (context.isClosed()) {
+      return;
+    }
+    long sentNanos = context.loop.getMonotonicNanos();
+    Futures.handleOutcome(
+        context.directory.locate(request).thenApply(response -> adoptResponse(response, sentNanos)),
+        hasChanged -> finishLookup(intervalStart, hasChanged).forEach(router::route),
+        failure -> handleFailure(finishLookup(intervalStart, false), failure, sentNanos));
+  }
+
+  private List<Operation> finishLookup(byte[] intervalStart, boolean hasChanged) {
+    lastLookupEndNanos = context.loop.getMonotonicNanos();
+    if (hasChanged) {
+      backoffStartNanos = OptionalLong.empty();
+    } else {
+      backoffStartNanos = OptionalLong.of(backoffStartNanos.orElse(lastLookupEndNanos));
+      context.directory.rotateLookupServer();
+    }
+    return requireNonNull(waitersByIntervalStart.remove(intervalStart));
+  }
+
+  /** Returns whether {@code response} changed the schema or the cache. */
+  private boolean adoptResponse(LocateResponse response, long sentNanos) {
+    context.operationIds.observeClusterTime(response.getClusterTimeMicros());
+    TableSchema received = response.getSchema();
+    // Table ids rise, so a lower one is a dropped table that a stale server still knows.
+    int order =
+        schema == null
+            ? 1
+            : received.getTableId() != schema.getTableId()
+                ? Long.compareUnsigned(received.getTableId(), schema.getTableId())
+                : Integer.compareUnsigned(received.getVersion(), schema.getVersion());
+    if (order >= 0 && (schema == null || sentNanos - schemaConfirmedNanos > 0)) {
+      schemaConfirmedNanos = sentNanos;
+    }
+    boolean hasChanged = order > 0;
+    if (hasChanged) {
+      if (schema != null && schema.getTableId() != received.getTableId()) {
+        cache = new LocationCache();
+      }
+      schema = new Schema(received);
+    }
+    for (RegionLocation location : response.getLocationsList()) {
+      hasChanged |= addLocation(location);
+    }
+    return hasChanged;
+  }
+
+  private void handleFailure(List<Operation> waiters, Throwable failure, long sentNanos) {
+    ErrorCode code = StoreException.getCode(failure);
+    String cause = Failures.getMessage(failure);
+    boolean isDefinite = !Failures.isRetryable(failure);
+    for (Operation operation : waiters) {
+      // A table may have been created between the lookup and the start of a later waiter.
+      if (!context.directory.hasReachedCluster()
+          || (isDefinite && sentNanos - operation.startNanos >= 0)) {
+        router.fail(operation, code, cause);
+      } else {
+        operation.retryCause = cause;
+        router.route(operation);
+      }
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.regionstore.client;
+
+import io.regionstore.protocol.ByteText;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import java.time.Duration;
+
+/**
+ * Carries each {@link Operation} of one table from its start to exactly one outcome.
+ *
+ * <p>An unfinished operation waits for a lookup, a response or a backoff timer, and each of those
+ * ends in {@link #route}, {@link #finish} or {@link #fail}. One timer per table enforces the
+ * deadlines, wherever the operations wait.
+ */
+final class TableRouter {
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  final String tableName;
+  final ClientContext context;
+  final TableLocator locator;
+  final CallTracker calls;
+  final RetryPolicy retryPolicy;
+
+  private final OperationList unfinishedOperations = new OperationList();
+  private final long timeoutNanos;
+  private boolean isCheckScheduled;
+
+  TableRouter(String tableName, ClientContext context) {
+    this.tableName = tableName;
+    this.context = context;
+    this.timeoutNanos = context.options.operationTimeout().toNanos();
+    this.locator = new TableLocator(context, this);
+    this.calls = new CallTracker(context, this);
+    this.retryPolicy = new RetryPolicy(context, this);
+  }
+
+  void start(Operation operation) {
+    operation.startNanos = context.loop.getMonotonicNanos();
+    unfinishedOperations.add(operation);
+    route(operation);
+    scheduleCheck();
+  }
+
+  /** Makes the next attempt of {@code operation}, after a lookup if it needs one. */
+  void route(Operation operation) {
+    if (operation.isFinished) {
+      return;
+    }
+    Schema schema = locator.getSchema();
+    Address owner = locator.findOwner(operation);
+    if (context.isClosed()) {
+      fail(operation, ErrorCode.UNAVAILABLE, ClientContext.CLOSED_MESSAGE);
+    } else if (schema == null || owner == null) {
+      locator.awaitLookup(operation);
+    } else if (operation.attemptSchema != null
+        && operation.attemptSchema.getTableId() != schema.getTableId()
+        && operation.isBoundToTable()) {
+      fail(operation, ErrorCode.NOT_FOUND, "table '" + tableName + "' was dropped");
+    } else {
+      sendAttempt(operation, schema, owner);
+    }
+  }
+
+  /** Ends {@code operation}. The caller then reports its result. */
+  void finish(Operation operation) {
+    if (operation.isFinished) {
+      throw new IllegalStateException(
+          "the operation on key=" + ByteText.format(operation.key) + " has finished before");
+    }
+    operation.isFinished = true;
+    operation.call = null;
+    unfinishedOperations.remove(operation);
+  }
+
+  /** Ends {@code operation} with a failure, unless it has finished. */
+  void fail(Operation operation, ErrorCode code, String message) {
+    if (!operation.isFinished) {
+      RegionStoreException failure =
+          Failures.createFailure(operation.mayHaveTakenEffect(), code, message);
+      finish(operation);
+      operation.reportFailure(failure);
+    }
+  }
+
+  /** Fails every unfinished operation. The client has been closed. */
+  void abortOperations() {
+    for (Operation oldest; (oldest = unfinishedOperations.getOldest()) != null; ) {
+      fail(oldest, ErrorCode.UNAVAILABLE, ClientContext.CLOSED_MESSAGE);
+    }
+  }
+
+  private void sendAttempt(Operation operation, Schema schema, Address owner) {
+    try {
+      operation.attemptSchema = schema;
+      operation.sendAttempt(schema, owner);
+    } catch (InvalidRequestException invalid) {
+      // Another client may have added the family since the schema was cached.
+      if (locator.isSchemaCurrentFor(operation)) {
+        fail(operation, invalid.getCode(), Failures.getMessage(invalid));
+      } else {
+        locator.awaitLookup(operation);
+      }
+    }
+  }
+
+  private void scheduleCheck() {
+    Operation oldest = unfinishedOperations.getOldest();
+    if (!isCheckScheduled && oldest != null) {
+      isCheckScheduled = true;
+      long delayNanos = Math.min(CHECK_INTERVAL_NANOS, getRemainingNanos(oldest));
+      context.loop.schedule(Duration.ofNanos(delayNanos), this::checkOperations);
+    }
+  }
+
+  private void checkOperations() {
+    for (Operation oldest;
+        (oldest = unfinishedOperations.getOldest()) != null && getRemainingNanos(oldest) <= 0; ) {
+      fail(oldest, ErrorCode.UNAVAILABLE, describeTimeout(oldest));
+    }
+    calls.rescueStalledCalls();
+    isCheckScheduled = false;
+    scheduleCheck();
+  }
+
+  private long getRemainingNanos(Operation operation) {
+    return timeoutNanos - context.timing.getElapsedNanos(operation.startNanos);
+  }
+
+  private String describeTimeout(Operation operation) {
+    String cause = operation.retryCause;
+    if (operation.call != null) {
+      cause = "no response from " + operation.call.server + (cause == null ? "" : "; " + cause);
+    } else if (cause == null) {
+      cause = "no owner of the key is known from " + context.directory.listServers();
+    }
+    return "the operation on table '%s' exceeded its timeout of %d ms: %s"
+        .formatted(tableName, context.options.operationTimeout().toMillis(), cause);
+  }
+}

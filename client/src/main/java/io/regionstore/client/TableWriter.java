@@ -1,0 +1,107 @@
+package io.regionstore.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.client.OperationIdGenerator.OperationId;
+import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.protocol.WriteResponse;
+import io.regionstore.rpc.Address;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a table's row mutations. Those for one server in one turn of the loop share a request. */
+final class TableWriter {
+  /** Receives the outcome of a row. */
+  interface OutcomeListener {
+    /** The row is durable if {@code failure} is null. */
+    void handleOutcome(RowWrite write, @Nullable RegionStoreException failure);
+  }
+
+  /** The mutation of one row, at {@code index} in its batch or bulk writer. */
+  final class RowWrite extends Operation {
+    final MutationSnapshot mutation;
+    final long index;
+
+    /** The next mutation of the same key, which {@link RowSequencer} holds back. */
+    @Nullable RowWrite successor;
+
+    private final OutcomeListener listener;
+    private @Nullable ByteBuffer encodedMutations;
+
+    private RowWrite(MutationSnapshot mutation, long index, OutcomeListener listener) {
+      super(mutation.key(), /* isReverse= */ false);
+      this.mutation = mutation;
+      this.index = index;
+      this.listener = listener;
+    }
+
+    void start() {
+      router.start(this);
+    }
+
+    @Override
+    boolean isWrite() {
+      return true;
+    }
+
+    @Override
+    void sendAttempt(Schema schema, Address owner) {
+      if (mutation.length() == 0) {
+        throw new InvalidRequestException(
+            "the mutation of row '" + ByteText.format(key) + "' has no changes");
+      }
+      encodedMutations = schema.encodeMutations(mutation);
+      grouper.add(schema, owner, this, key.length + encodedMutations.limit() + ENTRY_HEADER_BYTES);
+    }
+
+    @Override
+    void reportFailure(RegionStoreException failure) {
+      listener.handleOutcome(this, failure);
+    }
+  }
+
+  private static final int ENTRY_HEADER_BYTES = 32;
+  private static final byte[] NO_RESULT = {};
+
+  private final TableRouter router;
+  private final RequestGrouper<RowWrite> grouper;
+
+  TableWriter(TableRouter router) {
+    this.router = router;
+    this.grouper = new RequestGrouper<>(router.context.loop, this::sendRequest);
+  }
+
+  RowWrite createWrite(MutationSnapshot mutation, long index, OutcomeListener listener) {
+    return new RowWrite(mutation, index, listener);
+  }
+
+  private void sendRequest(Schema schema, Address server, List<RowWrite> writes, int sizeBytes) {
+    var entries = new ByteWriter(sizeBytes);
+    for (RowWrite write : writes) {
+      OperationId id = write.getOrGenerateId(router.context.operationIds);
+      ByteBuffer mutations = requireNonNull(write.encodedMutations);
+      RowEntryCursor.writeEntry(
+          entries, write.key, id.clientId(), id.timeNanos(), NO_RESULT, mutations);
+    }
+    var request =
+        new WriteRequest(
+            schema.getTableId(), schema.getVersion(), entries.getArray(), entries.getLength());
+    router.calls.sendCall(server, DataMethods.WRITE, request, writes, this::handleResponse);
+  }
+
+  private void handleResponse(Call<RowWrite> call, WriteResponse response) {
+    router.context.operationIds.observeClusterTime(response.getClusterTimeMicros());
+    response.getRefusalsList().forEach(refusal -> router.retryPolicy.handleRefusal(call, refusal));
+    for (RowWrite write : call.operations) {
+      if (call.tryRelease(write)) {
+        router.finish(write);
+        write.listener.handleOutcome(write, null);
+      }
+    }
+  }
+}
