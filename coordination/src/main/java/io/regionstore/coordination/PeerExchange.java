@@ -112,7 +112,8 @@ final class PeerExchange {
         .whenComplete(
             (_, failure) -> {
               peer.isCallPending = false;
-              peer.error = failure == null ? null : Futures.unwrap(failure).toString();
+              peer.error =
+                  failure == null ? null : String.valueOf(Futures.unwrap(failure).getMessage());
             });
   }
 

@@ -12,23 +12,21 @@ import org.jspecify.annotations.Nullable;
  * Keeps one session, and replaces a failed one with one on the next member. Confined to the loop.
  */
 final class SessionProvider {
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
-  private static final int MAX_TIMEOUT_FACTOR = 4;
+  private static final int MIN_CONNECT_CHECKS = 5;
+  private static final int MAX_CONNECT_CHECKS = 40;
   private static final Duration RECONNECT_DELAY_STEP = Duration.ofMillis(10);
   private static final int MAX_RECONNECT_DELAY_STEPS = 20;
 
-  /** A session that lasts this long shows that the silence timeout was long enough. */
-  private static final Duration STABLE_SESSION_AGE = Duration.ofSeconds(30);
-
   private final Environment environment;
   private final List<Address> members;
+  private final Duration checkInterval;
   private @Nullable ZooKeeperSession session;
-  private long sessionStartNanos;
   private int memberIndex;
   private int failedConnectCount;
   private int timeoutCount;
 
-  SessionProvider(Environment environment, List<Address> members) {
+  SessionProvider(Environment environment, List<Address> members, Duration checkInterval) {
+    this.checkInterval = checkInterval;
     this.environment = environment;
     this.members = List.copyOf(members);
   }
@@ -51,18 +49,18 @@ final class SessionProvider {
       memberIndex = environment.getRandom().nextInt(members.size());
     } else {
       memberIndex = (memberIndex + 1) % members.size();
-      failedConnectCount = session.isEstablished() ? 0 : failedConnectCount + 1;
-      if (loop.getMonotonicNanos() - sessionStartNanos > STABLE_SESSION_AGE.toNanos()) {
+      if (session.isEstablished()) {
+        failedConnectCount = 0;
         timeoutCount = 0;
+      } else {
+        failedConnectCount++;
+        timeoutCount += session.hasTimedOut() ? 1 : 0;
       }
-      timeoutCount += session.hasTimedOut() ? 1 : 0;
     }
     // Timeouts on as many sessions as there are members suggest a slow ensemble, not a dead member.
-    int timeoutFactor = Math.min(1 + timeoutCount / members.size(), MAX_TIMEOUT_FACTOR);
-    session =
-        new ZooKeeperSession(
-            loop, members.get(memberIndex), SILENCE_TIMEOUT.multipliedBy(timeoutFactor));
-    sessionStartNanos = loop.getMonotonicNanos();
+    int maxConnectChecks =
+        Math.min(MIN_CONNECT_CHECKS * (1 + timeoutCount / members.size()), MAX_CONNECT_CHECKS);
+    session = new ZooKeeperSession(loop, members.get(memberIndex), checkInterval, maxConnectChecks);
     loop.schedule(
         RECONNECT_DELAY_STEP.multipliedBy(Math.min(failedConnectCount, MAX_RECONNECT_DELAY_STEPS)),
         session::open);

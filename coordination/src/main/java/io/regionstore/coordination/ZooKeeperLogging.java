@@ -9,10 +9,15 @@ final class ZooKeeperLogging {
 
   /** Keeps only ZooKeeper's errors, unless the logging configuration sets a level for it. */
   static void applyDefaultLevel() {
-    if (LoggerFactory.getLogger("org.apache.zookeeper")
-            instanceof ch.qos.logback.classic.Logger logger
+    setDefaultLevel("org.apache.zookeeper", Level.ERROR);
+    // It reports each lost follower as an unexpected error.
+    setDefaultLevel("org.apache.zookeeper.server.quorum.LearnerHandler", Level.OFF);
+  }
+
+  private static void setDefaultLevel(String loggerName, Level level) {
+    if (LoggerFactory.getLogger(loggerName) instanceof ch.qos.logback.classic.Logger logger
         && logger.getLevel() == null) {
-      logger.setLevel(Level.ERROR);
+      logger.setLevel(level);
     }
   }
 }

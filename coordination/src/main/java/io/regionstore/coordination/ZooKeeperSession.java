@@ -53,7 +53,10 @@ final class ZooKeeperSession {
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
   /** Silence is counted in checks, so a pause of this process adds at most one. */
-  private static final int MAX_SILENT_CHECKS = 10;
+  private static final int MIN_SILENT_CHECKS = 10;
+
+  /** A request may take this many times as long as opening the session, which is also a write. */
+  private static final int SLOW_ENSEMBLE_FACTOR = 3;
 
   private final EventLoop loop;
   private final Address address;
@@ -62,16 +65,18 @@ final class ZooKeeperSession {
   private final Map<Long, CompletableFuture<?>> pendingReplies = new LinkedHashMap<>();
   private long lastRequestId;
   private @Nullable Client client;
+  private int maxSilentChecks;
   private int silentCheckCount;
   private boolean isCheckScheduled;
   private boolean hasTimedOut;
   private boolean isClosed;
 
-  /** The session closes when a request has waited in silence for {@code silenceTimeout}. */
-  ZooKeeperSession(EventLoop loop, Address address, Duration silenceTimeout) {
+  /** The session closes if it is not established within {@code maxConnectChecks} intervals. */
+  ZooKeeperSession(EventLoop loop, Address address, Duration checkInterval, int maxConnectChecks) {
     this.loop = loop;
     this.address = address;
-    this.checkInterval = silenceTimeout.dividedBy(MAX_SILENT_CHECKS);
+    this.checkInterval = checkInterval;
+    this.maxSilentChecks = maxConnectChecks;
   }
 
   /**
@@ -179,6 +184,9 @@ final class ZooKeeperSession {
   private <T> void handleReply(long requestId, CompletableFuture<Reply<T>> future, Reply<T> reply) {
     switch (reply.code()) {
       case OK, NONODE, NODEEXISTS, BADVERSION, NOTEMPTY, BADARGUMENTS -> {
+        if (!established.isDone()) {
+          maxSilentChecks = Math.max(MIN_SILENT_CHECKS, SLOW_ENSEMBLE_FACTOR * silentCheckCount);
+        }
         silentCheckCount = 0;
         pendingReplies.remove(requestId);
         future.complete(reply);
@@ -196,10 +204,9 @@ final class ZooKeeperSession {
 
   private void checkSilence() {
     isCheckScheduled = false;
-    if (!pendingReplies.isEmpty() && ++silentCheckCount >= MAX_SILENT_CHECKS) {
+    if (!pendingReplies.isEmpty() && ++silentCheckCount >= maxSilentChecks) {
       hasTimedOut = true;
-      close(
-          "no response within " + checkInterval.multipliedBy(MAX_SILENT_CHECKS).toMillis() + " ms");
+      close("no response within " + checkInterval.multipliedBy(maxSilentChecks).toMillis() + " ms");
     }
     scheduleSilenceCheck();
   }

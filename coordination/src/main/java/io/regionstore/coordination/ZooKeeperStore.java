@@ -45,6 +45,9 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
   /** No attempt of a call starts later than this. */
   private static final Duration RETRY_WINDOW = Duration.ofSeconds(5);
 
+  /** A silent member is left after 10 intervals, or 5 while connecting. */
+  private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofMillis(100);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperStore.class);
   private static final byte[] EMPTY_VALUE = {};
   private static final Request<Void> BARRIER =
@@ -61,9 +64,9 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
   /** A barrier that has not been sent, so that any call which begins now may use it. */
   private @Nullable CompletableFuture<ZooKeeperSession> nextBarrier;
 
-  private ZooKeeperStore(Environment environment, List<Address> members) {
+  ZooKeeperStore(Environment environment, List<Address> members, Duration checkInterval) {
     this.environment = environment;
-    this.sessions = new SessionProvider(environment, members);
+    this.sessions = new SessionProvider(environment, members, checkInterval);
   }
 
   /** Returns at once, on any thread. Calls wait for the connection. */
@@ -71,7 +74,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
     if (members.isEmpty()) {
       throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the list of coordinators is empty");
     }
-    return new ZooKeeperStore(environment, members);
+    return new ZooKeeperStore(environment, members, SILENCE_CHECK_INTERVAL);
   }
 
   @Override

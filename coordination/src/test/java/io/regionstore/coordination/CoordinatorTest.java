@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CoordinatorTest {
   /** Several times what two unguarded members need to elect a leader. */
-  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(3);
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(2);
 
   @TempDir private Path directory;
   private TestEnsemble ensemble;

@@ -56,7 +56,8 @@ final class TestEnsemble implements AutoCloseable {
             .mapToObj(index -> new Address("127.0.0.1", basePort + index * PORTS_PER_MEMBER))
             .toList();
     settings = new Settings(Map.of("coordinators", new Ensemble(addresses, 0).formatMembers()));
-    store = ZooKeeperStore.connect(getClientEnvironment(), addresses);
+    // With this interval, a slow fsync on the test machine makes no outcome unknown.
+    store = new ZooKeeperStore(getClientEnvironment(), addresses, Duration.ofSeconds(2));
   }
 
   List<Address> getAddresses() {

@@ -77,8 +77,9 @@ final class ClientConnection extends Connection {
     return route;
   }
 
-  boolean hasPendingCalls() {
-    return !callsById.isEmpty();
+  /** Returns whether the connect or a call can still time out. */
+  boolean isBusy() {
+    return state == State.CONNECTING || !callsById.isEmpty();
   }
 
   long getEarliestDeadlineNanos() {

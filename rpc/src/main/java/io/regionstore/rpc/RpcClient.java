@@ -113,7 +113,7 @@ final class RpcClient {
 
   private void evictConnection() {
     connections.stream()
-        .filter(connection -> !connection.hasPendingCalls())
+        .filter(connection -> !connection.isBusy())
         .max(Comparator.comparingInt(connection -> connection.idleSeconds))
         .orElseThrow(
             () ->
@@ -122,13 +122,13 @@ final class RpcClient {
         .close("the connection was evicted");
   }
 
-  /** Returns whether any call is still pending. */
+  /** Returns whether any deadline is still pending. */
   private boolean expireCalls() {
     long nowNanos = clock.getNanos();
     connections.stream()
         .filter(connection -> connection.getEarliestDeadlineNanos() <= nowNanos)
         .toList()
         .forEach(connection -> connection.expireCalls(nowNanos));
-    return connections.stream().anyMatch(ClientConnection::hasPendingCalls);
+    return connections.stream().anyMatch(ClientConnection::isBusy);
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 /**
  * A clock that leaves out the event loop's own pauses, so that a response which arrived during a
  * pause is read before its call can time out. It never runs faster than real time, and it ticks
- * only while a call is pending.
+ * only while a deadline is pending.
  */
 final class TimeoutClock {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
@@ -25,13 +25,16 @@ final class TimeoutClock {
   TimeoutClock(EventLoop loop, BooleanSupplier tickListener) {
     this.loop = loop;
     this.tickListener = tickListener;
+    this.monotonicNanosAtLastTick = loop.getMonotonicNanos();
   }
 
-  /** Returns the time, and starts the clock if it has stopped. */
+  /** Returns the time, and resumes the ticks if they have stopped. */
   long getNanos() {
     long monotonicNanos = loop.getMonotonicNanos();
     if (!isRunning) {
       isRunning = true;
+      // No deadline was pending, so the time without ticks is no pause.
+      nanosAtLastTick += monotonicNanos - monotonicNanosAtLastTick;
       monotonicNanosAtLastTick = monotonicNanos;
       loop.schedule(TICK_INTERVAL, this::runTick);
     }

@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -169,7 +171,7 @@ class NettyRuntimeTest {
   }
 
   @Test
-  void replacesASilentConnectionAndStillDeliversItsSlowResponse() {
+  void deliversASlowResponseOnARetiredConnection() {
     var slowResponse = new CompletableFuture<BytesValue>();
     server.getTransport().serve(CUSTOM, request -> slowResponse);
     var slowCall = sendCall(address, CUSTOM);
@@ -189,8 +191,7 @@ class NettyRuntimeTest {
     register(silentServer.accept());
     assertFailure(firstCall, ErrorCode.OUTCOME_UNKNOWN, "no response");
     var secondCall = sendCall(silentAddress, ECHO);
-    ByteBuf response = createPreamble().writeInt(0).writeShort(2).writeShort(0).writeLong(1);
-    register(silentServer.accept()).getOutputStream().write(ByteBufUtil.getBytes(response));
+    sendEmptyResponse(register(silentServer.accept()));
     assertThat(secondCall.join()).isEqualTo(BytesValue.getDefaultInstance());
   }
 
@@ -303,6 +304,34 @@ class NettyRuntimeTest {
     assertFailure(sendCall(address, CONTROL), ErrorCode.UNAVAILABLE, "connections are busy");
     client.close();
     assertFailure(pendingCall, ErrorCode.OUTCOME_UNKNOWN, "the transport is closed");
+  }
+
+  @Test
+  void closesAnIdleConnectionAndOpensANewOne() throws IOException {
+    var sockets = new Sockets(Executors.defaultThreadFactory());
+    register(() -> sockets.getLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS).sync());
+    var loop = new NettyEnvironment(sockets.getLoop(), Runnable::run, Runnable::run);
+    var rpcClient = new RpcClient(sockets, loop, loop, /* maxConnectionCount= */ 1);
+    ServerSocket peer = register(bindSocket());
+    var peerAddress = new Address("127.0.0.1", peer.getLocalPort());
+    for (int connectionIndex = 0; connectionIndex < 2; connectionIndex++) {
+      var call =
+          completedFuture(PAYLOAD)
+              .thenComposeAsync(
+                  request -> rpcClient.sendCall(peerAddress, ECHO, request, LONG_TIMEOUT), loop);
+      Socket socket = register(peer.accept());
+      sendEmptyResponse(socket);
+      call.join();
+      for (int second = 0; second < ClientConnection.IDLE_TIMEOUT_SECONDS; second++) {
+        loop.execute(rpcClient::closeIdleConnections);
+      }
+      assertThat(socket.getInputStream().readAllBytes()).endsWith(PAYLOAD.toByteArray());
+    }
+  }
+
+  private static void sendEmptyResponse(Socket socket) throws IOException {
+    ByteBuf response = createPreamble().writeInt(0).writeShort(2).writeShort(0).writeLong(1);
+    socket.getOutputStream().write(ByteBufUtil.getBytes(response));
   }
 
   private void startServer(NettyRuntime runtime) {
