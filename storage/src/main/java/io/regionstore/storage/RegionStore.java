@@ -27,7 +27,10 @@ public interface RegionStore {
    */
   boolean applyOnce(RowEntryCursor entry, long lsn, TableSchema schema, ReadContext context);
 
-  /** Returns the selected packed cells of a row. The result is empty if there are none. */
+  /**
+   * Returns the selected packed cells of a row. The result is empty if there are none. The
+   * keys-only flag of {@code selection} applies to scans alone.
+   */
   byte[] readRow(
       byte[] key, CellSelection selection, TableSchema schema, long nowMicros, ReadContext context);
 

@@ -1,0 +1,261 @@
+package io.regionstore.storage;
+
+import static io.regionstore.storage.Arena.NULL_ADDRESS;
+
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.TableSchema;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A memtable of two trees: rows by key, and receipts by {@link ReceiptKeys receipt key}.
+ *
+ * <pre>
+ * record = olderRecord:8 lsn:8 unmergedCount:4 length:4 bytes
+ * </pre>
+ *
+ * <p>A receipt is one record that holds the result. A row is a chain of records, newest first, that
+ * each hold a delta. Every few writes, the newest records are merged with the older ones of similar
+ * size, so the length of a chain and the copies of a cell are both logarithmic.
+ */
+final class ArenaMemtable implements Memtable {
+  private static final int LSN_OFFSET = 8;
+  private static final int UNMERGED_COUNT_OFFSET = 16;
+  private static final int HEADER_BYTES = 20;
+  private static final int MAX_UNMERGED_COUNT = 8;
+
+  /** Bounds the time that one write spends on merging. */
+  private static final int MAX_MERGE_BYTES = 1 << 20;
+
+  private final AtomicInteger holderCount = new AtomicInteger(1);
+  private final Arena arena;
+  private final ArenaTree rows;
+  private final ArenaTree receipts;
+
+  /** The indexes of large deltas by record address, created by reads on the event loop. */
+  private final Map<Long, CellIndex> cellIndexes = new HashMap<>();
+
+  private long tableId;
+  private long maxOperationTimeNanos = Long.MIN_VALUE;
+
+  // Scratch state of the thread that fills the memtable.
+  private final Canonicalizer canonicalizer = new Canonicalizer();
+  private final ByteWriter receiptKeyBuffer = new ByteWriter(0);
+  private final Slice entryKey = new Slice();
+  private final Slice entryValue = new Slice();
+
+  ArenaMemtable(ChunkPool pool) {
+    arena = new Arena(pool);
+    rows = new ArenaTree(arena);
+    receipts = new ArenaTree(arena);
+  }
+
+  @Override
+  public void addRecoveredEntry(RowEntryCursor entry, TableSchema schema) {
+    addEntry(entry, 0, schema);
+  }
+
+  /** Adds the current entry, or returns false if this memtable has its receipt. */
+  boolean addEntry(RowEntryCursor entry, long lsn, TableSchema schema) {
+    checkHeld(holderCount.get());
+    if (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID && !addReceipt(entry, lsn)) {
+      return false;
+    }
+    if (entry.getMutationsLength() > 0) {
+      tableId = schema.getTableId();
+      entryKey.set(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+      entryValue.set(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
+      addDelta(entryKey, canonicalizer.canonicalize(entryValue), lsn, schema);
+    }
+    return true;
+  }
+
+  /** Returns the result in the receipt, or null if there is none. */
+  byte @Nullable [] findReceipt(byte[] receiptKey, RequestContext context) {
+    long record = receipts.findValue(Slice.wrap(receiptKey));
+    if (record == NULL_ADDRESS) {
+      return null;
+    }
+    context.observeLsn(arena.getLong(record + LSN_OFFSET));
+    return getBytes(record).toByteArray();
+  }
+
+  /** Returns the newest operation time among the receipts, or {@link Long#MIN_VALUE}. */
+  long getMaxOperationTimeNanos() {
+    return maxOperationTimeNanos;
+  }
+
+  long getTableId() {
+    return tableId;
+  }
+
+  /** Returns the tree of rows, whose weights are the sizes of keys and deltas. */
+  ArenaTree getRows() {
+    return rows;
+  }
+
+  /** Returns a cursor that reports the LSNs of its rows to {@code context}, if there is one. */
+  SourceCursor openRows(KeyBounds bounds, boolean isReverse, @Nullable RequestContext context) {
+    return new Cursor(rows, bounds, isReverse, context);
+  }
+
+  SourceCursor openReceipts() {
+    return new Cursor(receipts, KeyBounds.ALL, /* isReverse= */ false, null);
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return rows.isEmpty() && receipts.isEmpty();
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return arena.getSizeBytes();
+  }
+
+  @Override
+  public void retain() {
+    checkHeld(holderCount.getAndIncrement());
+  }
+
+  @Override
+  public void release() {
+    int previousCount = holderCount.getAndDecrement();
+    checkHeld(previousCount);
+    if (previousCount == 1) {
+      arena.freeAllChunks();
+    }
+  }
+
+  private static void checkHeld(int holderCount) {
+    if (holderCount <= 0) {
+      throw new IllegalStateException("the memtable has been released: holderCount=" + holderCount);
+    }
+  }
+
+  private boolean addReceipt(RowEntryCursor entry, long lsn) {
+    receiptKeyBuffer.truncate(0);
+    entryKey.set(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+    ReceiptKeys.writeKey(
+        receiptKeyBuffer, entry.getOperationTimeNanos(), entry.getClientId(), entryKey);
+    entryKey.set(receiptKeyBuffer.getArray(), 0, receiptKeyBuffer.getLength());
+    if (receipts.prepareUpdate(entryKey) != NULL_ADDRESS) {
+      return false;
+    }
+    entryValue.set(entry.getArray(), entry.getResultOffset(), entry.getResultLength());
+    receipts.commitUpdate(entryKey, createRecord(NULL_ADDRESS, lsn, 0, entryValue), 0);
+    maxOperationTimeNanos = Math.max(maxOperationTimeNanos, entry.getOperationTimeNanos());
+    return true;
+  }
+
+  private void addDelta(Slice key, Slice delta, long lsn, TableSchema schema) {
+    long newestRecord = rows.prepareUpdate(key);
+    if (newestRecord == NULL_ADDRESS) {
+      rows.commitUpdate(
+          key, createRecord(NULL_ADDRESS, lsn, 1, delta), key.getLength() + delta.getLength());
+      return;
+    }
+    int unmergedCount = arena.getInt(newestRecord + UNMERGED_COUNT_OFFSET);
+    if (unmergedCount + 1 < MAX_UNMERGED_COUNT) {
+      rows.commitUpdate(
+          key, createRecord(newestRecord, lsn, unmergedCount + 1, delta), delta.getLength());
+    } else {
+      mergeNewestRecords(key, delta, newestRecord, lsn, schema);
+    }
+  }
+
+  private void mergeNewestRecords(
+      Slice key, Slice delta, long newestRecord, long lsn, TableSchema schema) {
+    var merger = new DeltaMerger();
+    merger.addOlderValue(delta, null);
+    int inputBytes = delta.getLength();
+    long keptRecord = newestRecord;
+    while (keptRecord != NULL_ADDRESS) {
+      Slice olderDelta = getBytes(keptRecord);
+      boolean isUnmerged = arena.getInt(keptRecord + UNMERGED_COUNT_OFFSET) > 0;
+      if (inputBytes + olderDelta.getLength() > MAX_MERGE_BYTES
+          || (!isUnmerged && olderDelta.getLength() > inputBytes)) {
+        break;
+      }
+      merger.addOlderValue(olderDelta, null);
+      inputBytes += olderDelta.getLength();
+      keptRecord = arena.getLong(keptRecord);
+    }
+    // A time of 0 lets no cell reach an age limit, so only version limits apply.
+    Slice mergedDelta = merger.mergeToDelta(CellFilter.forRewrite(schema, 0));
+    int addedWeight = mergedDelta.getLength() - (inputBytes - delta.getLength());
+    rows.commitUpdate(key, createRecord(keptRecord, lsn, 0, mergedDelta), addedWeight);
+    freeRecords(newestRecord, keptRecord);
+  }
+
+  private void freeRecords(long newestRecord, long keptRecord) {
+    for (long record = newestRecord; record != keptRecord; ) {
+      long olderRecord = arena.getLong(record);
+      if (isLarge(getBytes(record))) {
+        cellIndexes.remove(record);
+        arena.freeDedicatedChunk(record);
+      }
+      record = olderRecord;
+    }
+  }
+
+  private long createRecord(long olderRecord, long lsn, int unmergedCount, Slice bytes) {
+    long record = arena.allocateSlice(HEADER_BYTES, bytes);
+    arena.setLong(record, olderRecord);
+    arena.setLong(record + LSN_OFFSET, lsn);
+    arena.setInt(record + UNMERGED_COUNT_OFFSET, unmergedCount);
+    return record;
+  }
+
+  private Slice getBytes(long record) {
+    var bytes = new Slice();
+    arena.readSlice(record + HEADER_BYTES, bytes);
+    return bytes;
+  }
+
+  private static boolean isLarge(Slice delta) {
+    return delta.getLength() > Arena.MAX_SHARED_ALLOCATION_BYTES;
+  }
+
+  private final class Cursor extends SourceCursor {
+    private final ArenaTree.Position position;
+    private final KeyBounds bounds;
+    private final boolean isReverse;
+    private final @Nullable RequestContext context;
+
+    Cursor(ArenaTree tree, KeyBounds bounds, boolean isReverse, @Nullable RequestContext context) {
+      this.position = tree.openPosition(bounds, isReverse);
+      this.bounds = bounds;
+      this.isReverse = isReverse;
+      this.context = context;
+    }
+
+    @Override
+    Step advance() {
+      if (!position.advance()) {
+        return Step.END;
+      }
+      arena.readSlice(position.getKeyAddress(), key);
+      return bounds.isPassed(key, isReverse) ? Step.END : Step.ENTRY;
+    }
+
+    @Override
+    void emitValues(ValueSink sink) {
+      long newestRecord = position.getValue();
+      if (context != null) {
+        context.observeLsn(arena.getLong(newestRecord + LSN_OFFSET));
+      }
+      for (long record = newestRecord; record != NULL_ADDRESS; record = arena.getLong(record)) {
+        arena.readSlice(record + HEADER_BYTES, value);
+        sink.addOlderValue(
+            value,
+            context != null && isLarge(value)
+                ? cellIndexes.computeIfAbsent(record, _ -> new CellIndex())
+                : null);
+      }
+    }
+  }
+}

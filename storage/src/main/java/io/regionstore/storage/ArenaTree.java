@@ -1,0 +1,262 @@
+package io.regionstore.storage;
+
+import static io.regionstore.storage.Arena.NULL_ADDRESS;
+import static io.regionstore.storage.TreeNodes.CAPACITY;
+import static io.regionstore.storage.TreeNodes.LEFT_LINK_INDEX;
+
+/**
+ * A B+-tree in an {@link Arena} that maps keys to addresses. Keys are never removed.
+ *
+ * <p>Each node records the weight of its subtree, which gives size estimates and quantiles in
+ * logarithmic time. Only {@link #prepareUpdate} and {@link #commitUpdate} change any state, so
+ * threads may share a tree that is no longer written.
+ */
+final class ArenaTree {
+  private static final int MAX_HEIGHT = 10;
+
+  /** The slots that the last leaf keeps when it splits, since ascending keys never return to it. */
+  private static final int APPEND_SPLIT_INDEX = CAPACITY - 4;
+
+  private final Arena arena;
+  private final TreeNodes nodes;
+  private long root = NULL_ADDRESS;
+  private int innerLevelCount;
+  private long keyCount;
+  private long appendedKeyCount;
+
+  /** The path of the prepared update. Level 0 is the leaf. */
+  private final long[] pathNodes = new long[MAX_HEIGHT];
+
+  private final int[] pathIndexes = new int[MAX_HEIGHT];
+
+  ArenaTree(Arena arena) {
+    this.arena = arena;
+    this.nodes = new TreeNodes(arena);
+  }
+
+  boolean isEmpty() {
+    return keyCount == 0;
+  }
+
+  /** Returns whether the tree has several leaves, and nearly all keys entered the last one. */
+  boolean isWrittenAscending() {
+    return innerLevelCount > 0 && appendedKeyCount >= 0.9 * keyCount;
+  }
+
+  /** Returns the value of {@code key}, or {@link Arena#NULL_ADDRESS}. */
+  long findValue(Slice key) {
+    if (isEmpty()) {
+      return NULL_ADDRESS;
+    }
+    long leaf = findLeaf(key);
+    int index = nodes.searchNode(leaf, key);
+    return index < 0 ? NULL_ADDRESS : nodes.getValue(leaf, index);
+  }
+
+  /** As {@link #findValue}, and remembers the position for {@link #commitUpdate}. */
+  long prepareUpdate(Slice key) {
+    if (root == NULL_ADDRESS) {
+      root = nodes.createNode(NULL_ADDRESS);
+    }
+    long node = root;
+    for (int level = innerLevelCount; level > 0; level--) {
+      pathNodes[level] = node;
+      pathIndexes[level] = findChildIndex(node, key);
+      node = nodes.getValue(node, pathIndexes[level]);
+    }
+    pathNodes[0] = node;
+    pathIndexes[0] = nodes.searchNode(node, key);
+    return pathIndexes[0] < 0 ? NULL_ADDRESS : nodes.getValue(node, pathIndexes[0]);
+  }
+
+  /** Sets the value of the key that was last passed to {@link #prepareUpdate}. */
+  void commitUpdate(Slice key, long value, long addedWeight) {
+    for (int level = 0; level <= innerLevelCount; level++) {
+      nodes.addWeight(pathNodes[level], addedWeight);
+    }
+    long leaf = pathNodes[0];
+    if (pathIndexes[0] >= 0) {
+      nodes.setValue(leaf, pathIndexes[0], value);
+      return;
+    }
+    int index = ~pathIndexes[0];
+    nodes.insertSlot(leaf, index, arena.allocateSlice(0, key), value);
+    keyCount++;
+    boolean isLastLeaf = nodes.getNextLeaf(leaf) == NULL_ADDRESS;
+    if (isLastLeaf) {
+      appendedKeyCount++;
+    }
+    if (nodes.getSlotCount(leaf) == CAPACITY) {
+      splitLeaf(
+          leaf, isLastLeaf && index >= APPEND_SPLIT_INDEX ? APPEND_SPLIT_INDEX : CAPACITY / 2);
+    }
+  }
+
+  long estimateWeight(KeyBounds bounds) {
+    if (isEmpty()) {
+      return 0;
+    }
+    long endWeight =
+        bounds.hasEnd() ? estimateWeightBelow(Slice.wrap(bounds.end())) : nodes.getWeight(root);
+    return Math.max(0, endWeight - estimateWeightBelow(Slice.wrap(bounds.start())));
+  }
+
+  /** Returns the weight of the keys below {@code key}. Keys of one leaf count as equally heavy. */
+  long estimateWeightBelow(Slice key) {
+    if (isEmpty() || key.getLength() == 0) {
+      return 0;
+    }
+    long weight = 0;
+    long node = root;
+    for (int level = innerLevelCount; level > 0; level--) {
+      int childIndex = findChildIndex(node, key);
+      weight += sumChildWeights(node, childIndex);
+      node = nodes.getValue(node, childIndex);
+    }
+    return weight + nodes.getWeight(node) * findCeilingIndex(node, key) / nodes.getSlotCount(node);
+  }
+
+  /** Returns the key at which the cumulative weight passes {@code weight}. The tree has a key. */
+  Slice findKeyAtWeight(long weight) {
+    long remainingWeight = weight;
+    long node = root;
+    for (int level = innerLevelCount; level > 0; level--) {
+      int childIndex = LEFT_LINK_INDEX;
+      while (childIndex < nodes.getSlotCount(node) - 1
+          && remainingWeight >= getChildWeight(node, childIndex)) {
+        remainingWeight -= getChildWeight(node, childIndex++);
+      }
+      node = nodes.getValue(node, childIndex);
+    }
+    int slotCount = nodes.getSlotCount(node);
+    long index = remainingWeight * slotCount / Math.max(1, nodes.getWeight(node));
+    return nodes.getKey(node, Math.clamp(index, 0, slotCount - 1));
+  }
+
+  /** Returns a position just outside {@code bounds}, on the side where the scan starts. */
+  Position openPosition(KeyBounds bounds, boolean isReverse) {
+    if (isEmpty()) {
+      return new Position(NULL_ADDRESS, 0, isReverse);
+    }
+    if (isReverse && !bounds.hasEnd()) {
+      long node = root;
+      for (int level = innerLevelCount; level > 0; level--) {
+        node = nodes.getValue(node, nodes.getSlotCount(node) - 1);
+      }
+      return new Position(node, nodes.getSlotCount(node), isReverse);
+    }
+    Slice key = Slice.wrap(isReverse ? bounds.end() : bounds.start());
+    long leaf = findLeaf(key);
+    return new Position(leaf, findCeilingIndex(leaf, key) - (isReverse ? 0 : 1), isReverse);
+  }
+
+  private void splitLeaf(long leaf, int splitIndex) {
+    long sibling = nodes.createNode(leaf);
+    nodes.moveSlots(leaf, splitIndex, sibling);
+    long nextLeaf = nodes.getNextLeaf(leaf);
+    nodes.setNextLeaf(sibling, nextLeaf);
+    nodes.setNextLeaf(leaf, sibling);
+    if (nextLeaf != NULL_ADDRESS) {
+      nodes.setValue(nextLeaf, LEFT_LINK_INDEX, sibling);
+    }
+    long movedWeight = nodes.getWeight(leaf) * (CAPACITY - splitIndex) / CAPACITY;
+    attachSibling(0, sibling, nodes.getKeyAddress(sibling, 0), movedWeight);
+  }
+
+  private void splitInnerNode(int level) {
+    long node = pathNodes[level];
+    int separatorIndex = CAPACITY / 2;
+    long sibling = nodes.createNode(nodes.getValue(node, separatorIndex));
+    long separatorAddress = nodes.getKeyAddress(node, separatorIndex);
+    nodes.moveSlots(node, separatorIndex + 1, sibling);
+    nodes.setSlotCount(node, separatorIndex);
+    attachSibling(
+        level, sibling, separatorAddress, sumChildWeights(sibling, nodes.getSlotCount(sibling)));
+  }
+
+  /** Adds the new right sibling of the path's node at {@code level} to their parent. */
+  private void attachSibling(int level, long sibling, long separatorAddress, long movedWeight) {
+    long node = pathNodes[level];
+    if (level == innerLevelCount) {
+      root = nodes.createNode(node);
+      nodes.addWeight(root, nodes.getWeight(node));
+      innerLevelCount++;
+      pathNodes[innerLevelCount] = root;
+      pathIndexes[innerLevelCount] = LEFT_LINK_INDEX;
+    }
+    nodes.addWeight(node, -movedWeight);
+    nodes.addWeight(sibling, movedWeight);
+    long parent = pathNodes[level + 1];
+    nodes.insertSlot(parent, pathIndexes[level + 1] + 1, separatorAddress, sibling);
+    if (nodes.getSlotCount(parent) == CAPACITY) {
+      splitInnerNode(level + 1);
+    }
+  }
+
+  private long findLeaf(Slice key) {
+    long node = root;
+    for (int level = innerLevelCount; level > 0; level--) {
+      node = nodes.getValue(node, findChildIndex(node, key));
+    }
+    return node;
+  }
+
+  private int findChildIndex(long node, Slice key) {
+    int index = nodes.searchNode(node, key);
+    return index >= 0 ? index : ~index - 1;
+  }
+
+  private int findCeilingIndex(long leaf, Slice key) {
+    int index = nodes.searchNode(leaf, key);
+    return index >= 0 ? index : ~index;
+  }
+
+  private long getChildWeight(long node, int childIndex) {
+    return nodes.getWeight(nodes.getValue(node, childIndex));
+  }
+
+  private long sumChildWeights(long node, int endIndex) {
+    long weight = 0;
+    for (int childIndex = LEFT_LINK_INDEX; childIndex < endIndex; childIndex++) {
+      weight += getChildWeight(node, childIndex);
+    }
+    return weight;
+  }
+
+  /** A slot of a leaf. It is valid until the tree changes. */
+  final class Position {
+    private final boolean isReverse;
+    private long leaf;
+    private int index;
+
+    private Position(long leaf, int index, boolean isReverse) {
+      this.leaf = leaf;
+      this.index = index;
+      this.isReverse = isReverse;
+    }
+
+    /** Moves to the next slot in scan direction, or returns false at the end of the tree. */
+    boolean advance() {
+      if (leaf == NULL_ADDRESS) {
+        return false;
+      }
+      index += isReverse ? -1 : 1;
+      if (index < 0) {
+        leaf = nodes.getValue(leaf, LEFT_LINK_INDEX);
+        index = leaf == NULL_ADDRESS ? 0 : nodes.getSlotCount(leaf) - 1;
+      } else if (index == nodes.getSlotCount(leaf)) {
+        leaf = nodes.getNextLeaf(leaf);
+        index = 0;
+      }
+      return leaf != NULL_ADDRESS;
+    }
+
+    long getKeyAddress() {
+      return nodes.getKeyAddress(leaf, index);
+    }
+
+    long getValue() {
+      return nodes.getValue(leaf, index);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.regionstore.storage;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Big-endian access to byte arrays, and unsigned comparison of their slices. */
+final class Bytes {
+  static final byte[] EMPTY = new byte[0];
+
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private Bytes() {}
+
+  static int getInt(byte[] array, int offset) {
+    return (int) INT_VIEW.get(array, offset);
+  }
+
+  static void setInt(byte[] array, int offset, int value) {
+    INT_VIEW.set(array, offset, value);
+  }
+
+  static long getLong(byte[] array, int offset) {
+    return (long) LONG_VIEW.get(array, offset);
+  }
+
+  static void setLong(byte[] array, int offset, long value) {
+    LONG_VIEW.set(array, offset, value);
+  }
+
+  /** Returns the 8 bytes at {@code offset}, with zeros for those at or after {@code endOffset}. */
+  static long getPaddedLong(byte[] array, int offset, int endOffset) {
+    if (endOffset - offset >= Long.BYTES) {
+      return getLong(array, offset);
+    }
+    long value = 0;
+    for (int index = offset; index < endOffset; index++) {
+      value |= (array[index] & 0xffL) << (Byte.SIZE * (Long.BYTES - 1 - (index - offset)));
+    }
+    return value;
+  }
+
+  /** Returns the lowest key above the given one. */
+  static byte[] createSuccessor(byte[] array, int offset, int length) {
+    byte[] successor = new byte[length + 1];
+    System.arraycopy(array, offset, successor, 0, length);
+    return successor;
+  }
+
+  static byte[] concatenate(byte[] first, byte[] second) {
+    byte[] result = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 0, result, first.length, second.length);
+    return result;
+  }
+}

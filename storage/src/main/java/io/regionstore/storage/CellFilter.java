@@ -1,0 +1,89 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.ColumnSelector;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.TableSchema;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cells that a merge outputs.
+ *
+ * @param spans disjoint and in column order
+ * @param isRead whether the output goes to a client, and not into a memtable or file
+ */
+record CellFilter(Retention retention, CellSelection selection, List<Span> spans, boolean isRead) {
+  private static final List<Span> WHOLE_ROW =
+      List.of(new Span(Column.of(0, Bytes.EMPTY), Extent.ROW));
+  private static final Comparator<ColumnSelector> SELECTOR_ORDER =
+      Comparator.comparingInt(ColumnSelector::getFamilyId)
+          .thenComparing(ColumnSelector::hasQualifier)
+          .thenComparing(ColumnSelector::getQualifier, KeyRange.KEY_ORDER);
+
+  static final CellFilter KEEP_ALL = forRewrite(TableSchema.getDefaultInstance(), 0);
+
+  enum Extent {
+    ROW,
+    FAMILY,
+    COLUMN
+  }
+
+  /** The columns from {@code firstColumn} to the end of its row or family, or that column alone. */
+  record Span(Column firstColumn, Extent extent) {
+    boolean contains(MutationCursor cell) {
+      return switch (extent) {
+        case ROW -> true;
+        case FAMILY -> firstColumn.getFamilyId() == cell.getFamilyId();
+        case COLUMN -> firstColumn.compareTo(cell) == 0;
+      };
+    }
+  }
+
+  static CellFilter forRewrite(TableSchema schema, long nowMicros) {
+    return new CellFilter(
+        new Retention(schema, nowMicros),
+        CellSelection.getDefaultInstance(),
+        WHOLE_ROW,
+        /* isRead= */ false);
+  }
+
+  static CellFilter forRead(TableSchema schema, long nowMicros, CellSelection selection) {
+    List<Span> spans = selection.getColumnsCount() == 0 ? WHOLE_ROW : createSpans(selection);
+    return new CellFilter(new Retention(schema, nowMicros), selection, spans, /* isRead= */ true);
+  }
+
+  /** Returns the rule of a family, or null if none of its cells is output. */
+  @Nullable RetentionRule findRule(int familyId) {
+    return isRead ? retention.findRule(familyId) : retention.findStorageRule(familyId);
+  }
+
+  boolean isBelowEndTimestamp(long timestampMicros) {
+    return selection.getEndTimestampMicros() == 0
+        || timestampMicros < selection.getEndTimestampMicros();
+  }
+
+  private static List<Span> createSpans(CellSelection selection) {
+    var selectors = new ArrayList<>(selection.getColumnsList());
+    selectors.sort(SELECTOR_ORDER);
+    var spans = new ArrayList<Span>();
+    ColumnSelector previous = null;
+    for (ColumnSelector selector : selectors) {
+      if (previous == null
+          || previous.getFamilyId() != selector.getFamilyId()
+          || (previous.hasQualifier()
+              && !previous.getQualifier().equals(selector.getQualifier()))) {
+        spans.add(
+            new Span(
+                Column.of(selector.getFamilyId(), selector.getQualifier().toByteArray()),
+                selector.hasQualifier() ? Extent.COLUMN : Extent.FAMILY));
+        previous = selector;
+      }
+    }
+    return spans;
+  }
+}

@@ -1,0 +1,232 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.MutationType;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.RetentionRule;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the {@link Canonicalizer deltas} of one row. Reads, memtables, flushes and compactions all
+ * use it. An instance is reused from row to row by one thread.
+ */
+final class DeltaMerger implements ValueSink {
+  private static final int NO_READER = -1;
+
+  /** Newest first. Those from {@code readerCount} on are spare. */
+  private DeltaReader[] readers = new DeltaReader[0];
+
+  private final Column column = new Column();
+  private int readerCount;
+  private long inputBytes;
+
+  /** Starts the next row. */
+  void clear() {
+    readerCount = 0;
+    inputBytes = 0;
+  }
+
+  @Override
+  public void addOlderValue(Slice delta, @Nullable CellIndex cellIndex) {
+    if (hasRowDelete()) {
+      return;
+    }
+    if (readerCount == readers.length) {
+      readers = Arrays.copyOf(readers, readerCount + 1);
+      readers[readerCount] = new DeltaReader();
+    }
+    readers[readerCount++].reset(delta, cellIndex);
+    inputBytes += delta.getLength();
+  }
+
+  /** Returns whether the row was deleted, so that older deltas have no effect. */
+  boolean hasRowDelete() {
+    return readerCount > 0 && readers[readerCount - 1].hasRowDelete();
+  }
+
+  long getInputBytes() {
+    return inputBytes;
+  }
+
+  /** Returns the merged delta in a new array. */
+  Slice mergeToDelta(CellFilter filter) {
+    var output = new ByteWriter(Math.toIntExact(inputBytes));
+    writeDeletes(output);
+    writeCells(output, filter);
+    var delta = new Slice();
+    delta.set(output.getArray(), 0, output.getLength());
+    return delta;
+  }
+
+  /** Writes the union of the deletes. Call it before {@link #writeCells}, if at all. */
+  void writeDeletes(ByteWriter output) {
+    if (hasRowDelete()) {
+      PackedMutations.writeDeleteRow(output);
+      return;
+    }
+    for (DeltaReader reader = findFirstDelete(); reader != null; reader = findFirstDelete()) {
+      if (reader.delete.getType() == MutationType.DELETE_FAMILY) {
+        writeFamilyDelete(output, reader.delete.getFamilyId());
+      } else {
+        writeColumnDelete(output, reader);
+      }
+    }
+    for (int index = 0; index < readerCount; index++) {
+      readers[index].rewindDeletes();
+    }
+  }
+
+  /** Writes the visible cells that {@code filter} selects. */
+  void writeCells(ByteWriter output, CellFilter filter) {
+    selectCells(output, filter);
+  }
+
+  /** Returns whether {@code filter} selects a visible cell. It replaces {@link #writeCells}. */
+  boolean hasSelectedCell(CellFilter filter) {
+    return selectCells(null, filter);
+  }
+
+  /** Returns whether a cell is selected. Without an {@code output} it stops at the first. */
+  private boolean selectCells(@Nullable ByteWriter output, CellFilter filter) {
+    boolean hasSelectedCell = false;
+    for (int spanIndex = 0; spanIndex < filter.spans().size(); spanIndex++) {
+      CellFilter.Span span = filter.spans().get(spanIndex);
+      if (span.extent() != CellFilter.Extent.ROW) {
+        skipCells(cell -> span.firstColumn().compareTo(cell) > 0);
+      }
+      int index = findFirstCell();
+      while (index != NO_READER && span.contains(readers[index].cell)) {
+        hasSelectedCell |= selectVersions(index, output, filter);
+        if (hasSelectedCell && output == null) {
+          return true;
+        }
+        if (span.extent() == CellFilter.Extent.COLUMN) {
+          break;
+        }
+        skipCells(cell -> column.compareTo(cell) >= 0);
+        index = findFirstCell();
+      }
+    }
+    return hasSelectedCell;
+  }
+
+  /** Processes the column at which reader {@code firstIndex} is, up to its last selected cell. */
+  private boolean selectVersions(int firstIndex, @Nullable ByteWriter output, CellFilter filter) {
+    column.set(readers[firstIndex].cell);
+    RetentionRule rule = filter.findRule(column.getFamilyId());
+    if (rule == null) {
+      return false;
+    }
+    int visibleCount = 0;
+    int selectedCount = 0;
+    long previousTimestampMicros = PackedMutations.END_OF_TIME;
+    int index = firstIndex;
+    do {
+      MutationCursor cell = readers[index].cell;
+      long timestampMicros = cell.getTimestampMicros();
+      if (timestampMicros != previousTimestampMicros && !isMasked(index)) {
+        if (filter.retention().isExpired(rule, visibleCount++, timestampMicros)
+            || timestampMicros < filter.selection().getStartTimestampMicros()) {
+          break;
+        }
+        if (filter.isBelowEndTimestamp(timestampMicros)) {
+          if (output == null) {
+            return true;
+          }
+          writeCell(output, cell, filter);
+          if (++selectedCount == filter.selection().getMaxVersions()) {
+            readers[index].advanceCell();
+            break;
+          }
+        }
+      }
+      previousTimestampMicros = timestampMicros;
+      readers[index].advanceCell();
+      index = findFirstCell();
+    } while (index != NO_READER && column.compareTo(readers[index].cell) == 0);
+    return selectedCount > 0;
+  }
+
+  private static void writeCell(ByteWriter output, MutationCursor cell, CellFilter filter) {
+    if (filter.isRead()) {
+      Limits.checkLength(
+          "selected part of the row",
+          (long) output.getLength() + cell.getLength(),
+          Limits.MAX_ROW_READ_BYTES);
+    }
+    output.writeBytes(cell.getArray(), cell.getOffset(), cell.getLength());
+  }
+
+  private boolean isMasked(int readerIndex) {
+    for (int index = 0; index < readerIndex; index++) {
+      if (readers[index].masksCell(readers[readerIndex].cell)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void skipCells(Predicate<MutationCursor> isSkipped) {
+    for (int index = 0; index < readerCount; index++) {
+      readers[index].skipCells(isSkipped);
+    }
+  }
+
+  /** Returns the index of the newest reader whose cell is first in cell order. */
+  private int findFirstCell() {
+    int firstIndex = NO_READER;
+    for (int index = 0; index < readerCount; index++) {
+      if (readers[index].hasCell()
+          && (firstIndex == NO_READER
+              || Canonicalizer.compareMutations(readers[index].cell, readers[firstIndex].cell)
+                  < 0)) {
+        firstIndex = index;
+      }
+    }
+    return firstIndex;
+  }
+
+  private @Nullable DeltaReader findFirstDelete() {
+    DeltaReader first = null;
+    for (int index = 0; index < readerCount; index++) {
+      DeltaReader reader = readers[index];
+      if (reader.hasDelete()
+          && (first == null || Canonicalizer.compareMutations(reader.delete, first.delete) < 0)) {
+        first = reader;
+      }
+    }
+    return first;
+  }
+
+  /** Writes a family delete, and consumes the deletes that it contains. */
+  private void writeFamilyDelete(ByteWriter output, int familyId) {
+    PackedMutations.writeDeleteFamily(output, familyId);
+    for (int index = 0; index < readerCount; index++) {
+      while (readers[index].hasDelete() && readers[index].delete.getFamilyId() == familyId) {
+        readers[index].advanceDelete();
+      }
+    }
+  }
+
+  /** Writes the delete of {@code firstReader}, joined with the ranges that overlap or touch it. */
+  private void writeColumnDelete(ByteWriter output, DeltaReader firstReader) {
+    column.set(firstReader.delete);
+    long endMicros = firstReader.delete.getEndTimestampMicros();
+    long startMicros = Long.MAX_VALUE;
+    DeltaReader reader = firstReader;
+    do {
+      startMicros = Math.min(startMicros, reader.delete.getTimestampMicros());
+      reader.advanceDelete();
+      reader = findFirstDelete();
+    } while (reader != null
+        && reader.delete.getType() == MutationType.DELETE_COLUMN
+        && column.compareTo(reader.delete) == 0
+        && reader.delete.getEndTimestampMicros() >= startMicros);
+    PackedMutations.writeDeleteColumn(
+        output, column.getFamilyId(), column.copyQualifier(), startMicros, endMicros);
+  }
+}

@@ -1,0 +1,75 @@
+package io.regionstore.storage;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The bytes of a store file that have been encoded and not yet appended. */
+final class FileBuffer {
+  private byte[] array = Bytes.EMPTY;
+  private int pendingLength;
+  private long fileSizeBytes;
+
+  /** The indexes and filters, by offset, that enter the cache when the file is finished. */
+  private final Map<Long, Cacheable> metadataBlocks = new LinkedHashMap<>();
+
+  BlockHandle writeBlock(byte kind, byte[] content, int contentLength) {
+    reserve(BlockCodec.getMaxBlockLength(contentLength));
+    var handle =
+        new BlockHandle(
+            fileSizeBytes,
+            BlockCodec.encodeBlock(
+                kind, content, contentLength, fileSizeBytes, array, pendingLength));
+    pendingLength += handle.length();
+    fileSizeBytes += handle.length();
+    return handle;
+  }
+
+  BlockHandle writeIndex(byte[] content) {
+    metadataBlocks.put(fileSizeBytes, SortedBlock.decode(content));
+    return writeBlock(BlockCodec.INDEX_KIND, content, content.length);
+  }
+
+  BlockHandle writeFilter(BloomFilter filter) {
+    metadataBlocks.put(fileSizeBytes, filter);
+    return writeBlock(BlockCodec.FILTER_KIND, filter.bits(), filter.bits().length);
+  }
+
+  void writeSummaryAndFooter(FileSummary summary) {
+    metadataBlocks.put(BlockCache.SUMMARY_OFFSET, summary);
+    byte[] content = summary.encode();
+    byte[] footer =
+        FileSummary.encodeFooter(writeBlock(BlockCodec.SUMMARY_KIND, content, content.length));
+    reserve(footer.length);
+    System.arraycopy(footer, 0, array, pendingLength, footer.length);
+    pendingLength += footer.length;
+    fileSizeBytes += footer.length;
+  }
+
+  /** Appends the pending bytes. Nothing may be written until the result completes. */
+  CompletableFuture<Void> drainTo(FileAccess.FileOutput output) {
+    int length = pendingLength;
+    pendingLength = 0;
+    return output.append(array, 0, length);
+  }
+
+  int getPendingLength() {
+    return pendingLength;
+  }
+
+  long getFileSizeBytes() {
+    return fileSizeBytes;
+  }
+
+  Map<Long, Cacheable> getMetadataBlocks() {
+    return metadataBlocks;
+  }
+
+  private void reserve(int length) {
+    if (length > array.length - pendingLength) {
+      array =
+          Arrays.copyOf(array, Math.max(Math.addExact(pendingLength, length), 2 * array.length));
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.regionstore.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.protocol.FileReference;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one section of a store file through the block cache, in either direction. */
+final class FileCursor extends SourceCursor {
+  /** A scan that expects more blocks than this does not keep the ones it reads in the cache. */
+  private static final int MAX_READ_AHEAD_BLOCK_COUNT = 48;
+
+  private final BlockLoader loader;
+  private final FileReference file;
+  private final FileQuery query;
+  private final RequestContext context;
+  private final int direction;
+
+  // The path to the current entry. A level is null until it has been entered.
+  private @Nullable SortedBlock sectionIndex;
+  private int partitionIndex;
+  private @Nullable SortedBlock partition;
+  private int blockIndex;
+  private @Nullable SortedBlock block;
+  private int entryIndex;
+
+  private int rowsPerBlock;
+  private int returnedRowCount;
+
+  FileCursor(BlockLoader loader, FileReference file, FileQuery query, RequestContext context) {
+    this.loader = loader;
+    this.file = file;
+    this.query = query;
+    this.context = context;
+    this.direction = query.isReverse() ? -1 : 1;
+  }
+
+  @Override
+  Step advance() {
+    while (true) {
+      if (block != null) {
+        entryIndex += direction;
+        if (block.hasEntry(entryIndex)) {
+          block.readKey(entryIndex, key);
+          returnedRowCount++;
+          return query.bounds().isPassed(key, query.isReverse()) ? Step.END : Step.ENTRY;
+        }
+        block = null;
+        blockIndex += direction;
+      }
+      if (partition != null && !partition.hasEntry(blockIndex)) {
+        partition = null;
+        partitionIndex += direction;
+      }
+      Step step;
+      if (sectionIndex == null) {
+        step = enterSection();
+      } else {
+        step = partition == null ? enterPartition(sectionIndex) : enterBlock(partition);
+      }
+      if (step != Step.ENTRY) {
+        return step;
+      }
+    }
+  }
+
+  @Override
+  void emitValues(ValueSink sink) {
+    requireNonNull(block).readValue(entryIndex, value);
+    sink.addOlderValue(value, block.findCellIndex(entryIndex));
+  }
+
+  @Override
+  byte @Nullable [] getOpeningKey() {
+    if (!query.isDeferred()) {
+      return null;
+    }
+    return query.isReverse() ? query.bounds().end() : query.bounds().start();
+  }
+
+  byte[] copyValue() {
+    requireNonNull(block).readValue(entryIndex, value);
+    return value.toByteArray();
+  }
+
+  BlockHandle getBlockHandle() {
+    return requireNonNull(partition).getHandle(blockIndex, 0);
+  }
+
+  /** Returns the offset of the current entry, as if its block were evenly compressed. */
+  long estimateFileOffset() {
+    BlockHandle handle = getBlockHandle();
+    return handle.offset() + (long) handle.length() * key.getOffset() / key.getArray().length;
+  }
+
+  private Step enterSection() {
+    FileSummary summary = loader.findSummary(file, context);
+    if (summary == null) {
+      return Step.BLOCKED;
+    }
+    Step step =
+        switch (query.target()) {
+          case ROW -> testFilter(summary, FileSummary.KEY_FILTER_HANDLE);
+          case SERIES ->
+              summary.seriesPrefixLength() == query.filterKey().length
+                  ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE)
+                  : Step.ENTRY;
+          case ROW_RANGE, RECEIPT -> Step.ENTRY;
+        };
+    if (step == Step.ENTRY) {
+      sectionIndex =
+          query.target() == FileQuery.Target.RECEIPT ? summary.receiptIndex() : summary.rowIndex();
+      partitionIndex = findBoundaryChild(sectionIndex, query.isReverse());
+      rowsPerBlock = summary.rowsPerBlock();
+    }
+    return step;
+  }
+
+  /** Tests the filter of the partition that has the first key at or above the filter key. */
+  private Step testFilter(FileSummary summary, int handleIndex) {
+    int index = summary.rowIndex().findCeilingIndex(query.filterKey());
+    if (!summary.rowIndex().hasEntry(index)) {
+      return Step.END;
+    }
+    var filter =
+        (BloomFilter)
+            loader.findMetadataBlock(
+                file.getFileId(), summary.rowIndex().getHandle(index, handleIndex), context);
+    if (filter == null) {
+      return Step.BLOCKED;
+    }
+    return filter.mayContain(query.filterKey()) ? Step.ENTRY : Step.END;
+  }
+
+  private Step enterPartition(SortedBlock parent) {
+    if (!mayHaveKeysInBounds(parent, partitionIndex)) {
+      return Step.END;
+    }
+    partition =
+        (SortedBlock)
+            loader.findMetadataBlock(
+                file.getFileId(),
+                parent.getHandle(partitionIndex, FileSummary.INDEX_HANDLE),
+                context);
+    if (partition == null) {
+      return Step.BLOCKED;
+    }
+    blockIndex = findBoundaryChild(partition, query.isReverse());
+    return Step.ENTRY;
+  }
+
+  private Step enterBlock(SortedBlock parent) {
+    if (!mayHaveKeysInBounds(parent, blockIndex)) {
+      return Step.END;
+    }
+    int laterBlockCount =
+        Math.ceilDiv(Math.max(0, query.expectedRowCount() - returnedRowCount - 1), rowsPerBlock);
+    int readAheadCount = 0;
+    boolean isLongScan = false;
+    if (laterBlockCount > 0) {
+      int lastIndex = findBoundaryChild(parent, !query.isReverse());
+      int availableCount = Math.abs(lastIndex - blockIndex);
+      boolean endsInPartition =
+          parent.hasEntry(lastIndex + direction)
+              || partitionIndex
+                  == findBoundaryChild(requireNonNull(sectionIndex), !query.isReverse());
+      readAheadCount =
+          Math.min(Math.min(laterBlockCount, availableCount), MAX_READ_AHEAD_BLOCK_COUNT);
+      isLongScan =
+          laterBlockCount > MAX_READ_AHEAD_BLOCK_COUNT
+              && (availableCount > MAX_READ_AHEAD_BLOCK_COUNT || !endsInPartition);
+    }
+    block =
+        loader.findDataBlock(
+            file.getFileId(),
+            parent,
+            blockIndex,
+            blockIndex + direction * readAheadCount,
+            !isLongScan,
+            context);
+    if (block == null) {
+      return Step.BLOCKED;
+    }
+    entryIndex =
+        query.isReverse()
+            ? block.findEndIndex(query.bounds())
+            : block.findCeilingIndex(query.bounds().start()) - 1;
+    return Step.ENTRY;
+  }
+
+  /** Returns the child of an index that holds the upper or the lower end of the bounds. */
+  private int findBoundaryChild(SortedBlock index, boolean isUpperEnd) {
+    return isUpperEnd
+        ? Math.min(index.findEndIndex(query.bounds()), index.getEntryCount() - 1)
+        : index.findCeilingIndex(query.bounds().start());
+  }
+
+  private boolean mayHaveKeysInBounds(SortedBlock index, int childIndex) {
+    return index.hasEntry(childIndex)
+        && index.getKey(childIndex).compareTo(query.bounds().start()) >= 0;
+  }
+}

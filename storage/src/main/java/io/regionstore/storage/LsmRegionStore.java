@@ -1,0 +1,123 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.TableSchema;
+import org.jspecify.annotations.Nullable;
+
+/** The engine's {@link RegionStore}. */
+final class LsmRegionStore implements RegionStore {
+  private final SourceSet sources;
+  private final RowReader rowReader;
+
+  /** The newest operation time in any file. A newer operation needs no lookup there. */
+  private final long maxFileOperationTimeNanos;
+
+  LsmRegionStore(SourceSet sources, RowReader rowReader) {
+    this.sources = sources;
+    this.rowReader = rowReader;
+    this.maxFileOperationTimeNanos =
+        sources.files().stream()
+            .mapToLong(file -> getMaxOperationTimeNanos(file.reference()))
+            .max()
+            .orElse(Long.MIN_VALUE);
+  }
+
+  @Override
+  public byte @Nullable [] findReceipt(
+      byte[] key, long clientId, long operationTimeNanos, ReadContext context) {
+    var requestContext = (RequestContext) context;
+    var keyBuffer = new ByteWriter(2 * Long.BYTES + key.length);
+    ReceiptKeys.writeKey(keyBuffer, operationTimeNanos, clientId, Slice.wrap(key));
+    byte[] receiptKey = keyBuffer.toByteArray();
+    for (ArenaMemtable memtable : sources.memtables()) {
+      byte[] result =
+          operationTimeNanos <= memtable.getMaxOperationTimeNanos()
+              ? memtable.findReceipt(receiptKey, requestContext)
+              : null;
+      if (result != null) {
+        return result;
+      }
+    }
+    return findReceiptInFiles(receiptKey, operationTimeNanos, requestContext);
+  }
+
+  @Override
+  public boolean applyOnce(
+      RowEntryCursor entry, long lsn, TableSchema schema, ReadContext context) {
+    // The newest memtable detects its own duplicates as it inserts, so the usual write needs no
+    // lookup of its own. A duplicate is looked up again to report its LSN to the context.
+    if (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID
+        && mayBeInOlderSource(entry.getOperationTimeNanos())
+        && hasReceipt(entry, context)) {
+      return false;
+    }
+    return sources.memtables().getFirst().addEntry(entry, lsn, schema)
+        || !hasReceipt(entry, context);
+  }
+
+  @Override
+  public byte[] readRow(
+      byte[] key,
+      CellSelection selection,
+      TableSchema schema,
+      long nowMicros,
+      ReadContext context) {
+    return rowReader.readRow(
+        sources, key, CellFilter.forRead(schema, nowMicros, selection), (RequestContext) context);
+  }
+
+  @Override
+  public ScanResponse scanPage(
+      ScanRequest request, TableSchema schema, long nowMicros, ReadContext context) {
+    return rowReader.scanPage(
+        sources,
+        request,
+        CellFilter.forRead(schema, nowMicros, request.getSelection()),
+        (RequestContext) context);
+  }
+
+  private boolean hasReceipt(RowEntryCursor entry, ReadContext context) {
+    return findReceipt(entry.copyKey(), entry.getClientId(), entry.getOperationTimeNanos(), context)
+        != null;
+  }
+
+  private boolean mayBeInOlderSource(long operationTimeNanos) {
+    for (int index = 1; index < sources.memtables().size(); index++) {
+      if (operationTimeNanos <= sources.memtables().get(index).getMaxOperationTimeNanos()) {
+        return true;
+      }
+    }
+    return operationTimeNanos <= maxFileOperationTimeNanos;
+  }
+
+  private byte @Nullable [] findReceiptInFiles(
+      byte[] receiptKey, long operationTimeNanos, RequestContext context) {
+    Slice rowKey = ReceiptKeys.getRowKey(Slice.wrap(receiptKey));
+    for (SourceSet.BoundedFile file : sources.files()) {
+      if (operationTimeNanos <= getMaxOperationTimeNanos(file.reference())
+          && file.bounds().contains(rowKey)) {
+        var cursor =
+            new FileCursor(
+                sources.loader(),
+                file.reference(),
+                FileQuery.forKey(FileQuery.Target.RECEIPT, receiptKey),
+                context);
+        if (cursor.advance() == SourceCursor.Step.ENTRY) {
+          context.forgetPendingLoads();
+          return cursor.copyValue();
+        }
+      }
+    }
+    context.throwIfBlocked();
+    return null;
+  }
+
+  private static long getMaxOperationTimeNanos(FileReference file) {
+    return file.hasMaxOperationTimeNanos() ? file.getMaxOperationTimeNanos() : Long.MIN_VALUE;
+  }
+}

@@ -1,0 +1,212 @@
+package io.regionstore.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The log-structured {@link StorageEngine}. */
+public final class LsmStorageEngine implements StorageEngine {
+  private static final int MAX_BLOCK_BYTES = 16 << 20;
+
+  /** A smaller flush says little about how well its table compresses. */
+  private static final long MIN_RATIO_SAMPLE_BYTES = 64 << 10;
+
+  private final ChunkPool chunkPool = new ChunkPool();
+  private final MergeJob.Resources jobResources;
+  private final BlockLoader loader;
+  private final RowReader rowReader;
+  private final Duration receiptRetention;
+
+  /** File bytes per memtable row byte in each table's last flush, by table id. */
+  private final Map<Long, Double> storedBytesRatios = new HashMap<>();
+
+  public LsmStorageEngine(Environment environment, FileAccess fileAccess, Settings settings) {
+    long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
+    Limits.checkLength("setting " + StorageSettings.BLOCK_SIZE.key(), blockBytes, MAX_BLOCK_BYTES);
+    var cache = new BlockCache(settings.get(StorageSettings.BLOCK_CACHE_SIZE));
+    jobResources =
+        new MergeJob.Resources(
+            environment,
+            fileAccess,
+            cache,
+            (int) blockBytes,
+            settings.get(StorageSettings.MAX_FILE_SIZE));
+    loader = new BlockLoader(fileAccess, cache);
+    rowReader = new RowReader(settings.get(StorageSettings.SCAN_PAGE_SIZE));
+    receiptRetention = settings.get(StorageSettings.RECEIPT_RETENTION);
+  }
+
+  @Override
+  public Memtable createMemtable() {
+    return new ArenaMemtable(chunkPool);
+  }
+
+  @Override
+  public long getMemtableBytes() {
+    return chunkPool.getUsedBytes();
+  }
+
+  @Override
+  public ReadContext createReadContext() {
+    return new RequestContext();
+  }
+
+  @Override
+  public RegionStore openStore(
+      KeyRange range, List<Memtable> memtables, List<FileReference> files) {
+    return new LsmRegionStore(SourceSet.of(loader, range, memtables, files), rowReader);
+  }
+
+  @Override
+  public CompletableFuture<JobOutput> flush(
+      List<Memtable> memtables, KeyRange range, TableSchema schema, long nowMicros) {
+    SourceSet sources = SourceSet.of(loader, range, memtables, List.of());
+    KeyBounds bounds = sources.bounds();
+    long rowBytes =
+        sources.memtables().stream()
+            .mapToLong(memtable -> memtable.getRows().estimateWeight(bounds))
+            .sum();
+    var input =
+        new MergeJob.Input(
+            sources.memtables().stream()
+                .map(memtable -> memtable.openRows(bounds, /* isReverse= */ false, null))
+                .toList(),
+            () -> sources.memtables().stream().map(ArenaMemtable::openReceipts).toList(),
+            bounds,
+            CellFilter.forRewrite(schema, nowMicros),
+            /* keepsDeletes= */ true,
+            getMinOperationTimeNanos(nowMicros));
+    return new MergeJob(jobResources, input, 0)
+        .runJob()
+        .thenApply(
+            output -> {
+              if (rowBytes >= MIN_RATIO_SAMPLE_BYTES) {
+                long fileBytes =
+                    output.files().stream().mapToLong(FileReference::getFileSizeBytes).sum();
+                storedBytesRatios.put(
+                    schema.getTableId(), Math.min(1, (double) fileBytes / rowBytes));
+              }
+              return output;
+            });
+  }
+
+  @Override
+  public Optional<CompactionPlan> planCompaction(
+      List<FileReference> files, TableSchema schema, long nowMicros) {
+    return createPolicy(schema, nowMicros).planCompaction(files);
+  }
+
+  @Override
+  public CompletableFuture<JobOutput> compact(
+      CompactionPlan plan, TableSchema schema, long nowMicros) {
+    CompactionPolicy policy = createPolicy(schema, nowMicros);
+    var files = new ArrayList<FileReference>();
+    for (FileReference file : plan.inputs()) {
+      if (!policy.isDroppable(file, plan.includesOldestFile() && files.isEmpty())) {
+        files.addFirst(file);
+      }
+    }
+    long discardedOperationTimeNanos =
+        plan.inputs().stream()
+            .filter(file -> !policy.hasLiveReceipts(file))
+            .mapToLong(FileReference::getMaxOperationTimeNanos)
+            .reduce(0, Math::max);
+    return Futures.collectAll(
+            files.stream().map(file -> FileExtent.locateRows(loader, file)).toList())
+        .thenCompose(
+            extents -> {
+              var input =
+                  new MergeJob.Input(
+                      extents.stream()
+                          .map(extent -> extent.streamRows(jobResources.fileAccess()))
+                          .toList(),
+                      () ->
+                          extents.stream()
+                              .filter(extent -> policy.hasLiveReceipts(extent.file()))
+                              .map(extent -> extent.streamReceipts(jobResources.fileAccess()))
+                              .toList(),
+                      files.stream()
+                          .map(KeyBounds::of)
+                          .reduce(KeyBounds::span)
+                          .orElse(KeyBounds.ALL),
+                      CellFilter.forRewrite(schema, nowMicros),
+                      !plan.includesOldestFile(),
+                      policy.minOperationTimeNanos());
+              return new MergeJob(jobResources, input, discardedOperationTimeNanos).runJob();
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<FileReference>> narrowReferences(
+      List<FileReference> files, KeyRange range) {
+    return Futures.collectAll(
+        files.stream()
+            .filter(file -> range.overlaps(KeyRange.of(file)))
+            .map(file -> narrowReference(file, range))
+            .toList());
+  }
+
+  @Override
+  public long estimateStoredBytes(Memtable memtable, KeyRange range) {
+    var arenaMemtable = (ArenaMemtable) memtable;
+    return Math.round(
+        getStoredBytesRatio(arenaMemtable)
+            * arenaMemtable.getRows().estimateWeight(KeyBounds.of(range)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<ByteString>> findSplitKey(
+      KeyRange range, List<Memtable> memtables, List<FileReference> files) {
+    SourceSet sources = SourceSet.of(loader, range, memtables, files);
+    double ratio =
+        sources.memtables().stream().mapToDouble(this::getStoredBytesRatio).min().orElse(1);
+    return new SplitKeyFinder(sources, ratio).findSplitKey();
+  }
+
+  private CompletableFuture<FileReference> narrowReference(FileReference file, KeyRange range) {
+    KeyRange bounds = range.intersect(KeyRange.of(file));
+    if (bounds.equals(KeyRange.of(file))) {
+      return completedFuture(file);
+    }
+    FileReference narrowed =
+        file.toBuilder()
+            .setLowerBound(bounds.start())
+            .setUpperBound(bounds.end())
+            .setIsPartial(true)
+            .build();
+    return FileExtent.locateRows(loader, narrowed)
+        .thenApply(
+            extent ->
+                narrowed.toBuilder().setSizeEstimateBytes(extent.sizeEstimateBytes()).build());
+  }
+
+  private double getStoredBytesRatio(ArenaMemtable memtable) {
+    return storedBytesRatios.getOrDefault(memtable.getTableId(), 1.0);
+  }
+
+  private CompactionPolicy createPolicy(TableSchema schema, long nowMicros) {
+    return new CompactionPolicy(
+        new Retention(schema, nowMicros),
+        getMinOperationTimeNanos(nowMicros),
+        jobResources.maxFileBytes());
+  }
+
+  private long getMinOperationTimeNanos(long nowMicros) {
+    return TimeUnit.MICROSECONDS.toNanos(nowMicros) - receiptRetention.toNanos();
+  }
+}

@@ -1,0 +1,235 @@
+package io.regionstore.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Futures;
+import io.regionstore.storage.FileAccess.FileOutput;
+import io.regionstore.storage.SourceCursor.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One flush or compaction: merges sources into store files.
+ *
+ * <p>Short background steps, which merge and compress, alternate with turns on the event loop,
+ * which append output and refill input. The two never overlap, so the state needs no lock.
+ */
+final class MergeJob {
+  private static final int STEP_INPUT_BYTES = 2 << 20;
+  private static final int ENTRY_COST_BYTES = 128;
+  private static final int MIN_APPEND_BYTES = 480 << 10;
+
+  /** What all jobs of one engine share. */
+  record Resources(
+      Environment environment,
+      FileAccess fileAccess,
+      BlockCache cache,
+      int blockBytes,
+      long maxFileBytes) {}
+
+  /**
+   * What one job merges. Cursors are listed newest first.
+   *
+   * @param receipts opens the cursors again for each output file
+   * @param bounds the keys whose receipts belong to the output
+   * @param minOperationTimeNanos older receipts are discarded
+   */
+  record Input(
+      List<SourceCursor> rows,
+      Supplier<List<SourceCursor>> receipts,
+      KeyBounds bounds,
+      CellFilter filter,
+      boolean keepsDeletes,
+      long minOperationTimeNanos) {}
+
+  private final Resources resources;
+  private final Input input;
+  private final MergingCursor rows;
+  private final DeltaMerger merger = new DeltaMerger();
+  private final ByteWriter deltaBuffer = new ByteWriter(0);
+  private final Slice value = new Slice();
+  private final ValueSink valueCapture =
+      (result, _) -> value.set(result.getArray(), result.getOffset(), result.getLength());
+  private final List<FileOutput> createdFiles = new ArrayList<>();
+  private final List<FileReference> finishedFiles = new ArrayList<>();
+  private long discardedOperationTimeNanos;
+
+  /** {@code discardedOperationTimeNanos} covers the receipts that were left out of the input. */
+  MergeJob(Resources resources, Input input, long discardedOperationTimeNanos) {
+    this.resources = resources;
+    this.input = input;
+    this.rows = new MergingCursor(input.rows(), /* isReverse= */ false);
+    this.discardedOperationTimeNanos = discardedOperationTimeNanos;
+  }
+
+  CompletableFuture<JobOutput> runJob() {
+    return Futures.invoke(() -> new OutputFile(input.bounds()).writeFiles())
+        .thenApply(_ -> new JobOutput(List.copyOf(finishedFiles), discardedOperationTimeNanos))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                createdFiles.forEach(FileOutput::abandon);
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> runInBackground(Supplier<Boolean> step) {
+    Environment environment = resources.environment();
+    return CompletableFuture.supplyAsync(step, environment.getBackgroundExecutor())
+        .whenCompleteAsync((_, _) -> {}, environment.getEventLoop());
+  }
+
+  /** One file of the output. It is created only if it gets a row or a receipt. */
+  private final class OutputFile {
+    private final StoreFileWriter writer =
+        new StoreFileWriter(
+            resources.blockBytes(), input.filter().retention().schema().getSeriesPrefixLength());
+    private KeyBounds bounds;
+    private boolean isFull;
+    private @Nullable FileOutput output;
+
+    OutputFile(KeyBounds bounds) {
+      this.bounds = bounds;
+    }
+
+    /** Writes this file and the ones after it. */
+    CompletableFuture<Void> writeFiles() {
+      return runSteps(rows, this::copyRows)
+          .thenCompose(
+              _ -> {
+                var receipts = new MergingCursor(input.receipts().get(), /* isReverse= */ false);
+                return runSteps(receipts, () -> copyReceipts(receipts));
+              })
+          .thenCompose(
+              _ -> writer.getStatistics().isEmpty() ? Futures.completedVoid() : finishFile())
+          .thenCompose(
+              _ ->
+                  isFull
+                      ? new OutputFile(new KeyBounds(bounds.end(), input.bounds().end()))
+                          .writeFiles()
+                      : Futures.completedVoid());
+    }
+
+    /** Repeats {@code step} until it returns true. */
+    private CompletableFuture<Void> runSteps(SourceCursor source, Supplier<Boolean> step) {
+      return source
+          .refillInput()
+          .thenCompose(_ -> runInBackground(step))
+          .thenCompose(
+              isDone ->
+                  isDone
+                      ? Futures.completedVoid()
+                      : appendPendingBytes(MIN_APPEND_BYTES)
+                          .thenCompose(_ -> runSteps(source, step)));
+    }
+
+    private boolean copyRows() {
+      for (long cost = 0;
+          cost < STEP_INPUT_BYTES;
+          cost += ENTRY_COST_BYTES + merger.getInputBytes()) {
+        Step step = rows.advance();
+        if (step == Step.BLOCKED) {
+          return false;
+        }
+        if (step == Step.ENTRY) {
+          copyRow();
+        }
+        if (step == Step.END || isFull) {
+          writer.finishRows();
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void copyRow() {
+      merger.clear();
+      rows.emitValues(merger);
+      deltaBuffer.truncate(0);
+      if (input.keepsDeletes()) {
+        merger.writeDeletes(deltaBuffer);
+      }
+      merger.writeCells(deltaBuffer, input.filter());
+      if (deltaBuffer.getLength() == 0) {
+        return;
+      }
+      value.set(deltaBuffer.getArray(), 0, deltaBuffer.getLength());
+      writer.addRow(rows.key, value);
+      if (writer.getBuffer().getFileSizeBytes() >= resources.maxFileBytes()) {
+        isFull = true;
+        bounds = new KeyBounds(bounds.start(), rows.key.createSuccessor());
+      }
+    }
+
+    private boolean copyReceipts(SourceCursor receipts) {
+      for (long cost = 0; cost < STEP_INPUT_BYTES; cost += ENTRY_COST_BYTES + value.getLength()) {
+        Step step = receipts.advance();
+        if (step == Step.BLOCKED) {
+          return false;
+        }
+        if (step == Step.END) {
+          writer.finishFile();
+          return true;
+        }
+        receipts.emitValues(valueCapture);
+        if (bounds.contains(ReceiptKeys.getRowKey(receipts.key))) {
+          copyReceipt(receipts.key);
+        }
+      }
+      return false;
+    }
+
+    private void copyReceipt(Slice receiptKey) {
+      long operationTimeNanos = ReceiptKeys.getOperationTimeNanos(receiptKey);
+      if (operationTimeNanos < input.minOperationTimeNanos()) {
+        discardedOperationTimeNanos = Math.max(discardedOperationTimeNanos, operationTimeNanos);
+      } else {
+        writer.addReceipt(receiptKey, value);
+      }
+    }
+
+    private CompletableFuture<Void> appendPendingBytes(int minLength) {
+      if (writer.getBuffer().getPendingLength() < minLength) {
+        return Futures.completedVoid();
+      }
+      if (output != null) {
+        return writer.getBuffer().drainTo(output);
+      }
+      return resources
+          .fileAccess()
+          .createFile()
+          .thenCompose(
+              createdFile -> {
+                output = createdFile;
+                createdFiles.add(createdFile);
+                return writer.getBuffer().drainTo(createdFile);
+              });
+    }
+
+    private CompletableFuture<Void> finishFile() {
+      return appendPendingBytes(0)
+          .thenCompose(_ -> requireNonNull(output).finish())
+          .thenRun(() -> publishFile(requireNonNull(output).getFileId()));
+    }
+
+    private void publishFile(long fileId) {
+      finishedFiles.add(
+          writer.getStatistics().buildReference(fileId, writer.getBuffer().getFileSizeBytes()));
+      writer
+          .getBuffer()
+          .getMetadataBlocks()
+          .forEach(
+              (offset, block) ->
+                  resources
+                      .cache()
+                      .addBlock(
+                          new BlockCache.BlockId(fileId, offset), block, /* isMetadata= */ true));
+    }
+  }
+}

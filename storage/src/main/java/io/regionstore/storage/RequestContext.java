@@ -1,0 +1,75 @@
+package io.regionstore.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.runtime.Futures;
+import io.regionstore.storage.BlockCache.BlockId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The engine's {@link ReadContext}. It is confined to the event loop. */
+final class RequestContext implements ReadContext {
+  private long newestLsn;
+  private @Nullable Map<BlockId, Cacheable> loadedBlocks;
+
+  /** Completes when the loads that the current attempt lacks have. */
+  private @Nullable CompletableFuture<Void> pendingLoads;
+
+  @Override
+  public long getNewestLsn() {
+    return newestLsn;
+  }
+
+  void observeLsn(long lsn) {
+    newestLsn = Math.max(newestLsn, lsn);
+  }
+
+  @Nullable Cacheable findLoadedBlock(BlockId id) {
+    return loadedBlocks == null ? null : loadedBlocks.get(id);
+  }
+
+  void addPendingLoad(CompletableFuture<Map<BlockId, Cacheable>> load) {
+    CompletableFuture<Void> retained = load.thenAccept(this::retainBlocks);
+    pendingLoads =
+        pendingLoads == null ? retained : CompletableFuture.allOf(pendingLoads, retained);
+  }
+
+  /** Ends an attempt that has an answer although it started loads. */
+  void forgetPendingLoads() {
+    pendingLoads = null;
+  }
+
+  /** Ends an attempt with {@link BlockMissException} if it lacked a block. */
+  void throwIfBlocked() {
+    CompletableFuture<Void> loads = pendingLoads;
+    if (loads != null) {
+      pendingLoads = null;
+      throw new BlockMissException(loads);
+    }
+  }
+
+  /** Repeats {@code attempt}, with a context of its own, until it lacks no block. */
+  static <T> CompletableFuture<T> runUntilLoaded(Function<RequestContext, T> attempt) {
+    return Futures.invoke(() -> new RequestContext().runAttempt(attempt));
+  }
+
+  private <T> CompletableFuture<T> runAttempt(Function<RequestContext, T> attempt) {
+    try {
+      T result = attempt.apply(this);
+      throwIfBlocked();
+      return completedFuture(result);
+    } catch (BlockMissException miss) {
+      return miss.awaitBlocks().thenCompose(_ -> runAttempt(attempt));
+    }
+  }
+
+  private void retainBlocks(Map<BlockId, Cacheable> blocks) {
+    if (loadedBlocks == null) {
+      loadedBlocks = new HashMap<>();
+    }
+    loadedBlocks.putAll(blocks);
+  }
+}

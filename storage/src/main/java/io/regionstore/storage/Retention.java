@@ -1,0 +1,65 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.RetentionRules;
+import io.regionstore.protocol.TableSchema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates a schema's retention rules at one time.
+ *
+ * <p>Every rule that selects a cell also selects the older versions of its column. That is why a
+ * merge of only some sources may drop the cells that have expired among them.
+ */
+record Retention(TableSchema schema, long nowMicros) {
+  /** Returns the rule of a family, or null if the schema lacks the family. */
+  @Nullable RetentionRule findRule(int familyId) {
+    for (int index = 0; index < schema.getFamiliesCount(); index++) {
+      if (schema.getFamilies(index).getFamilyId() == familyId) {
+        return schema.getFamilies(index).getRetention();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the rule for stored cells, or null if the family was dropped. A family that is newer
+   * than the schema keeps everything.
+   */
+  @Nullable RetentionRule findStorageRule(int familyId) {
+    RetentionRule rule = findRule(familyId);
+    return rule == null && familyId > schema.getLastFamilyId()
+        ? RetentionRule.getDefaultInstance()
+        : rule;
+  }
+
+  /** Returns whether {@code rule} selects a cell that has {@code newerVersionCount} newer ones. */
+  boolean isExpired(RetentionRule rule, int newerVersionCount, long timestampMicros) {
+    return switch (rule.getRuleCase()) {
+      case MAX_VERSIONS -> Integer.compareUnsigned(newerVersionCount, rule.getMaxVersions()) >= 0;
+      case MAX_AGE_MICROS ->
+          timestampMicros < nowMicros
+              && Long.compareUnsigned(nowMicros - timestampMicros, rule.getMaxAgeMicros()) > 0;
+      case ANY_OF -> countSelectingRules(rule.getAnyOf(), newerVersionCount, timestampMicros) > 0;
+      case ALL_OF ->
+          countSelectingRules(rule.getAllOf(), newerVersionCount, timestampMicros)
+              == Math.max(1, rule.getAllOf().getRulesCount());
+      case RULE_NOT_SET -> false;
+    };
+  }
+
+  /** Returns whether every stored cell of a family up to {@code timestampMicros} has expired. */
+  boolean isFamilyExpired(int familyId, long timestampMicros) {
+    RetentionRule rule = findStorageRule(familyId);
+    return rule == null || isExpired(rule, 0, timestampMicros);
+  }
+
+  private int countSelectingRules(
+      RetentionRules rules, int newerVersionCount, long timestampMicros) {
+    int count = 0;
+    for (int index = 0; index < rules.getRulesCount(); index++) {
+      count += isExpired(rules.getRules(index), newerVersionCount, timestampMicros) ? 1 : 0;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,148 @@
+package io.regionstore.storage;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.storage.SourceCursor.Step;
+
+/** Executes row reads and scan pages. It owns their buffers, and is confined to the event loop. */
+final class RowReader {
+  /** What one examined row costs, in bytes of output that take as long to produce. */
+  private static final int ROW_COST_BYTES = 128;
+
+  /** The bytes of a row that are examined and not returned count at this fraction. */
+  private static final int SKIPPED_BYTES_DIVISOR = 4;
+
+  /**
+   * A page with a row limit that meets a missing block before it has cost this much is repeated
+   * here, which is far cheaper than the client's request for the remaining rows.
+   */
+  private static final int MAX_REPEATED_COST_BYTES = 48 << 10;
+
+  private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
+
+  private final long pageBytes;
+  private final DeltaMerger merger = new DeltaMerger();
+  private final Slice lastKey = new Slice();
+  private ByteWriter cells = new ByteWriter(0);
+  private ByteWriter page = new ByteWriter(0);
+
+  RowReader(long pageBytes) {
+    this.pageBytes = pageBytes;
+  }
+
+  byte[] readRow(SourceSet sources, byte[] key, CellFilter filter, RequestContext context) {
+    Slice keySlice = Slice.wrap(key);
+    if (!sources.bounds().contains(keySlice)) {
+      return Bytes.EMPTY;
+    }
+    FileQuery query = FileQuery.forKey(FileQuery.Target.ROW, key);
+    merger.clear();
+    for (ArenaMemtable memtable : sources.memtables()) {
+      addFirstEntry(memtable.openRows(query.bounds(), /* isReverse= */ false, context));
+    }
+    for (SourceSet.BoundedFile file : sources.files()) {
+      if (!merger.hasRowDelete() && file.bounds().contains(keySlice)) {
+        addFirstEntry(new FileCursor(sources.loader(), file.reference(), query, context));
+      }
+    }
+    context.throwIfBlocked();
+    cells = resetBuffer(cells);
+    merger.writeCells(cells, filter);
+    return cells.toByteArray();
+  }
+
+  ScanResponse scanPage(
+      SourceSet sources, ScanRequest request, CellFilter filter, RequestContext context) {
+    var requestBounds =
+        new KeyBounds(request.getStartKey().toByteArray(), request.getEndKey().toByteArray());
+    KeyBounds scanBounds = requestBounds.intersect(sources.bounds());
+    boolean isReverse = request.getIsReverse();
+    page = resetBuffer(page);
+    byte[] resumeKey = isReverse ? sources.bounds().start() : sources.bounds().end();
+    if (!scanBounds.isEmpty()) {
+      int maxRowCount = request.getMaxRowCount() > 0 ? request.getMaxRowCount() : Integer.MAX_VALUE;
+      MergingCursor rows =
+          sources.openRows(
+              scanBounds,
+              isReverse,
+              filter.retention().schema().getSeriesPrefixLength(),
+              maxRowCount,
+              context);
+      if (!fillPage(rows, maxRowCount, filter, context)) {
+        resumeKey = isReverse ? lastKey.toByteArray() : lastKey.createSuccessor();
+      }
+    }
+    KeyBounds remainingBounds =
+        requestBounds.intersect(
+            isReverse
+                ? new KeyBounds(Bytes.EMPTY, resumeKey)
+                : new KeyBounds(resumeKey, Bytes.EMPTY));
+    ScanResponse.Builder response = ScanResponse.newBuilder().setRows(page.toByteString());
+    if (resumeKey.length > 0 && !remainingBounds.isEmpty()) {
+      response.setResumeKey(
+          ByteString.copyFrom(isReverse ? remainingBounds.end() : remainingBounds.start()));
+    }
+    return response.build();
+  }
+
+  /** Returns true if it reached the end of {@code rows}. Otherwise the page ends at lastKey. */
+  private boolean fillPage(
+      MergingCursor rows, int maxRowCount, CellFilter filter, RequestContext context) {
+    int rowCount = 0;
+    long costBytes = 0;
+    do {
+      Step step = rows.advance();
+      if (step == Step.END) {
+        return true;
+      }
+      if (step == Step.BLOCKED) {
+        if (costBytes == 0
+            || (maxRowCount != Integer.MAX_VALUE && costBytes < MAX_REPEATED_COST_BYTES)) {
+          context.throwIfBlocked();
+        }
+        context.forgetPendingLoads();
+        return false;
+      }
+      lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());
+      int previousPageLength = page.getLength();
+      rowCount += appendRow(rows, filter) ? 1 : 0;
+      costBytes +=
+          Math.max(
+              page.getLength() - previousPageLength,
+              ROW_COST_BYTES + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR);
+    } while (rowCount < maxRowCount && costBytes < pageBytes);
+    return false;
+  }
+
+  /** Appends the current row to the page, or returns false if it has no selected cell. */
+  private boolean appendRow(MergingCursor rows, CellFilter filter) {
+    merger.clear();
+    rows.emitValues(merger);
+    cells = resetBuffer(cells);
+    boolean isSelected;
+    if (filter.selection().getIsKeysOnly()) {
+      isSelected = merger.hasSelectedCell(filter);
+    } else {
+      merger.writeCells(cells, filter);
+      isSelected = cells.getLength() > 0;
+    }
+    if (isSelected) {
+      rows.key.writeField(page);
+      page.writeField(cells.getArray(), 0, cells.getLength());
+    }
+    return isSelected;
+  }
+
+  private void addFirstEntry(SourceCursor cursor) {
+    if (cursor.advance() == Step.ENTRY) {
+      cursor.emitValues(merger);
+    }
+  }
+
+  private static ByteWriter resetBuffer(ByteWriter buffer) {
+    buffer.truncate(0);
+    return buffer.getArray().length > MAX_RETAINED_BUFFER_BYTES ? new ByteWriter(0) : buffer;
+  }
+}

@@ -1,0 +1,75 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes the sorted entries of one section as data blocks, grouped into partitions. */
+final class SectionWriter {
+  private final FileBuffer buffer;
+  private final int blockBytes;
+  private final List<BloomFilter.Builder> filters;
+  private final ByteWriter dataBlock = new ByteWriter(0);
+  private final ByteWriter partitionIndex = new ByteWriter(0);
+  private final ByteWriter sectionIndex = new ByteWriter(0);
+  private final Slice lastKey = new Slice();
+  private long entryCount;
+  private long blockCount;
+
+  /** Creates a writer that ends each partition with the present content of {@code filters}. */
+  SectionWriter(FileBuffer buffer, int blockBytes, List<BloomFilter.Builder> filters) {
+    this.buffer = buffer;
+    this.blockBytes = blockBytes;
+    this.filters = filters;
+  }
+
+  void addEntry(Slice key, Slice value) {
+    key.writeField(dataBlock);
+    int keyOffset = dataBlock.getLength() - key.getLength();
+    value.writeField(dataBlock);
+    lastKey.set(dataBlock.getArray(), keyOffset, key.getLength());
+    entryCount++;
+    if (dataBlock.getLength() >= blockBytes) {
+      finishDataBlock();
+      if (partitionIndex.getLength() >= blockBytes) {
+        finishPartition();
+      }
+    }
+  }
+
+  /** Writes what remains, and returns the index of the partitions. */
+  SortedBlock finishSection() {
+    if (dataBlock.getLength() > 0) {
+      finishDataBlock();
+    }
+    if (partitionIndex.getLength() > 0) {
+      finishPartition();
+    }
+    return SortedBlock.decode(sectionIndex.toByteArray());
+  }
+
+  int getEntriesPerBlock() {
+    return blockCount == 0 ? 1 : (int) (entryCount / blockCount);
+  }
+
+  private void finishDataBlock() {
+    BlockHandle handle =
+        buffer.writeBlock(BlockCodec.DATA_KIND, dataBlock.getArray(), dataBlock.getLength());
+    writeIndexEntry(partitionIndex, List.of(handle));
+    dataBlock.truncate(0);
+    blockCount++;
+  }
+
+  private void finishPartition() {
+    var handles = new ArrayList<BlockHandle>();
+    handles.add(buffer.writeIndex(partitionIndex.toByteArray()));
+    filters.forEach(filter -> handles.add(buffer.writeFilter(filter.buildFilter())));
+    writeIndexEntry(sectionIndex, handles);
+    partitionIndex.truncate(0);
+  }
+
+  private void writeIndexEntry(ByteWriter index, List<BlockHandle> handles) {
+    lastKey.writeField(index);
+    BlockHandle.encodeHandles(handles).writeField(index);
+  }
+}

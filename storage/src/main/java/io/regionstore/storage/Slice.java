@@ -1,0 +1,75 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.ByteWriter;
+import java.util.Arrays;
+
+/** A reusable view of part of a byte array, compared in unsigned order. It copies nothing. */
+final class Slice {
+  private byte[] array = Bytes.EMPTY;
+  private int offset;
+  private int length;
+
+  static Slice wrap(byte[] array) {
+    var slice = new Slice();
+    slice.set(array, 0, array.length);
+    return slice;
+  }
+
+  void set(byte[] newArray, int newOffset, int newLength) {
+    array = newArray;
+    offset = newOffset;
+    length = newLength;
+  }
+
+  /** Points this slice at the next length-prefixed field of {@code reader}. */
+  void readField(ByteReader reader) {
+    int fieldLength = reader.readVarint();
+    set(reader.getArray(), reader.skipBytes(fieldLength), fieldLength);
+  }
+
+  void writeField(ByteWriter output) {
+    output.writeField(array, offset, length);
+  }
+
+  byte[] getArray() {
+    return array;
+  }
+
+  int getOffset() {
+    return offset;
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  int compareTo(Slice other) {
+    return compareTo(other.array, other.offset, other.length);
+  }
+
+  int compareTo(byte[] other) {
+    return compareTo(other, 0, other.length);
+  }
+
+  int compareTo(byte[] other, int otherOffset, int otherLength) {
+    return Arrays.compareUnsigned(
+        array, offset, offset + length, other, otherOffset, otherOffset + otherLength);
+  }
+
+  int getCommonPrefixLength(Slice other) {
+    int mismatchIndex =
+        Arrays.mismatch(
+            array, offset, offset + length, other.array, other.offset, other.offset + other.length);
+    return mismatchIndex < 0 ? length : mismatchIndex;
+  }
+
+  byte[] toByteArray() {
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  /** Returns the lowest key above this one. */
+  byte[] createSuccessor() {
+    return Bytes.createSuccessor(array, offset, length);
+  }
+}

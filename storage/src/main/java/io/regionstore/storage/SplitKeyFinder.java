@@ -1,0 +1,162 @@
+package io.regionstore.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.storage.SourceCursor.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** Chooses one region's split key from weighted key samples of its memtables and file indexes. */
+final class SplitKeyFinder {
+  private static final int SAMPLES_PER_MEMTABLE = 64;
+
+  /** A file with more partitions in the range is sampled by partition, and not by block. */
+  private static final int MAX_LOADED_PARTITION_COUNT = 16;
+
+  /** The share of the lower daughter when keys ascend, since it will get no more writes. */
+  private static final double ASCENDING_QUANTILE = 0.9;
+
+  private static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
+
+  private record Sample(byte[] key, double sizeBytes) {}
+
+  private final SourceSet fileSources;
+
+  /** The samples of each memtable that has rows in the range, newest first. */
+  private final List<List<Sample>> memtableSamples = new ArrayList<>();
+
+  private final List<byte[]> lowestMemtableKeys;
+  private final boolean isMemtableAscending;
+
+  /** Reads the memtables, whose bytes count at {@code storedBytesRatio}. They are not kept. */
+  SplitKeyFinder(SourceSet sources, double storedBytesRatio) {
+    fileSources = new SourceSet(sources.loader(), sources.bounds(), List.of(), sources.files());
+    for (ArenaMemtable memtable : sources.memtables()) {
+      memtableSamples.add(sampleMemtable(memtable.getRows(), sources.bounds(), storedBytesRatio));
+    }
+    lowestMemtableKeys =
+        findLowestKeys(
+            new SourceSet(sources.loader(), sources.bounds(), sources.memtables(), List.of()),
+            new RequestContext());
+    isMemtableAscending =
+        sources.memtables().stream().anyMatch(memtable -> memtable.getRows().isWrittenAscending());
+  }
+
+  CompletableFuture<Optional<ByteString>> findSplitKey() {
+    return RequestContext.runUntilLoaded(this::chooseKey);
+  }
+
+  private Optional<ByteString> chooseKey(RequestContext context) {
+    var samplesBySource = new ArrayList<>(memtableSamples);
+    fileSources.files().forEach(file -> samplesBySource.add(sampleFile(file, context)));
+    samplesBySource.removeIf(List::isEmpty);
+    var lowestKeys = new TreeSet<>(KEY_ORDER);
+    lowestKeys.addAll(lowestMemtableKeys);
+    lowestKeys.addAll(findLowestKeys(fileSources, context));
+    if (lowestKeys.size() < 2) {
+      return Optional.empty();
+    }
+    byte[] splitKey = requireNonNull(lowestKeys.higher(lowestKeys.first()));
+    if (!samplesBySource.isEmpty()) {
+      byte[] quantileKey =
+          findQuantile(samplesBySource, isAscending(samplesBySource) ? ASCENDING_QUANTILE : 0.5);
+      splitKey = KEY_ORDER.compare(quantileKey, splitKey) > 0 ? quantileKey : splitKey;
+    }
+    return Optional.of(ByteString.copyFrom(splitKey));
+  }
+
+  /** Returns whether most of the newest source lies above all the others. */
+  private boolean isAscending(List<List<Sample>> samplesBySource) {
+    if (samplesBySource.size() == 1) {
+      return isMemtableAscending;
+    }
+    byte[] newestKey = findQuantile(samplesBySource.subList(0, 1), 0.25);
+    return samplesBySource.stream()
+        .skip(1)
+        .allMatch(samples -> KEY_ORDER.compare(samples.getLast().key(), newestKey) < 0);
+  }
+
+  private static byte[] findQuantile(List<List<Sample>> samplesBySource, double quantile) {
+    List<Sample> samples =
+        samplesBySource.stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparing(Sample::key, KEY_ORDER))
+            .toList();
+    double remainingBytes = quantile * samples.stream().mapToDouble(Sample::sizeBytes).sum();
+    for (Sample sample : samples) {
+      remainingBytes -= sample.sizeBytes();
+      if (remainingBytes < 0) {
+        return sample.key();
+      }
+    }
+    return samples.getLast().key();
+  }
+
+  /** Returns up to two keys. Fewer are returned if a block is missing from memory. */
+  private static List<byte[]> findLowestKeys(SourceSet sources, RequestContext context) {
+    MergingCursor rows = sources.openRows(sources.bounds(), /* isReverse= */ false, 0, 1, context);
+    var keys = new ArrayList<byte[]>();
+    while (keys.size() < 2 && rows.advance() == Step.ENTRY) {
+      keys.add(rows.key.toByteArray());
+    }
+    return keys;
+  }
+
+  private static List<Sample> sampleMemtable(
+      ArenaTree rows, KeyBounds bounds, double storedBytesRatio) {
+    long startWeight = rows.estimateWeightBelow(Slice.wrap(bounds.start()));
+    double sampleWeight = (double) rows.estimateWeight(bounds) / SAMPLES_PER_MEMTABLE;
+    var samples = new ArrayList<Sample>();
+    for (int index = 0; sampleWeight > 0 && index < SAMPLES_PER_MEMTABLE; index++) {
+      Slice key = rows.findKeyAtWeight(startWeight + (long) ((index + 0.5) * sampleWeight));
+      if (bounds.contains(key)) {
+        samples.add(new Sample(key.toByteArray(), sampleWeight * storedBytesRatio));
+      }
+    }
+    return samples;
+  }
+
+  private List<Sample> sampleFile(SourceSet.BoundedFile file, RequestContext context) {
+    var samples = new ArrayList<Sample>();
+    FileSummary summary = fileSources.loader().findSummary(file.reference(), context);
+    if (summary == null) {
+      return samples;
+    }
+    SortedBlock partitions = summary.rowIndex();
+    int firstIndex = partitions.findCeilingIndex(file.bounds().start());
+    int lastIndex =
+        Math.min(partitions.findEndIndex(file.bounds()), partitions.getEntryCount() - 1);
+    for (int index = firstIndex; index <= lastIndex; index++) {
+      BlockHandle handle = partitions.getHandle(index, FileSummary.INDEX_HANDLE);
+      if (lastIndex - firstIndex >= MAX_LOADED_PARTITION_COUNT) {
+        long startOffset =
+            index == 0 ? 0 : partitions.getHandle(index - 1, FileSummary.INDEX_HANDLE).offset();
+        addSample(samples, file.bounds(), partitions.getKey(index), handle.offset() - startOffset);
+      } else if (fileSources
+              .loader()
+              .findMetadataBlock(file.reference().getFileId(), handle, context)
+          instanceof SortedBlock blocks) {
+        for (int blockIndex = 0; blockIndex < blocks.getEntryCount(); blockIndex++) {
+          addSample(
+              samples,
+              file.bounds(),
+              blocks.getKey(blockIndex),
+              blocks.getHandle(blockIndex, 0).length());
+        }
+      }
+    }
+    return samples;
+  }
+
+  private static void addSample(List<Sample> samples, KeyBounds bounds, Slice key, long sizeBytes) {
+    if (bounds.contains(key)) {
+      samples.add(new Sample(key.toByteArray(), (double) sizeBytes));
+    }
+  }
+}

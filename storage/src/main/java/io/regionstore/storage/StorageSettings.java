@@ -1,0 +1,45 @@
+package io.regionstore.storage;
+
+import io.regionstore.runtime.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the storage engine. */
+public final class StorageSettings {
+  public static final Setting<Long> BLOCK_CACHE_SIZE =
+      Setting.ofSize(
+          "storage.block-cache-size",
+          "256MiB",
+          "The heap memory for decompressed blocks, indexes and filters of store files.");
+
+  public static final Setting<Long> BLOCK_SIZE =
+      Setting.ofSize(
+          "storage.block-size",
+          "8KiB",
+          "The uncompressed size of a store file block. Larger blocks compress better, and make"
+              + " a cache miss cost more.");
+
+  public static final Setting<Long> MAX_FILE_SIZE =
+      Setting.ofSize(
+          "storage.max-file-size",
+          "1GiB",
+          "The size at which a flush or compaction starts its next output file.");
+
+  public static final Setting<Long> SCAN_PAGE_SIZE =
+      Setting.ofSize(
+          "storage.scan-page-size",
+          "256KiB",
+          "The size at which a scan page ends. It also bounds the rows that one page examines.");
+
+  public static final Setting<Duration> RECEIPT_RETENTION =
+      Setting.ofDuration(
+          "storage.receipt-retention",
+          "300s",
+          "How long flushes and compactions keep the receipts that detect a repeated operation."
+              + " Keep it above twice the longest retry window of a client, which is 2 minutes.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(BLOCK_CACHE_SIZE, BLOCK_SIZE, MAX_FILE_SIZE, SCAN_PAGE_SIZE, RECEIPT_RETENTION);
+
+  private StorageSettings() {}
+}

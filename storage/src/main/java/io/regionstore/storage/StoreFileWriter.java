@@ -1,0 +1,82 @@
+package io.regionstore.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes one store file, in format version 1. It does no I/O.
+ *
+ * <pre>
+ * file             = rowPartition* receiptPartition* summaryBlock footer
+ * rowPartition     = dataBlock+ indexBlock keyFilterBlock seriesFilterBlock?
+ * receiptPartition = dataBlock+ indexBlock
+ * </pre>
+ *
+ * <p>A row entry maps a row key to its {@link Canonicalizer delta}, and a receipt entry maps a
+ * {@link ReceiptKeys receipt key} to the result. See {@link BlockCodec}, {@link SortedBlock},
+ * {@link BloomFilter} and {@link FileSummary} for the parts. Fixed-width integers are big-endian.
+ */
+final class StoreFileWriter {
+  private final int seriesPrefixLength;
+  private final FileBuffer buffer = new FileBuffer();
+  private final BloomFilter.Builder keyFilter = new BloomFilter.Builder();
+  private final BloomFilter.Builder seriesFilter = new BloomFilter.Builder();
+  private final FileStatistics statistics;
+  private final SectionWriter rows;
+  private final SectionWriter receipts;
+  private @Nullable SortedBlock rowIndex;
+  private long receiptsOffset;
+
+  StoreFileWriter(int blockBytes, int seriesPrefixLength) {
+    this.seriesPrefixLength = seriesPrefixLength;
+    statistics = new FileStatistics(seriesPrefixLength);
+    rows =
+        new SectionWriter(
+            buffer,
+            blockBytes,
+            seriesPrefixLength > 0 ? List.of(keyFilter, seriesFilter) : List.of(keyFilter));
+    receipts = new SectionWriter(buffer, blockBytes, List.of());
+  }
+
+  void addRow(Slice key, Slice delta) {
+    keyFilter.addKey(key, key.getLength());
+    if (seriesPrefixLength > 0 && key.getLength() >= seriesPrefixLength) {
+      seriesFilter.addKey(key, seriesPrefixLength);
+    }
+    statistics.addRow(key, delta);
+    rows.addEntry(key, delta);
+  }
+
+  /** Ends the row section. Receipts follow. */
+  void finishRows() {
+    rowIndex = rows.finishSection();
+    receiptsOffset = buffer.getFileSizeBytes();
+  }
+
+  void addReceipt(Slice receiptKey, Slice result) {
+    statistics.addReceipt(receiptKey);
+    receipts.addEntry(receiptKey, result);
+  }
+
+  void finishFile() {
+    SortedBlock receiptIndex = receipts.finishSection();
+    buffer.writeSummaryAndFooter(
+        new FileSummary(
+            receiptsOffset,
+            buffer.getFileSizeBytes(),
+            seriesPrefixLength,
+            rows.getEntriesPerBlock(),
+            requireNonNull(rowIndex),
+            receiptIndex));
+  }
+
+  FileBuffer getBuffer() {
+    return buffer;
+  }
+
+  FileStatistics getStatistics() {
+    return statistics;
+  }
+}

@@ -1,0 +1,154 @@
+package io.regionstore.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.MutationType;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds keys, schemas and mutations. Each character of a string stands for one byte. */
+final class TestData {
+  static final RetentionRule KEEP_ALL = RetentionRule.getDefaultInstance();
+
+  private TestData() {}
+
+  /** A stored cell, or the mutation that sets it. */
+  record Cell(int familyId, String qualifier, long timestampMicros, String value)
+      implements Mutation {}
+
+  record DeleteColumn(int familyId, String qualifier, long startMicros, long endMicros)
+      implements Mutation {}
+
+  record DeleteFamily(int familyId) implements Mutation {}
+
+  record DeleteRow() implements Mutation {}
+
+  sealed interface Mutation {}
+
+  record Row(String key, List<Cell> cells) {}
+
+  static byte[] toBytes(String text) {
+    return text.getBytes(ISO_8859_1);
+  }
+
+  static ByteString toByteString(String text) {
+    return ByteString.copyFrom(text, ISO_8859_1);
+  }
+
+  static String toText(ByteString bytes) {
+    return bytes.toString(ISO_8859_1);
+  }
+
+  static KeyRange createRange(String start, String end) {
+    return new KeyRange(toByteString(start), toByteString(end));
+  }
+
+  static ScanRequest.Builder createScan(String start, String end, boolean isReverse) {
+    return ScanRequest.newBuilder()
+        .setStartKey(toByteString(start))
+        .setEndKey(toByteString(end))
+        .setIsReverse(isReverse);
+  }
+
+  static RetentionRule limitVersions(int maxVersions) {
+    return RetentionRule.newBuilder().setMaxVersions(maxVersions).build();
+  }
+
+  static RetentionRule limitAge(long maxAgeMicros) {
+    return RetentionRule.newBuilder().setMaxAgeMicros(maxAgeMicros).build();
+  }
+
+  /** Returns a schema whose families have the ids 1, 2 and so on. */
+  static TableSchema createSchema(int seriesPrefixLength, RetentionRule... rules) {
+    var schema =
+        TableSchema.newBuilder()
+            .setTableId(1)
+            .setSeriesPrefixLength(seriesPrefixLength)
+            .setLastFamilyId(rules.length);
+    for (RetentionRule rule : rules) {
+      schema.addFamilies(
+          FamilySchema.newBuilder().setFamilyId(schema.getFamiliesCount() + 1).setRetention(rule));
+    }
+    return schema.build();
+  }
+
+  static ByteWriter packMutations(List<? extends Mutation> mutations) {
+    var output = new ByteWriter(64);
+    for (Mutation mutation : mutations) {
+      switch (mutation) {
+        case Cell(int familyId, String qualifier, long timestampMicros, String value) ->
+            PackedMutations.writeSetCell(
+                output, familyId, toBytes(qualifier), timestampMicros, toBytes(value));
+        case DeleteColumn(int familyId, String qualifier, long startMicros, long endMicros) ->
+            PackedMutations.writeDeleteColumn(
+                output, familyId, toBytes(qualifier), startMicros, endMicros);
+        case DeleteFamily(int familyId) -> PackedMutations.writeDeleteFamily(output, familyId);
+        case DeleteRow() -> PackedMutations.writeDeleteRow(output);
+      }
+    }
+    return output;
+  }
+
+  static RowEntryCursor createEntry(
+      String key,
+      long clientId,
+      long operationTimeNanos,
+      String result,
+      List<? extends Mutation> mutations) {
+    var output = new ByteWriter(64);
+    RowEntryCursor.writeEntry(
+        output,
+        toBytes(key),
+        clientId,
+        operationTimeNanos,
+        toBytes(result),
+        packMutations(mutations));
+    var entry = new RowEntryCursor();
+    entry.reset(output.getArray(), 0, output.getLength());
+    entry.advance();
+    return entry;
+  }
+
+  static List<Cell> unpackCells(byte[] packedCells) {
+    var cells = new ArrayList<Cell>();
+    var cursor = new MutationCursor();
+    cursor.reset(packedCells, 0, packedCells.length);
+    while (cursor.advance()) {
+      assertThat(cursor.getType()).isEqualTo(MutationType.SET_CELL);
+      cells.add(
+          new Cell(
+              cursor.getFamilyId(),
+              new String(cursor.copyQualifier(), ISO_8859_1),
+              cursor.getTimestampMicros(),
+              new String(cursor.copyValue(), ISO_8859_1)));
+    }
+    return cells;
+  }
+
+  static List<Row> unpackRows(ScanResponse response) {
+    var rows = new ArrayList<Row>();
+    var reader = new ByteReader();
+    reader.reset(response.getRows().toByteArray(), 0, response.getRows().size());
+    var field = new Slice();
+    while (reader.hasRemaining()) {
+      field.readField(reader);
+      String key = new String(field.toByteArray(), ISO_8859_1);
+      field.readField(reader);
+      rows.add(new Row(key, unpackCells(field.toByteArray())));
+    }
+    return rows;
+  }
+}
