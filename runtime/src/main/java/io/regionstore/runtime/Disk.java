@@ -6,18 +6,32 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * A directory of local files. Calls block, so they run on {@link Environment#getDiskExecutor}.
- * Whatever has not been synced may be lost, in whole or in part, when the power fails.
+ * A directory of local files. Calls block, so they run on {@link Environment#getDiskExecutor}, and
+ * may run concurrently. Whatever has not been synced may be lost, in whole or in part, when the
+ * power fails. A write that is torn damages no block outside its own range.
+ *
+ * <p>Transfers suit direct I/O: offsets and lengths are multiples of {@link #BLOCK_BYTES}, and the
+ * memory comes from {@link #getTransferBuffer}.
  */
 public interface Disk {
-  /** Opens the file {@code name}, and creates it if it is absent. */
+  int BLOCK_BYTES = 4096;
+
+  /** Returns the calling thread's cleared buffer, whose capacity is a multiple of the block. */
+  ByteBuffer getTransferBuffer();
+
+  /** Creates the empty file {@code name}, unless it exists. */
+  void createFile(String name) throws IOException;
+
+  /** Opens the existing file {@code name}. */
   DiskFile openFile(String name) throws IOException;
 
+  /** Returns the sorted names of all files. */
   List<String> listFiles() throws IOException;
 
   /** Renames atomically, and replaces {@code targetName} if it exists. */
   void renameFile(String sourceName, String targetName) throws IOException;
 
+  /** Deletes the file {@code name}, if it exists. It may be truncated first. */
   void deleteFile(String name) throws IOException;
 
   /** Makes earlier creations, renames and deletions durable. */

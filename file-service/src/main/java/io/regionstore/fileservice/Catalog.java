@@ -1,0 +1,153 @@
+package io.regionstore.fileservice;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.ServerRecord;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The file service's records in the coordination store. No other class knows their paths, so the
+ * catalog can be sharded by bucket here.
+ */
+final class Catalog {
+  /** Fails a read of a record that a later release wrote. */
+  static final int FORMAT_VERSION = 1;
+
+  private static final String CLUSTER_ID_PATH = "/file-service/cluster-id";
+  private static final String SERVERS_PATH = "/file-service/servers";
+  private static final String FILES_PATH = "/file-service/files";
+
+  /** A listing of one bucket stays below ZooKeeper's 1 MB limit up to 12 million files. */
+  private static final int BUCKET_COUNT = 256;
+
+  private static final int MAX_CONCURRENT_LISTINGS = 16;
+
+  private final CoordinationStore store;
+
+  Catalog(CoordinationStore store) {
+    this.store = store;
+  }
+
+  /** Returns the cluster's id, which is {@code proposedId} if it had none. */
+  CompletableFuture<Long> establishClusterId(long proposedId) {
+    return store
+        .create(CLUSTER_ID_PATH, ByteBuffer.allocate(Long.BYTES).putLong(proposedId).array())
+        .thenCompose(isCreated -> store.read(CLUSTER_ID_PATH))
+        .thenApply(stored -> ByteBuffer.wrap(stored.orElseThrow().value()).getLong());
+  }
+
+  CompletableFuture<List<String>> listServerNames() {
+    return store.listChildren(SERVERS_PATH);
+  }
+
+  CompletableFuture<Optional<Versioned<ServerRecord>>> readServer(String name) {
+    return readRecord(
+        SERVERS_PATH + "/" + name, ServerRecord.parser(), ServerRecord::getFormatVersion);
+  }
+
+  /** Writes {@code server}, and returns false unless the stored record was {@code expected}. */
+  CompletableFuture<Boolean> replaceServer(
+      String name, Optional<Versioned<ServerRecord>> expected, ServerRecord server) {
+    String path = SERVERS_PATH + "/" + name;
+    return expected.isEmpty()
+        ? store.create(path, server.toByteArray())
+        : store.compareAndSet(path, expected.get().version(), server.toByteArray());
+  }
+
+  CompletableFuture<Boolean> createFile(long fileId, FileRecord file) {
+    return store.create(getFilePath(fileId), file.toByteArray());
+  }
+
+  CompletableFuture<Optional<Versioned<FileRecord>>> readFile(long fileId) {
+    return readRecord(getFilePath(fileId), FileRecord.parser(), FileRecord::getFormatVersion);
+  }
+
+  /** As {@link #readFile}, but fails with {@code NOT_FOUND} if the file is absent. */
+  CompletableFuture<Versioned<FileRecord>> readExistingFile(long fileId) {
+    return readFile(fileId)
+        .thenApply(
+            file ->
+                file.orElseThrow(
+                    () ->
+                        new StoreException(
+                            ErrorCode.NOT_FOUND, "fileId=%d does not exist".formatted(fileId))));
+  }
+
+  /** Writes {@code file}, or fails with {@code UNAVAILABLE} if the record is at another version. */
+  CompletableFuture<Versioned<FileRecord>> replaceFile(
+      long fileId, int expectedVersion, FileRecord file) {
+    return store
+        .compareAndSet(getFilePath(fileId), expectedVersion, file.toByteArray())
+        .thenCompose(
+            isReplaced ->
+                isReplaced
+                    ? completedFuture(new Versioned<>(file, expectedVersion + 1))
+                    : Futures.fail(
+                        ErrorCode.UNAVAILABLE,
+                        "the record of fileId=%d changed concurrently".formatted(fileId)));
+  }
+
+  CompletableFuture<Boolean> deleteFile(long fileId) {
+    return store.delete(getFilePath(fileId), CoordinationStore.ANY_VERSION);
+  }
+
+  CompletableFuture<List<Long>> listFileIds() {
+    return store
+        .listChildren(FILES_PATH)
+        .thenCompose(
+            buckets ->
+                TaskLimiter.mapAll(
+                    buckets,
+                    MAX_CONCURRENT_LISTINGS,
+                    bucket ->
+                        store
+                            .listChildren(FILES_PATH + "/" + bucket)
+                            .thenApply(
+                                names ->
+                                    names.stream().map(name -> Long.valueOf(name, 16)).toList())))
+        .thenApply(idsByBucket -> idsByBucket.stream().flatMap(List::stream).toList());
+  }
+
+  private static String getFilePath(long fileId) {
+    return "%s/%02x/%016x".formatted(FILES_PATH, Math.floorMod(fileId, BUCKET_COUNT), fileId);
+  }
+
+  private <T> CompletableFuture<Optional<Versioned<T>>> readRecord(
+      String path, Parser<T> parser, Function<T, Integer> getFormatVersion) {
+    return store
+        .read(path)
+        .thenApply(
+            stored ->
+                stored.map(
+                    it ->
+                        new Versioned<>(
+                            parseRecord(path, it.value(), parser, getFormatVersion),
+                            it.version())));
+  }
+
+  private static <T> T parseRecord(
+      String path, byte[] bytes, Parser<T> parser, Function<T, Integer> getFormatVersion) {
+    try {
+      T value = parser.parseFrom(bytes);
+      int formatVersion = getFormatVersion.apply(value);
+      if (formatVersion != FORMAT_VERSION) {
+        throw new InvalidProtocolBufferException("unsupported formatVersion=" + formatVersion);
+      }
+      return value;
+    } catch (InvalidProtocolBufferException exception) {
+      throw new StoreException(
+          ErrorCode.CORRUPTED, "cannot decode %s: %s".formatted(path, exception.getMessage()));
+    }
+  }
+}

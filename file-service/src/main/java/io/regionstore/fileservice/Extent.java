@@ -1,0 +1,17 @@
+package io.regionstore.fileservice;
+
+/**
+ * The durable part of a replica.
+ *
+ * @param length the end offset of the last valid page
+ * @param pageCount the index of the page at which the next commit starts
+ * @param isDamaged whether a page that had been synced is invalid
+ */
+record Extent(long length, int pageCount, boolean isDamaged) {
+  /** The extent of a new replica, which consists of the summary page. */
+  static final Extent EMPTY = new Extent(0, 1, false);
+
+  Extent withDamage() {
+    return new Extent(length, pageCount, true);
+  }
+}

@@ -1,0 +1,17 @@
+package io.regionstore.fileservice;
+
+import java.util.List;
+
+/**
+ * The state of all replicas at about one moment.
+ *
+ * @param underReplicatedFileCount sealed files with fewer than three intact replicas on responsive
+ *     file servers that are not being drained, and open files that have lost a replica's disk
+ * @param unavailableFiles sealed files with no intact replica on a responsive file server
+ */
+public record FileHealthReport(
+    int fileCount, int underReplicatedFileCount, List<UnavailableFile> unavailableFiles) {
+
+  /** A file that cannot be read until one of {@code neededServerNames} returns with its replica. */
+  public record UnavailableFile(long fileId, List<String> neededServerNames) {}
+}

@@ -1,0 +1,184 @@
+package io.regionstore.fileservice;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.SealDecision.Answer;
+import io.regionstore.fileservice.wire.CopyRequest;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.FileRequest;
+import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Seals one open file without its writer: fences the replicas, takes the longest valid prefix,
+ * copies it until two servers hold it, and records its length by compare-and-set.
+ *
+ * <p>Concurrent recoveries may choose different lengths. Each covers all acknowledged appends, and
+ * the catalog accepts the first.
+ */
+final class FileRecovery {
+  private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long attempts continue after the timeout for a lost replica. */
+  private static final Duration EXTRA_RETRY_TIME = Duration.ofSeconds(5);
+
+  private final Environment environment;
+  private final Catalog catalog;
+  private final ServerDirectory directory;
+  private final long fileId;
+  private final Duration lostReplicaTimeout;
+
+  /** When the first replica answered a fence, which starts the wait for the others. */
+  private OptionalLong firstAnswerNanos = OptionalLong.empty();
+
+  FileRecovery(ProcessContext context, Catalog catalog, ServerDirectory directory, long fileId) {
+    this.environment = context.environment();
+    this.catalog = catalog;
+    this.directory = directory;
+    this.fileId = fileId;
+    this.lostReplicaTimeout = context.settings().get(FileServiceSettings.LOST_REPLICA_TIMEOUT);
+  }
+
+  /** Returns the sealed record. */
+  CompletableFuture<FileRecord> run() {
+    return AsyncLoops.retryFor(
+        environment,
+        lostReplicaTimeout.plus(EXTRA_RETRY_TIME),
+        () ->
+            catalog
+                .readExistingFile(fileId)
+                .thenCompose(
+                    file ->
+                        file.value().hasSealedLength()
+                            ? completedFuture(file.value())
+                            : new Attempt(file).run()));
+  }
+
+  private boolean isLastReplicaLost() {
+    return firstAnswerNanos.isPresent()
+        && environment.getEventLoop().getMonotonicNanos() - firstAnswerNanos.getAsLong()
+            >= lostReplicaTimeout.toNanos();
+  }
+
+  /** One round of fences, and the steps that follow if its answers suffice. */
+  private final class Attempt {
+    private final Versioned<FileRecord> file;
+    private final List<Answer> answers = new ArrayList<>();
+    private final List<String> failures = new ArrayList<>();
+    private final CompletableFuture<Long> decidedLength = new CompletableFuture<>();
+
+    Attempt(Versioned<FileRecord> file) {
+      this.file = file;
+    }
+
+    CompletableFuture<FileRecord> run() {
+      file.value().getReplicasList().forEach(this::fenceReplica);
+      return decidedLength
+          .thenCompose(
+              length -> {
+                environment.reachFailpoint(Failpoint.SEAL_REPLICAS_FENCED);
+                return copyPrefix(length);
+              })
+          .thenCompose(
+              sealedFile -> {
+                environment.reachFailpoint(Failpoint.SEAL_PREFIX_COPIED);
+                // Commit point. Before it, another recovery starts from the fences again.
+                return catalog.replaceFile(fileId, file.version(), sealedFile);
+              })
+          .thenApply(
+              sealedFile -> {
+                environment.reachFailpoint(Failpoint.SEAL_COMMITTED);
+                return sealedFile.value();
+              });
+    }
+
+    private void fenceReplica(ReplicaLocation location) {
+      String name = location.getServerName();
+      FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
+      AsyncLoops.observe(
+          directory.getServer(name).call(FileMethods.FENCE, request, FENCE_TIMEOUT),
+          (response, failure) -> {
+            if (response != null && response.getStatus().getServerName().equals(name)) {
+              addAnswer(new Answer(location, response.getStatus(), response.getReplica()));
+            } else {
+              failures.add(
+                  failure != null
+                      ? String.valueOf(failure.getMessage())
+                      : name + ": another file server has its address");
+            }
+            decideLength();
+          });
+    }
+
+    private void addAnswer(Answer answer) {
+      answers.add(answer);
+      if (firstAnswerNanos.isEmpty()) {
+        firstAnswerNanos = OptionalLong.of(environment.getEventLoop().getMonotonicNanos());
+      }
+    }
+
+    private void decideLength() {
+      int replicaCount = file.value().getReplicasCount();
+      boolean isRoundOver = answers.size() + failures.size() == replicaCount;
+      // A replica counts as lost only if it has failed in this round as well.
+      OptionalLong length =
+          SealDecision.decideLength(replicaCount, answers, isRoundOver && isLastReplicaLost());
+      if (length.isPresent()) {
+        decidedLength.complete(length.getAsLong());
+      } else if (isRoundOver) {
+        List<String> unreliableNames =
+            answers.stream()
+                .filter(answer -> !answer.isIntact() || !answer.isCurrent())
+                .map(answer -> answer.location().getServerName())
+                .toList();
+        decidedLength.completeExceptionally(
+            new StoreException(
+                ErrorCode.UNAVAILABLE,
+                "cannot seal fileId=%d: it needs the file servers %s; damaged, empty or old: %s"
+                    .formatted(fileId, failures, unreliableNames)));
+      }
+    }
+
+    /** Returns the sealed record once two servers hold the first {@code length} bytes. */
+    private CompletableFuture<FileRecord> copyPrefix(long length) {
+      FileRecord.Builder sealedFile = file.value().toBuilder().setSealedLength(length);
+      List<RemoteServer> holders =
+          answers.stream()
+              .filter(answer -> answer.isIntact() && answer.replica().getLength() >= length)
+              .map(answer -> directory.getServer(answer.location().getServerName()))
+              .toList();
+      if (length == 0 || holders.size() >= FileRecords.WRITE_QUORUM) {
+        return completedFuture(sealedFile.build());
+      }
+      List<RemoteServer> listed = directory.getServers(file.value());
+      directory
+          .chooseServers(FileKind.LOG_SEGMENT, FileRecords.REPLICA_COUNT - listed.size(), listed)
+          .forEach(server -> sealedFile.addReplicas(FileRecords.createLocation(server)));
+      List<RemoteServer> sources =
+          Stream.concat(holders.stream(), listed.stream()).distinct().toList();
+      CopyRequest.Builder request =
+          CopyRequest.newBuilder().setFileId(fileId).setLength(length).setIsRecovery(true);
+      List<CompletableFuture<NoContent>> copies =
+          directory.getServers(sealedFile.build()).stream()
+              .filter(target -> !holders.contains(target))
+              .map(target -> directory.requestCopy(target, request, sources, COPY_TIMEOUT))
+              .toList();
+      return AsyncLoops.awaitQuorum(
+              copies, FileRecords.WRITE_QUORUM - holders.size(), "copying fileId=" + fileId)
+          .thenApply(_ -> sealedFile.build());
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package io.regionstore.fileservice;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.wire.CopyRequest;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.FileRequest;
+import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Restores three replicas of every sealed file, drains decommissioned servers, and has stray
+ * replicas removed.
+ *
+ * <p>Several repairers may run at once. A server is listed before it receives a copy, and is
+ * unlisted only by a compare-and-set on the version at which three others confirmed theirs.
+ */
+public final class FileRepairer {
+  private static final Duration MIN_PASS_INTERVAL = Duration.ofSeconds(5);
+
+  /** Keeps the share of time spent on surveys constant as the catalog grows. */
+  private static final Duration PASS_INTERVAL_PER_FILE = Duration.ofNanos(100_000);
+
+  private static final int MAX_CONCURRENT_REPAIRS = 8;
+  private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final FileServiceClient client;
+  private final Catalog catalog;
+  private final ServerDirectory directory;
+  private final Duration repairDelay;
+  private final long repairBytesPerSecond;
+  private final PeriodicTask passTask;
+  private int fileCount;
+  private boolean isClosed;
+
+  public FileRepairer(ProcessContext context, FileServiceClient client) {
+    this.loop = context.environment().getEventLoop();
+    this.client = client;
+    this.catalog = client.getCatalog();
+    this.directory = client.getDirectory();
+    this.repairDelay = context.settings().get(FileServiceSettings.REPAIR_DELAY);
+    this.repairBytesPerSecond = context.settings().get(FileServiceSettings.REPAIR_RATE);
+    this.passTask =
+        new PeriodicTask(
+            loop,
+            "repairing files",
+            () -> MIN_PASS_INTERVAL.plus(PASS_INTERVAL_PER_FILE.multipliedBy(fileCount)),
+            this::runPass);
+  }
+
+  public void start() {
+    passTask.start();
+  }
+
+  /** Starts no further repair. */
+  public void close() {
+    isClosed = true;
+    passTask.stop();
+  }
+
+  /** Surveys the catalog and the file servers now. Fails if the catalog cannot be read. */
+  public CompletableFuture<FileHealthReport> checkHealth() {
+    return ReplicaSurvey.collect(loop, client).thenApply(ReplicaSurvey::createReport);
+  }
+
+  private CompletableFuture<?> runPass() {
+    return ReplicaSurvey.collect(loop, client)
+        .thenCompose(
+            survey -> {
+              fileCount = survey.getFileCount();
+              return CompletableFuture.allOf(
+                  TaskLimiter.mapAll(
+                      survey.findStrays(), MAX_CONCURRENT_REPAIRS, this::removeStray),
+                  TaskLimiter.mapAll(
+                      survey.findFilesToRepair(),
+                      MAX_CONCURRENT_REPAIRS,
+                      entry -> repairFile(survey, entry.getKey(), entry.getValue())));
+            });
+  }
+
+  private CompletableFuture<?> removeStray(ReplicaSurvey.Stray stray) {
+    RemoteServer server = directory.getServer(stray.serverName());
+    FileRequest request = FileRequest.newBuilder().setFileId(stray.fileId()).build();
+    return isClosed || !server.isResponsive()
+        ? Futures.completedVoid()
+        : server.call(FileMethods.DELETE_IF_STRAY, request, MIN_CALL_TIMEOUT);
+  }
+
+  private CompletableFuture<Void> repairFile(
+      ReplicaSurvey survey, long fileId, FileRecord surveyedFile) {
+    if (isClosed || !new Plan(survey, fileId, surveyedFile).hasWork()) {
+      return Futures.completedVoid();
+    }
+    return catalog
+        .readFile(fileId)
+        .thenCompose(
+            file ->
+                file.isEmpty()
+                    ? Futures.completedVoid()
+                    : new Plan(survey, fileId, file.get().value()).execute(file.get().version()));
+  }
+
+  /** The replica set that one file should have. */
+  private final class Plan {
+    private final long fileId;
+    private final FileRecord file;
+    private final List<RemoteServer> holders;
+
+    /** At most three servers: the listed ones that can stay, holders first, and then new ones. */
+    private final List<RemoteServer> targets = new ArrayList<>();
+
+    private final List<ReplicaLocation> newLocations;
+
+    Plan(ReplicaSurvey survey, long fileId, FileRecord file) {
+      this.fileId = fileId;
+      this.file = file;
+      this.holders =
+          survey.findHolders(fileId, file).stream()
+              .map(holder -> directory.getServer(holder.getServerName()))
+              .toList();
+      var usedDomains = new HashSet<Optional<String>>();
+      Stream.concat(holders.stream(), directory.getServers(file).stream())
+          .filter(this::canStay)
+          .filter(server -> usedDomains.add(server.getFailureDomain()))
+          .limit(FileRecords.REPLICA_COUNT)
+          .forEach(targets::add);
+      this.newLocations =
+          directory
+              .chooseServers(
+                  FileKind.STORE_FILE, FileRecords.REPLICA_COUNT - targets.size(), targets)
+              .stream()
+              .map(FileRecords::createLocation)
+              .toList();
+      newLocations.forEach(location -> targets.add(directory.getServer(location.getServerName())));
+    }
+
+    boolean hasWork() {
+      return targets.stream().anyMatch(target -> target.isResponsive() && !holders.contains(target))
+          || (isComplete() && file.getReplicasCount() > FileRecords.REPLICA_COUNT);
+    }
+
+    CompletableFuture<Void> execute(int version) {
+      FileRecord.Builder extended = file.toBuilder();
+      newLocations.stream()
+          .filter(location -> !FileRecords.getServerNames(file).contains(location.getServerName()))
+          .forEach(extended::addReplicas);
+      return replaceRecord(new Versioned<>(file, version), extended.build())
+          .thenCompose(
+              listed -> copyToTargets().thenCompose(isComplete -> trimRecord(listed, isComplete)));
+    }
+
+    private boolean canStay(RemoteServer server) {
+      return server
+          .getStatus()
+          .map(
+              status ->
+                  holders.contains(server)
+                      ? !status.getIsDecommissioning()
+                      : status.getAcceptsStoreFiles() && !server.hasWritePenalty())
+          .orElseGet(() -> !server.isUnresponsiveFor(repairDelay));
+    }
+
+    private boolean isComplete() {
+      return targets.stream().filter(RemoteServer::isResponsive).count()
+          == FileRecords.REPLICA_COUNT;
+    }
+
+    /** Has the responsive targets confirm or make their copy, and returns whether three did. */
+    private CompletableFuture<Boolean> copyToTargets() {
+      long length = file.getSealedLength();
+      List<RemoteServer> sources =
+          Stream.concat(holders.stream(), directory.getServers(file).stream()).distinct().toList();
+      Duration timeout =
+          MIN_CALL_TIMEOUT.plusSeconds(2L * MAX_CONCURRENT_REPAIRS * length / repairBytesPerSecond);
+      CopyRequest.Builder request = CopyRequest.newBuilder().setFileId(fileId).setLength(length);
+      return Futures.collectAll(
+              targets.stream()
+                  .filter(RemoteServer::isResponsive)
+                  .map(target -> directory.requestCopy(target, request, sources, timeout))
+                  .toList())
+          .thenApply(copies -> copies.size() == FileRecords.REPLICA_COUNT);
+    }
+
+    private CompletableFuture<Void> trimRecord(Versioned<FileRecord> listed, boolean isComplete) {
+      FileRecord.Builder trimmed = listed.value().toBuilder().clearReplicas();
+      listed.value().getReplicasList().stream()
+          .filter(it -> !isComplete || targets.contains(directory.getServer(it.getServerName())))
+          .forEach(trimmed::addReplicas);
+      return replaceRecord(listed, trimmed.build())
+          .thenAccept(replaced -> client.getCache().putFile(fileId, replaced.value()));
+    }
+
+    private CompletableFuture<Versioned<FileRecord>> replaceRecord(
+        Versioned<FileRecord> current, FileRecord next) {
+      return next.equals(current.value())
+          ? completedFuture(current)
+          : catalog.replaceFile(fileId, current.version(), next);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.regionstore.fileservice;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.DiskScheduler.Priority;
+import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The role that stores replicas of append-only files on one disk. Its name is its identity. */
+public final class FileServer implements Service {
+  /** The size of disk executor at which log commits never wait for other disk work. */
+  public static final int DISK_THREAD_COUNT = 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileServer.class);
+
+  /** A rollback of the disk by less than this may go undetected. */
+  private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Duration SPACE_MEASUREMENT_INTERVAL = Duration.ofMillis(500);
+
+  private final ProcessContext context;
+  private final Disk disk;
+  private final DiskScheduler scheduler;
+  private final Catalog catalog;
+  private final Registration registration;
+  private final List<Runnable> stopActions = new ArrayList<>();
+  private boolean isStopped;
+
+  public FileServer(ProcessContext context, Disk disk) {
+    this.context = context;
+    this.disk = disk;
+    this.scheduler = new DiskScheduler(context.environment());
+    this.catalog = new Catalog(context.coordinationStore());
+    this.registration = new Registration(context, catalog, disk, scheduler);
+  }
+
+  /** Completes once the server serves. Waits for the coordination store if it is unavailable. */
+  @Override
+  public CompletableFuture<Void> start() {
+    return registration
+        .register()
+        .thenCompose(_ -> scheduler.call(Priority.URGENT, this::listDurableFiles))
+        .thenCompose(
+            fileNames -> {
+              var store =
+                  new ReplicaStore(
+                      disk,
+                      scheduler,
+                      registration.getPublishedRecord().getIncarnation(),
+                      context.settings().get(FileServiceSettings.RESERVED_SPACE),
+                      fileNames);
+              return store.measureFreeSpace().thenRun(() -> startServing(store));
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> stop() {
+    isStopped = true;
+    stopActions.forEach(Runnable::run);
+    return scheduler.retireOpenFiles();
+  }
+
+  /** Lists the disk after syncing the directory, which a killed process may have left unsynced. */
+  private List<String> listDurableFiles() throws IOException {
+    disk.syncDirectory();
+    return disk.listFiles();
+  }
+
+  private void startServing(ReplicaStore store) {
+    if (isStopped) {
+      return;
+    }
+    var service = new ReplicaService(context, catalog, registration, store);
+    var scrubber = new Scrubber(context, store);
+    stopActions.add(service::stop);
+    stopActions.add(scrubber::stop);
+    service.start();
+    scrubber.start();
+    startTask("measuring free disk space", SPACE_MEASUREMENT_INTERVAL, store::measureFreeSpace);
+    startTask("publishing the disk generation", GENERATION_INTERVAL, this::advanceGeneration);
+  }
+
+  private void startTask(
+      String description, Duration interval, Supplier<CompletableFuture<?>> action) {
+    var task =
+        new PeriodicTask(context.environment().getEventLoop(), description, () -> interval, action);
+    stopActions.add(task::stop);
+    task.start();
+  }
+
+  private CompletableFuture<Void> advanceGeneration() {
+    return registration
+        .advanceGeneration()
+        .exceptionallyCompose(
+            failure -> {
+              if (StoreException.getCode(failure) != ErrorCode.FENCED) {
+                return failedFuture(failure);
+              }
+              LOGGER.error("stopping: {}", Futures.unwrap(failure).getMessage());
+              return stop();
+            });
+  }
+}

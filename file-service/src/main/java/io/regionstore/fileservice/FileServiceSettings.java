@@ -1,0 +1,65 @@
+package io.regionstore.fileservice;
+
+import io.regionstore.runtime.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of file servers and of repair. */
+public final class FileServiceSettings {
+  public static final Setting<String> FAILURE_DOMAIN =
+      Setting.ofText(
+          "file-server.failure-domain",
+          "",
+          "File servers that can fail together share this name, and never hold two replicas of one"
+              + " file. If it is empty, the host of the server's address is used.");
+  public static final Setting<Boolean> DECOMMISSION =
+      Setting.ofBoolean(
+          "file-server.decommission",
+          "false",
+          "Drains this file server: it takes no new replicas, and repair moves its replicas away.");
+  public static final Setting<Long> RESERVED_SPACE =
+      Setting.ofSize(
+          "file-server.reserved-space",
+          "512MiB",
+          "A file server refuses store files when less disk space than this is free, and log"
+              + " segments below a quarter of it.");
+  public static final Setting<Long> MAX_QUEUED_SIZE =
+      Setting.ofSize(
+          "file-server.max-queued-size",
+          "96MiB",
+          "A file server refuses appends while more than this waits for its disk.");
+  public static final Setting<Long> REPAIR_RATE =
+      Setting.ofSize(
+          "file-server.repair-rate",
+          "64MiB",
+          "Bytes a second that a file server copies in repair.");
+  public static final Setting<Long> SCRUB_RATE =
+      Setting.ofSize(
+          "file-server.scrub-rate",
+          "4MiB",
+          "Bytes a second that a file server reads in search of silent corruption.");
+  public static final Setting<Duration> REPAIR_DELAY =
+      Setting.ofDuration(
+          "file-service.repair-delay",
+          "15s",
+          "How long a file server may be unreachable before its replicas are copied elsewhere.");
+  public static final Setting<Duration> LOST_REPLICA_TIMEOUT =
+      Setting.ofDuration(
+          "file-service.lost-replica-timeout",
+          "15s",
+          "How long recovery waits for a file's last replica, if another has restarted, before it"
+              + " counts that replica as the file's one lost disk.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          FAILURE_DOMAIN,
+          DECOMMISSION,
+          RESERVED_SPACE,
+          MAX_QUEUED_SIZE,
+          REPAIR_RATE,
+          SCRUB_RATE,
+          REPAIR_DELAY,
+          LOST_REPLICA_TIMEOUT);
+
+  private FileServiceSettings() {}
+}

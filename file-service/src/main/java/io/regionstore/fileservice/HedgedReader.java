@@ -1,0 +1,130 @@
+package io.regionstore.fileservice;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads ranges from a file's replicas. It moves to the next replica at once after a failure, and
+ * also when an answer takes several times as long as usual.
+ */
+final class HedgedReader {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+  private static final int HEDGE_LATENCY_FACTOR = 4;
+
+  private final EventLoop loop;
+  private final String localHost;
+  private final ServerDirectory directory;
+  private final ReadClass smallReads = new ReadClass(FileMethods.READ_SMALL, Duration.ofMillis(4));
+  private final ReadClass bulkReads = new ReadClass(FileMethods.READ_BULK, Duration.ofMillis(50));
+
+  HedgedReader(ProcessContext context, ServerDirectory directory) {
+    this.loop = context.environment().getEventLoop();
+    this.localHost = context.address().host();
+    this.directory = directory;
+  }
+
+  /** Fails with {@code CORRUPTED} if all replicas do, and otherwise with {@code UNAVAILABLE}. */
+  CompletableFuture<byte[]> read(FileRecord file, RangeRequest range) {
+    // The sort is stable, so a file is usually read from one server and fills one page cache.
+    var servers = new ArrayList<>(directory.getServers(file));
+    servers.sort(Comparator.comparingInt(this::rankServer));
+    var read = new Read(range, servers);
+    read.callNextServer();
+    return read.result;
+  }
+
+  private int rankServer(RemoteServer server) {
+    boolean isLocal = server.getAddress().filter(it -> it.host().equals(localHost)).isPresent();
+    return (server.isResponsive() ? 0 : 4) + (server.hasReadPenalty() ? 2 : 0) + (isLocal ? 0 : 1);
+  }
+
+  /** Reads of a similar size, and their moving mean latency. */
+  private static final class ReadClass {
+    private static final int SMOOTHING_SAMPLE_COUNT = 32;
+
+    final RpcMethod<RangeRequest, byte[]> method;
+    private final long minHedgeDelayNanos;
+    private long meanLatencyNanos;
+
+    ReadClass(RpcMethod<RangeRequest, byte[]> method, Duration minHedgeDelay) {
+      this.method = method;
+      this.minHedgeDelayNanos = minHedgeDelay.toNanos();
+    }
+
+    Duration getHedgeDelay() {
+      return Duration.ofNanos(
+          Math.max(minHedgeDelayNanos, HEDGE_LATENCY_FACTOR * meanLatencyNanos));
+    }
+
+    void recordLatency(long latencyNanos) {
+      meanLatencyNanos += (latencyNanos - meanLatencyNanos) / SMOOTHING_SAMPLE_COUNT;
+    }
+  }
+
+  /** One read in progress. */
+  private final class Read {
+    final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    private final RangeRequest range;
+    private final ReadClass readClass;
+    private final List<RemoteServer> servers;
+    private final List<Throwable> failures = new ArrayList<>();
+    private int calledCount;
+    private EventLoop.ScheduledTask hedgeTimer = () -> {};
+
+    Read(RangeRequest range, List<RemoteServer> servers) {
+      this.range = range;
+      this.readClass = range.isSmall() ? smallReads : bulkReads;
+      this.servers = servers;
+    }
+
+    void callNextServer() {
+      hedgeTimer.cancel();
+      if (calledCount == servers.size() || result.isDone()) {
+        return;
+      }
+      RemoteServer server = servers.get(calledCount++);
+      long startNanos = loop.getMonotonicNanos();
+      hedgeTimer =
+          loop.schedule(
+              readClass.getHedgeDelay(),
+              () -> {
+                server.reportSlowRead();
+                callNextServer();
+              });
+      AsyncLoops.observe(
+          server.call(readClass.method, range, READ_TIMEOUT),
+          (bytes, failure) -> {
+            if (failure != null) {
+              addFailure(failure);
+            } else if (!result.isDone()) {
+              hedgeTimer.cancel();
+              readClass.recordLatency(loop.getMonotonicNanos() - startNanos);
+              result.complete(bytes);
+            }
+          });
+    }
+
+    private void addFailure(Throwable failure) {
+      failures.add(failure);
+      callNextServer();
+      if (failures.size() == servers.size()) {
+        boolean isCorrupted =
+            failures.stream().allMatch(it -> StoreException.getCode(it) == ErrorCode.CORRUPTED);
+        result.completeExceptionally(
+            new StoreException(
+                isCorrupted ? ErrorCode.CORRUPTED : ErrorCode.UNAVAILABLE,
+                "no replica could serve %s: %s"
+                    .formatted(range, failures.stream().map(Throwable::getMessage).toList())));
+      }
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.regionstore.fileservice;
+
+import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.Disk.DiskFile;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes the {@link Page}s of one replica. Calls block.
+ *
+ * <p>Content starts at page 1. Each commit starts on a new page and is synced before the next one
+ * starts, so a torn write cannot touch acknowledged bytes. Only the last page of a commit may be
+ * partly filled. Store files are committed in whole pages, so an offset gives the page directly.
+ *
+ * <p>Page 0 is an optional summary of a finished replica, with its page count in {@code
+ * syncedPageCount} and its length in {@code offset}. It only saves a scan, and is never synced.
+ */
+record ReplicaPages(Disk disk, DiskFile file, long fileId) {
+  private static final int SUMMARY_PAGE_INDEX = 0;
+  private static final int FIRST_CONTENT_PAGE_INDEX = Extent.EMPTY.pageCount();
+
+  /** Writes {@code chunks} after {@code extent}, syncs them, and returns the new extent. */
+  Extent commit(Extent extent, List<byte[]> chunks) throws IOException {
+    ByteBuffer buffer = disk.getTransferBuffer();
+    long offset = extent.length();
+    long endOffset = offset + chunks.stream().mapToLong(chunk -> chunk.length).sum();
+    Iterator<byte[]> remainingChunks = chunks.iterator();
+    ByteBuffer chunk = ByteBuffer.allocate(0);
+    int pageIndex = extent.pageCount();
+    int position = 0;
+    while (offset < endOffset) {
+      int payloadLength = (int) Math.min(Page.MAX_PAYLOAD_BYTES, endOffset - offset);
+      for (int copied = 0; copied < payloadLength; ) {
+        if (!chunk.hasRemaining()) {
+          chunk = ByteBuffer.wrap(remainingChunks.next());
+        }
+        int count = Math.min(payloadLength - copied, chunk.remaining());
+        buffer.put(position + Page.HEADER_BYTES + copied, chunk, chunk.position(), count);
+        chunk.position(chunk.position() + count);
+        copied += count;
+      }
+      new Page(fileId, pageIndex++, extent.pageCount(), offset, payloadLength)
+          .encode(buffer, position);
+      offset += payloadLength;
+      position += Page.BYTES;
+      if (position == buffer.capacity() || offset == endOffset) {
+        file.write((long) pageIndex * Page.BYTES - position, buffer.slice(0, position));
+        position = 0;
+      }
+    }
+    file.sync();
+    return new Extent(endOffset, pageIndex, false);
+  }
+
+  void writeSummary(Extent extent) throws IOException {
+    ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES);
+    new Page(fileId, SUMMARY_PAGE_INDEX, extent.pageCount(), extent.length(), 0).encode(buffer, 0);
+    file.write(0, buffer);
+  }
+
+  /** Finds the extent of a replica that an earlier incarnation wrote, and makes it durable. */
+  Extent recoverExtent() throws IOException {
+    Page summary = readPage(SUMMARY_PAGE_INDEX);
+    if (summary != null && readPage(summary.syncedPageCount()) == null) {
+      int pageCount = summary.syncedPageCount();
+      return new Extent(summary.offset(), pageCount, getFilePageCount() < pageCount);
+    }
+    Extent extent = scanExtent();
+    // A killed process may have left its last commit unsynced.
+    file.sync();
+    if (!extent.isDamaged()) {
+      writeSummary(extent);
+    }
+    return extent;
+  }
+
+  /** Returns verified content from within {@code extent}, or throws {@code CORRUPTED}. */
+  byte[] read(Extent extent, long offset, int length) throws IOException {
+    byte[] content = new byte[length];
+    // This is the page unless an earlier one is partly filled, in which case it lies further on.
+    int pageIndex = FIRST_CONTENT_PAGE_INDEX + (int) (offset / Page.MAX_PAYLOAD_BYTES);
+    if (extent.pageCount() - FIRST_CONTENT_PAGE_INDEX
+        > Math.ceilDiv(extent.length(), Page.MAX_PAYLOAD_BYTES)) {
+      pageIndex = findPageIndex(offset, pageIndex, extent.pageCount() - 1);
+    }
+    long batchPageCount =
+        Math.ceilDiv(offset % Page.MAX_PAYLOAD_BYTES + length, Page.MAX_PAYLOAD_BYTES);
+    int filled = 0;
+    while (filled < length) {
+      ByteBuffer buffer = readPages(pageIndex, batchPageCount);
+      int position = 0;
+      do {
+        Page page = Page.decode(buffer, position, fileId, pageIndex);
+        if (page == null || page.offset() > offset + filled) {
+          throw createCorruption(pageIndex);
+        }
+        int count = (int) Math.min(length - filled, page.getEndOffset() - offset - filled);
+        if (count > 0) {
+          int skipped = (int) (offset + filled - page.offset());
+          buffer.get(position + Page.HEADER_BYTES + skipped, content, filled, count);
+          filled += count;
+        }
+        pageIndex++;
+        position += Page.BYTES;
+      } while (filled < length && position < buffer.limit());
+    }
+    return content;
+  }
+
+  /**
+   * Scans the whole file. An invalid page is a torn tail, unless a later page proves that it had
+   * been synced. Corruption within the last commit is therefore taken for a torn tail, which is why
+   * a restarted replica alone does not vouch for a length.
+   */
+  private Extent scanExtent() throws IOException {
+    Extent prefix = Extent.EMPTY;
+    Page lastPage = null;
+    int filePageCount = getFilePageCount();
+    for (int pageIndex = FIRST_CONTENT_PAGE_INDEX; pageIndex < filePageCount; ) {
+      ByteBuffer buffer = readPages(pageIndex, filePageCount - pageIndex);
+      int position = 0;
+      do {
+        Page page = Page.decode(buffer, position, fileId, pageIndex);
+        if (page != null && pageIndex == prefix.pageCount() && page.offset() == prefix.length()) {
+          prefix = new Extent(page.getEndOffset(), pageIndex + 1, false);
+        } else if (page != null && page.syncedPageCount() > prefix.pageCount()) {
+          lastPage = page;
+        }
+        pageIndex++;
+        position += Page.BYTES;
+      } while (position < buffer.limit());
+    }
+    return lastPage == null
+        ? prefix
+        : new Extent(lastPage.getEndOffset(), lastPage.index() + 1, true);
+  }
+
+  private int findPageIndex(long offset, int lowestIndex, int highestIndex) throws IOException {
+    int low = lowestIndex;
+    int high = highestIndex;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      Page page = readPage(middle);
+      if (page == null) {
+        throw createCorruption(middle);
+      }
+      if (page.getEndOffset() <= offset) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private @Nullable Page readPage(int pageIndex) throws IOException {
+    return Page.decode(readPages(pageIndex, 1), 0, fileId, pageIndex);
+  }
+
+  /** Reads at most {@code pageCount} pages, as the file and the transfer buffer allow. */
+  private ByteBuffer readPages(int firstPageIndex, long pageCount) throws IOException {
+    ByteBuffer buffer = disk.getTransferBuffer();
+    buffer.limit((int) Math.min(buffer.capacity(), pageCount * Page.BYTES));
+    file.read((long) firstPageIndex * Page.BYTES, buffer);
+    return buffer.flip();
+  }
+
+  private int getFilePageCount() throws IOException {
+    return Math.toIntExact(file.getSizeBytes() / Page.BYTES);
+  }
+
+  private StoreException createCorruption(int pageIndex) {
+    return new StoreException(
+        ErrorCode.CORRUPTED,
+        "pageIndex=%d of fileId=%d failed its checksum".formatted(pageIndex, fileId));
+  }
+}

@@ -1,0 +1,197 @@
+package io.regionstore.fileservice;
+
+import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.InventoryRequest;
+import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.fileservice.wire.ReplicaSummary;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The catalog, compared with the replicas that the responsive file servers hold. */
+final class ReplicaSurvey {
+  private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_CONCURRENT_CALLS = 32;
+
+  /** One responsive server's replicas, by file id. */
+  private record Inventory(ServerStatus status, Map<Long, ReplicaSummary> replicas) {}
+
+  /** A replica that the catalog does not list. */
+  record Stray(String serverName, long fileId) {}
+
+  private final Map<Long, FileRecord> files;
+  private final Map<String, Inventory> inventories = new TreeMap<>();
+
+  private ReplicaSurvey(Map<Long, FileRecord> files) {
+    this.files = files;
+  }
+
+  static CompletableFuture<ReplicaSurvey> collect(EventLoop loop, FileServiceClient client) {
+    ServerDirectory directory = client.getDirectory();
+    SealedFileCache cache = client.getCache();
+    return directory
+        .discoverServers()
+        .thenCompose(_ -> cache.listFiles())
+        .thenApply(ReplicaSurvey::new)
+        .thenCompose(
+            survey ->
+                TaskLimiter.mapAll(
+                        directory.getServers(),
+                        MAX_CONCURRENT_CALLS,
+                        server -> survey.addInventory(loop, server))
+                    .thenCompose(
+                        _ ->
+                            TaskLimiter.mapAll(
+                                survey.findDoubtfulFileIds(),
+                                MAX_CONCURRENT_CALLS,
+                                fileId -> cache.reloadInto(survey.files, fileId)))
+                    .thenApply(_ -> survey));
+  }
+
+  int getFileCount() {
+    return files.size();
+  }
+
+  FileHealthReport createReport() {
+    int underReplicatedCount = 0;
+    var unavailableFiles = new ArrayList<UnavailableFile>();
+    for (Map.Entry<Long, FileRecord> entry : files.entrySet()) {
+      long fileId = entry.getKey();
+      FileRecord file = entry.getValue();
+      if (isUnderReplicated(fileId, file)) {
+        underReplicatedCount++;
+        if (file.hasSealedLength() && findHolders(fileId, file).isEmpty()) {
+          unavailableFiles.add(new UnavailableFile(fileId, FileRecords.getServerNames(file)));
+        }
+      }
+    }
+    return new FileHealthReport(files.size(), underReplicatedCount, unavailableFiles);
+  }
+
+  /** Returns the sealed files whose replica set is not right, those with fewest copies first. */
+  List<Map.Entry<Long, FileRecord>> findFilesToRepair() {
+    return files.entrySet().stream()
+        .filter(entry -> entry.getValue().hasSealedLength())
+        .filter(
+            entry ->
+                isUnderReplicated(entry.getKey(), entry.getValue())
+                    || entry.getValue().getReplicasCount() > FileRecords.REPLICA_COUNT)
+        .sorted(
+            Comparator.comparingInt(entry -> findHolders(entry.getKey(), entry.getValue()).size()))
+        .toList();
+  }
+
+  List<Stray> findStrays() {
+    var strays = new ArrayList<Stray>();
+    inventories.forEach(
+        (serverName, inventory) -> {
+          for (long fileId : inventory.replicas().keySet()) {
+            FileRecord file = files.get(fileId);
+            if (file == null || !FileRecords.getServerNames(file).contains(serverName)) {
+              strays.add(new Stray(serverName, fileId));
+            }
+          }
+        });
+    return strays;
+  }
+
+  /** Returns the listed servers that hold all of a sealed file, with no known damage. */
+  List<ServerStatus> findHolders(long fileId, FileRecord file) {
+    return findInventories(file)
+        .filter(
+            inventory -> {
+              ReplicaSummary replica =
+                  inventory.replicas().getOrDefault(fileId, ReplicaSummary.getDefaultInstance());
+              return !replica.getIsDamaged() && replica.getLength() >= file.getSealedLength();
+            })
+        .map(Inventory::status)
+        .toList();
+  }
+
+  private boolean isUnderReplicated(long fileId, FileRecord file) {
+    if (!file.hasSealedLength()) {
+      return file.getReplicasList().stream().anyMatch(this::hasLostDisk);
+    }
+    return file.getSealedLength() > 0
+        && findHolders(fileId, file).stream().filter(it -> !it.getIsDecommissioning()).count()
+            < FileRecords.REPLICA_COUNT;
+  }
+
+  private boolean hasLostDisk(ReplicaLocation replica) {
+    Inventory inventory = inventories.get(replica.getServerName());
+    return inventory != null && !FileRecords.isCurrent(replica, inventory.status());
+  }
+
+  /** Returns the files whose cached record the inventories contradict, or cannot confirm. */
+  private Set<Long> findDoubtfulFileIds() {
+    var fileIds = new TreeSet<Long>();
+    findStrays().forEach(stray -> fileIds.add(stray.fileId()));
+    files.forEach(
+        (fileId, file) -> {
+          if (file.hasSealedLength()
+              && findHolders(fileId, file).size() < Math.max(1, findInventories(file).count())) {
+            fileIds.add(fileId);
+          }
+        });
+    return fileIds;
+  }
+
+  private Stream<Inventory> findInventories(FileRecord file) {
+    return FileRecords.getServerNames(file).stream().map(inventories::get).filter(Objects::nonNull);
+  }
+
+  /** Adds the inventory of {@code server}, unless it fails to answer. */
+  private CompletableFuture<Void> addInventory(EventLoop loop, RemoteServer server) {
+    var replicas = new TreeMap<Long, ReplicaSummary>();
+    var lastPage = new CompletableFuture<Void>();
+    return server
+        .probeStatus()
+        .thenCompose(
+            _ ->
+                AsyncLoops.repeatWhile(
+                    loop,
+                    () -> server.isResponsive() && !lastPage.isDone(),
+                    () -> readInventoryPage(server, replicas, lastPage)))
+        .exceptionallyCompose(failure -> Futures.completedVoid())
+        .thenRun(
+            () ->
+                server
+                    .getStatus()
+                    .filter(status -> lastPage.isDone())
+                    .ifPresent(
+                        status ->
+                            inventories.put(server.getName(), new Inventory(status, replicas))));
+  }
+
+  private static CompletableFuture<Void> readInventoryPage(
+      RemoteServer server,
+      NavigableMap<Long, ReplicaSummary> replicas,
+      CompletableFuture<Void> lastPage) {
+    long afterFileId = replicas.isEmpty() ? 0 : replicas.lastKey();
+    return server
+        .call(
+            FileMethods.LIST_REPLICAS,
+            InventoryRequest.newBuilder().setAfterFileId(afterFileId).build(),
+            INVENTORY_TIMEOUT)
+        .thenAccept(
+            page -> {
+              page.getReplicasList().forEach(replica -> replicas.put(replica.getFileId(), replica));
+              if (page.getReplicasCount() == 0) {
+                lastPage.complete(null);
+              }
+            });
+  }
+}

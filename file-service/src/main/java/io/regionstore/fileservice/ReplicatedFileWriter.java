@@ -1,0 +1,339 @@
+package io.regionstore.fileservice;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.regionstore.fileservice.FileMethods.WriterMethods;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.wire.CreateRequest;
+import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.fileservice.wire.WriterRequest;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fans a file's appends and barriers out to its replicas, and completes them on two.
+ *
+ * <p>Memory is bounded twice: at most {@link #WINDOW_BYTES} are sent beyond what two replicas have
+ * synced, and the third replica is dropped when it falls too far behind them.
+ */
+final class ReplicatedFileWriter implements FileWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedFileWriter.class);
+  private static final int WINDOW_BYTES = 4 << 20;
+  private static final int MAX_LAG_BYTES = 32 << 20;
+  private static final int MAX_LAG_CALL_COUNT = 8192;
+  private static final Duration LOG_CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STORE_FILE_CALL_TIMEOUT = Duration.ofSeconds(20);
+
+  /** The owner of a writer. */
+  interface Listener {
+    /** Records the file's length in the catalog, and returns the length that is recorded. */
+    CompletableFuture<Long> sealRecord(long length);
+
+    /** Called once, when the writer will acknowledge nothing beyond {@code durableLength}. */
+    void onClosed(long durableLength);
+  }
+
+  /** A future that completes when two replicas have synced {@code length} bytes. */
+  private record Waiter(long length, CompletableFuture<Void> future) {}
+
+  private final long fileId;
+  private final FileKind kind;
+  private final ServerDirectory directory;
+  private final Listener listener;
+  private final WriterMethods methods;
+
+  /** The replicas that have failed no call. */
+  private final List<ReplicaStream> replicas = new ArrayList<>();
+
+  private final List<String> replicaFailures = new ArrayList<>();
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+
+  /** Bytes beyond the window, and the part of a store file that does not fill a chunk yet. */
+  private final ByteBuf unsentBytes = Unpooled.buffer(0);
+
+  private long sentLength;
+  private long durableLength;
+  private @Nullable CompletableFuture<Void> sealResult;
+  private @Nullable StoreException closeReason;
+
+  ReplicatedFileWriter(
+      EventLoop loop,
+      ServerDirectory directory,
+      long fileId,
+      FileKind kind,
+      List<ServerStatus> servers,
+      Listener listener) {
+    this.fileId = fileId;
+    this.kind = kind;
+    this.directory = directory;
+    this.listener = listener;
+    boolean isLog = kind == FileKind.LOG_SEGMENT;
+    this.methods = isLog ? FileMethods.LOG_SEGMENT_WRITER : FileMethods.STORE_FILE_WRITER;
+    for (ServerStatus server : servers) {
+      replicas.add(
+          new ReplicaStream(
+              loop,
+              directory.getServer(server.getServerName()),
+              server.getIncarnation(),
+              isLog ? LOG_CALL_TIMEOUT : STORE_FILE_CALL_TIMEOUT));
+    }
+  }
+
+  /** Creates the replicas on {@code servers}, which the constructor was given. */
+  CompletableFuture<Void> createReplicas(List<ServerStatus> servers) {
+    Iterator<ServerStatus> statuses = servers.iterator();
+    return callQuorum(
+        methods.create(),
+        replica ->
+            CreateRequest.newBuilder()
+                .setFileId(fileId)
+                .setIncarnation(replica.getIncarnation())
+                .setGeneration(statuses.next().getGeneration())
+                .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
+                .build());
+  }
+
+  @Override
+  public long getFileId() {
+    return fileId;
+  }
+
+  @Override
+  public CompletableFuture<Void> append(byte[] bytes, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    if (!isOpen()) {
+      return refuseCall();
+    }
+    long endOffset = sentLength + unsentBytes.readableBytes() + length;
+    CompletableFuture<Void> result =
+        awaitDurableLength(kind == FileKind.LOG_SEGMENT ? endOffset : endOffset - WINDOW_BYTES);
+    ByteBuf remainder = Unpooled.wrappedBuffer(bytes, offset, length);
+    if (!unsentBytes.isReadable()) {
+      sendChunks(remainder);
+    }
+    if (remainder.isReadable()) {
+      unsentBytes.discardSomeReadBytes().writeBytes(remainder);
+      sendChunks(unsentBytes);
+    }
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmNotFenced() {
+    // Recovery does not fence a sealed file, so no barrier may be sent once a seal has begun.
+    return isOpen() ? callQuorum(methods.barrier(), this::createWriterRequest) : refuseCall();
+  }
+
+  @Override
+  public boolean shouldReplace() {
+    if (closeReason != null) {
+      return true;
+    }
+    List<ReplicaStream> stalled = replicas.stream().filter(ReplicaStream::isStalled).toList();
+    if (stalled.size() == 1) {
+      stalled.getFirst().getServer().reportWriteFailure(stalled.getFirst().getIncarnation());
+    }
+    long healthyCount = replicas.stream().filter(replica -> replica.isHealthy(kind)).count();
+    return healthyCount < FileRecords.REPLICA_COUNT
+        && directory.countHealthyDomains(kind) > Math.max(healthyCount, 1);
+  }
+
+  @Override
+  public CompletableFuture<Void> seal() {
+    if (sealResult != null) {
+      return sealResult;
+    }
+    if (closeReason != null) {
+      return failedFuture(closeReason);
+    }
+    long length = sentLength + unsentBytes.readableBytes();
+    var result = new CompletableFuture<Void>();
+    sealResult = result;
+    Futures.forward(
+        awaitDurableLength(length)
+            .thenCompose(
+                _ -> {
+                  abandon();
+                  return listener.sealRecord(length);
+                })
+            .thenAccept(
+                sealedLength -> {
+                  if (sealedLength != length) {
+                    throw new StoreException(
+                        ErrorCode.FENCED,
+                        "fileId=%d was sealed at length=%d, not %d"
+                            .formatted(fileId, sealedLength, length));
+                  }
+                }),
+        result);
+    sendChunks(unsentBytes);
+    return result;
+  }
+
+  @Override
+  public void abandon() {
+    close(ErrorCode.UNAVAILABLE, "the writer of fileId=%d is closed".formatted(fileId));
+  }
+
+  /** Fails the calls in progress and all later ones, and lets the replicas finish. */
+  void close(ErrorCode code, String message) {
+    if (closeReason != null) {
+      return;
+    }
+    closeReason = new StoreException(code, message);
+    unsentBytes.clear().capacity(0);
+    for (ReplicaStream replica : replicas) {
+      // A replica that misses this call is scanned after its server's next start.
+      AsyncLoops.observe(
+          replica.call(methods.finish(), createWriterRequest(replica)), (_, failure) -> {});
+    }
+    listener.onClosed(durableLength);
+    while (!waiters.isEmpty()) {
+      waiters.remove().future().completeExceptionally(closeReason);
+    }
+  }
+
+  private boolean isOpen() {
+    return closeReason == null && sealResult == null;
+  }
+
+  private CompletableFuture<Void> refuseCall() {
+    return closeReason != null
+        ? failedFuture(closeReason)
+        : Futures.fail(ErrorCode.UNAVAILABLE, "fileId=%d is being sealed".formatted(fileId));
+  }
+
+  private CompletableFuture<Void> awaitDurableLength(long length) {
+    if (length <= durableLength && waiters.isEmpty()) {
+      return Futures.completedVoid();
+    }
+    var waiter = new Waiter(length, new CompletableFuture<>());
+    waiters.add(waiter);
+    return waiter.future();
+  }
+
+  /** Sends as much of {@code source} as the window allows. Store files keep their pages full. */
+  private void sendChunks(ByteBuf source) {
+    int minLength = kind == FileKind.STORE_FILE && sealResult == null ? FileMethods.CHUNK_BYTES : 1;
+    while (closeReason == null
+        && source.readableBytes() >= minLength
+        && sentLength - durableLength < WINDOW_BYTES) {
+      int length = Math.min(source.readableBytes(), FileMethods.CHUNK_BYTES);
+      sendChunk(source.readSlice(length).nioBuffer());
+    }
+  }
+
+  private void sendChunk(ByteBuffer bytes) {
+    long offset = sentLength;
+    long endOffset = offset + bytes.remaining();
+    int checksum = AppendRequest.computeChecksum(bytes);
+    sentLength = endOffset;
+    for (ReplicaStream replica : List.copyOf(replicas)) {
+      var request = new AppendRequest(fileId, replica.getIncarnation(), offset, bytes, checksum);
+      AsyncLoops.observe(
+          replica.call(methods.append(), request),
+          (response, failure) -> {
+            if (failure != null) {
+              dropReplica(replica, failure);
+            } else if (closeReason == null) {
+              replica.acknowledgeThrough(endOffset);
+              advanceDurableLength();
+            }
+          });
+    }
+  }
+
+  private void advanceDurableLength() {
+    long longest = 0;
+    long secondLongest = 0;
+    for (ReplicaStream replica : replicas) {
+      secondLongest = Math.max(secondLongest, Math.min(longest, replica.getDurableLength()));
+      longest = Math.max(longest, replica.getDurableLength());
+    }
+    if (secondLongest > durableLength) {
+      durableLength = secondLongest;
+      dropLaggingReplica();
+      sendChunks(unsentBytes);
+      while (!waiters.isEmpty() && waiters.element().length() <= durableLength) {
+        waiters.remove().future().complete(null);
+      }
+    }
+  }
+
+  private <Q> CompletableFuture<Void> callQuorum(
+      RpcMethod<Q, NoContent> method, Function<ReplicaStream, Q> createRequest) {
+    dropLaggingReplica();
+    var calls = new ArrayList<CompletableFuture<NoContent>>();
+    for (ReplicaStream replica : List.copyOf(replicas)) {
+      calls.add(
+          replica
+              .call(method, createRequest.apply(replica))
+              .whenComplete(
+                  (response, failure) -> {
+                    if (failure != null) {
+                      dropReplica(replica, Futures.unwrap(failure));
+                    }
+                  }));
+    }
+    return AsyncLoops.awaitQuorum(calls, FileRecords.WRITE_QUORUM, method.name())
+        .exceptionallyCompose(failure -> failedFuture(closeReason != null ? closeReason : failure));
+  }
+
+  private void dropLaggingReplica() {
+    if (replicas.size() <= FileRecords.WRITE_QUORUM) {
+      return;
+    }
+    for (ReplicaStream replica : replicas) {
+      long lagBytes = durableLength - replica.getDurableLength();
+      if (lagBytes > MAX_LAG_BYTES || replica.getPendingCallCount() > MAX_LAG_CALL_COUNT) {
+        String message =
+            "%s lags by %d bytes and %d calls"
+                .formatted(replica.getServer().getName(), lagBytes, replica.getPendingCallCount());
+        dropReplica(replica, new StoreException(ErrorCode.UNAVAILABLE, message));
+        return;
+      }
+    }
+  }
+
+  private void dropReplica(ReplicaStream replica, Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (StoreException.getCode(failure) == ErrorCode.FENCED) {
+      close(ErrorCode.FENCED, message);
+    } else if (closeReason == null && replicas.remove(replica)) {
+      LOGGER.info("dropping a replica of fileId={}: {}", fileId, message);
+      replica.getServer().reportWriteFailure(replica.getIncarnation());
+      replicaFailures.add(message);
+      if (replicas.size() < FileRecords.WRITE_QUORUM) {
+        close(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "fileId=%d has fewer than two replicas left: %s".formatted(fileId, replicaFailures));
+      }
+    }
+  }
+
+  private WriterRequest createWriterRequest(ReplicaStream replica) {
+    return WriterRequest.newBuilder()
+        .setFileId(fileId)
+        .setIncarnation(replica.getIncarnation())
+        .build();
+  }
+}

@@ -1,0 +1,120 @@
+package io.regionstore.fileservice;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The records of sealed files that one client has read. A length never changes. A replica set may
+ * be stale, so a user that finds it wrong calls {@link #reloadFile}.
+ */
+final class SealedFileCache {
+  private static final int MAX_CONCURRENT_READS = 64;
+
+  /** The bound in a client that never lists the catalog. One that does keeps every record. */
+  private static final int MIN_CAPACITY = 100_000;
+
+  private final Catalog catalog;
+
+  /** Least recently used first. */
+  private final LinkedHashMap<Long, FileRecord> sealedFiles = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<Long, CompletableFuture<FileRecord>> loadsByFileId = new HashMap<>();
+  private int capacity = MIN_CAPACITY;
+
+  SealedFileCache(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Returns the record, which may be open. Fails with {@code NOT_FOUND} if there is none. */
+  CompletableFuture<FileRecord> getFile(long fileId) {
+    FileRecord file = sealedFiles.get(fileId);
+    return file != null ? completedFuture(file) : reloadFile(fileId);
+  }
+
+  /** As {@link #getFile}, from the catalog. A cached record survives a failure to reach it. */
+  CompletableFuture<FileRecord> reloadFile(long fileId) {
+    CompletableFuture<FileRecord> pendingLoad = loadsByFileId.get(fileId);
+    if (pendingLoad != null) {
+      return pendingLoad;
+    }
+    var load = new CompletableFuture<FileRecord>();
+    loadsByFileId.put(fileId, load);
+    Futures.forward(
+        catalog
+            .readExistingFile(fileId)
+            .thenApply(Versioned::value)
+            .whenComplete(
+                (file, failure) -> {
+                  loadsByFileId.remove(fileId);
+                  if (failure == null) {
+                    putFile(fileId, file);
+                  } else if (StoreException.getCode(failure) == ErrorCode.NOT_FOUND) {
+                    removeFile(fileId);
+                  }
+                }),
+        load);
+    return load;
+  }
+
+  /** Keeps {@code file} if it is sealed. */
+  void putFile(long fileId, FileRecord file) {
+    if (file.hasSealedLength()) {
+      sealedFiles.put(fileId, file);
+      while (sealedFiles.size() > capacity) {
+        sealedFiles.pollFirstEntry();
+      }
+    }
+  }
+
+  void removeFile(long fileId) {
+    sealedFiles.remove(fileId);
+  }
+
+  /** Returns every record in the catalog. Only new and open files cost a read. */
+  CompletableFuture<Map<Long, FileRecord>> listFiles() {
+    var files = new LinkedHashMap<Long, FileRecord>();
+    return catalog
+        .listFileIds()
+        .thenCompose(
+            fileIds -> {
+              capacity = MIN_CAPACITY + fileIds.size();
+              var uncachedIds = new ArrayList<Long>();
+              for (long fileId : fileIds) {
+                FileRecord file = sealedFiles.get(fileId);
+                if (file == null) {
+                  uncachedIds.add(fileId);
+                } else {
+                  files.put(fileId, file);
+                }
+              }
+              return TaskLimiter.mapAll(
+                  uncachedIds, MAX_CONCURRENT_READS, fileId -> reloadInto(files, fileId));
+            })
+        .thenApply(_ -> files);
+  }
+
+  /** Replaces or removes the entry of {@code fileId} in {@code files}, as the catalog has it. */
+  CompletableFuture<Void> reloadInto(Map<Long, FileRecord> files, long fileId) {
+    return catalog
+        .readFile(fileId)
+        .thenAccept(
+            stored -> {
+              if (stored.isPresent()) {
+                files.put(fileId, stored.get().value());
+                putFile(fileId, stored.get().value());
+              } else {
+                files.remove(fileId);
+                removeFile(fileId);
+              }
+            });
+  }
+}

@@ -1,0 +1,191 @@
+package io.regionstore.fileservice;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.wire.CopyRequest;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The file servers that one client knows, and the placement of replicas on them.
+ *
+ * <p>Each poll probes a fixed number of servers, so its cost does not grow with the cluster. The
+ * coordination store is needed only to find a new server or a changed address.
+ */
+final class ServerDirectory {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final int PROBES_PER_POLL = 5;
+  private static final int POLLS_PER_LISTING = 5;
+
+  /** The first polls are frequent and all list the servers, which may be starting too. */
+  private static final int STARTUP_POLL_COUNT = 20;
+
+  private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(200);
+
+  private final ProcessContext context;
+  private final Catalog catalog;
+  private final Map<String, RemoteServer> serversByName = new TreeMap<>();
+  private final Queue<RemoteServer> probeOrder = new ArrayDeque<>();
+  private final PeriodicTask pollTask;
+  private final CompletableFuture<Void> discovery = new CompletableFuture<>();
+  private CompletableFuture<Void> listing = Futures.completedVoid();
+  private long pollCount;
+
+  ServerDirectory(ProcessContext context, Catalog catalog) {
+    this.context = context;
+    this.catalog = catalog;
+    this.pollTask =
+        new PeriodicTask(
+            context.environment().getEventLoop(),
+            "polling the file servers",
+            () -> pollCount < STARTUP_POLL_COUNT ? STARTUP_POLL_INTERVAL : POLL_INTERVAL,
+            this::pollServers);
+  }
+
+  void start() {
+    pollTask.start();
+  }
+
+  void stop() {
+    pollTask.stop();
+  }
+
+  /** Completes once a full replica set has answered, or the first round of probes has ended. */
+  CompletableFuture<Void> awaitDiscovery() {
+    return discovery;
+  }
+
+  RemoteServer getServer(String name) {
+    return serversByName.computeIfAbsent(
+        name,
+        _ -> {
+          var server = new RemoteServer(context, catalog, name);
+          probeOrder.add(server);
+          return server;
+        });
+  }
+
+  List<RemoteServer> getServers() {
+    return List.copyOf(serversByName.values());
+  }
+
+  List<RemoteServer> getServers(FileRecord file) {
+    return FileRecords.getServerNames(file).stream().map(this::getServer).toList();
+  }
+
+  /** Lists the servers, and reads the address of each unresponsive one and probes it. */
+  CompletableFuture<Void> discoverServers() {
+    if (listing.isDone()) {
+      listing =
+          catalog
+              .listServerNames()
+              .thenCompose(
+                  names ->
+                      Futures.awaitAll(
+                          names.stream()
+                              .map(this::getServer)
+                              .filter(server -> !server.isResponsive())
+                              .map(this::rediscoverServer)
+                              .toList()))
+              .whenComplete((_, failure) -> discovery.complete(null));
+    }
+    return listing;
+  }
+
+  /**
+   * Returns at most {@code maxCount} random servers that accept a file of {@code kind}, in failure
+   * domains that differ from each other and from those of {@code peers}. A server that has failed a
+   * write lately is the last choice.
+   */
+  List<ServerStatus> chooseServers(FileKind kind, int maxCount, List<RemoteServer> peers) {
+    var candidates = new ArrayList<>(serversByName.values());
+    candidates.removeAll(peers);
+    Collections.shuffle(candidates, context.environment().getRandom());
+    candidates.sort(Comparator.comparing(RemoteServer::hasWritePenalty));
+    var usedDomains = new HashSet<String>();
+    peers.forEach(peer -> peer.getFailureDomain().ifPresent(usedDomains::add));
+    var chosen = new ArrayList<ServerStatus>();
+    for (RemoteServer candidate : candidates) {
+      ServerStatus status = candidate.getStatus().orElse(ServerStatus.getDefaultInstance());
+      if (chosen.size() < maxCount
+          && acceptsKind(status, kind)
+          && usedDomains.add(status.getFailureDomain())) {
+        chosen.add(status);
+      }
+    }
+    return chosen;
+  }
+
+  /** Returns the number of failure domains with a server that is fit for a new file. */
+  long countHealthyDomains(FileKind kind) {
+    return serversByName.values().stream()
+        .filter(server -> !server.hasWritePenalty())
+        .flatMap(server -> server.getStatus().stream())
+        .filter(status -> acceptsKind(status, kind))
+        .map(ServerStatus::getFailureDomain)
+        .distinct()
+        .count();
+  }
+
+  /** Asks {@code target} to hold a file's first {@code length} bytes, read from {@code sources}. */
+  CompletableFuture<NoContent> requestCopy(
+      RemoteServer target,
+      CopyRequest.Builder request,
+      List<RemoteServer> sources,
+      Duration timeout) {
+    CopyRequest.Builder completed = request.clone().setServerName(target.getName());
+    sources.stream()
+        .flatMap(source -> source.getAddress().stream())
+        .forEach(address -> completed.addSourceAddresses(address.toString()));
+    return target.call(FileMethods.COPY, completed.build(), timeout);
+  }
+
+  static boolean acceptsKind(ServerStatus status, FileKind kind) {
+    return kind == FileKind.LOG_SEGMENT
+        ? status.getAcceptsLogSegments()
+        : status.getAcceptsStoreFiles();
+  }
+
+  private CompletableFuture<Void> rediscoverServer(RemoteServer server) {
+    return server
+        .loadRecord()
+        .thenCompose(_ -> server.probeStatus())
+        .thenRun(
+            () -> {
+              if (!discovery.isDone()
+                  && countHealthyDomains(FileKind.LOG_SEGMENT) >= FileRecords.REPLICA_COUNT) {
+                discovery.complete(null);
+              }
+            });
+  }
+
+  /** Starts the calls of one poll. The next poll does not wait for them. */
+  private CompletableFuture<?> pollServers() {
+    if (pollCount < STARTUP_POLL_COUNT
+        || pollCount % POLLS_PER_LISTING == 0
+        || countHealthyDomains(FileKind.LOG_SEGMENT) < FileRecords.REPLICA_COUNT) {
+      // The calls that need the coordination store report its failures.
+      AsyncLoops.observe(discoverServers(), (_, failure) -> {});
+    }
+    pollCount++;
+    for (int count = Math.min(PROBES_PER_POLL, probeOrder.size()); count > 0; count--) {
+      RemoteServer server = probeOrder.remove();
+      probeOrder.add(server);
+      Futures.logFailure(server.probeStatus(), "probing " + server.getName());
+    }
+    return Futures.completedVoid();
+  }
+}

@@ -1,0 +1,4 @@
+package io.regionstore.fileservice;
+
+/** A record of the coordination store, with the version that a compare-and-set expects. */
+record Versioned<T>(T value, int version) {}

@@ -1,0 +1,136 @@
+package io.regionstore.fileservice;
+
+import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
+import io.regionstore.fileservice.SimulatedFileCluster.Client;
+import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.fileservice.wire.FileRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FileRepairerTest {
+  private static final byte[] CONTENT = createContent(1, 1_200_000);
+
+  private final SimulatedFileCluster cluster = new SimulatedFileCluster(1, 3);
+  private final Client client = cluster.startClient();
+  private final long fileId = cluster.writeStoreFile(client, CONTENT);
+  private final Node victim = cluster.nodes.getFirst();
+
+  @Test
+  void refillsEmptyDisk() {
+    victim.restartAfter(victim.disk::wipe);
+
+    cluster.waitUntilHealthy(cluster.startRepairer());
+
+    cluster.assertReplica(client, victim, fileId, CONTENT);
+  }
+
+  @Test
+  void replacesDeadServerAndRemovesItsReplicaWhenItReturns() {
+    Node spare = cluster.addNode();
+    victim.process.kill();
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.startRepairer();
+    assertThat(cluster.await(repairer.checkHealth()).underReplicatedFileCount()).isEqualTo(1);
+
+    cluster.waitUntilHealthy(repairer);
+    victim.start();
+    cluster.runForSeconds(15);
+
+    assertThat(cluster.getReplicaNodes(client, fileId)).hasSize(3).doesNotContain(victim);
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+    assertThat(victim.findReplicaName(fileId)).isEmpty();
+  }
+
+  @Test
+  void addsThirdReplicaToFileThatWasWrittenOnTwoServers() {
+    victim.process.kill();
+    cluster.runForSeconds(2);
+    long degradedFileId = cluster.writeStoreFile(client, CONTENT);
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(30);
+    victim.start();
+
+    cluster.waitUntilHealthy(repairer);
+
+    cluster.assertReplica(client, victim, degradedFileId, CONTENT);
+  }
+
+  @Test
+  void scrubsAndAssemblesFileFromThreeDamagedReplicas() {
+    for (int index = 0; index < 3; index++) {
+      cluster.nodes.get(index).corruptPage(fileId, 1 + 130 * index);
+    }
+    cluster.startRepairer();
+
+    cluster.runForSeconds(40);
+
+    cluster.nodes.forEach(node -> cluster.assertReplica(client, node, fileId, CONTENT));
+  }
+
+  @Test
+  void drainsDecommissionedServerOnlyOnceAnotherCanTakeOver() {
+    victim.settings = victim.settings.withValue(FileServiceSettings.DECOMMISSION, "true");
+    victim.restartAfter(() -> {});
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(30);
+    cluster.assertReplica(client, victim, fileId, CONTENT);
+
+    Node spare = cluster.addNode();
+    cluster.waitUntilHealthy(repairer);
+    cluster.runForSeconds(15);
+
+    assertThat(victim.findReplicaName(fileId)).isEmpty();
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+  }
+
+  @Test
+  void followsFileWhoseReplicasHaveAllMoved() {
+    for (Node node : List.copyOf(cluster.nodes)) {
+      cluster.addNode();
+      node.settings = node.settings.withValue(FileServiceSettings.DECOMMISSION, "true");
+      node.restartAfter(() -> {});
+    }
+    cluster.waitUntilHealthy(cluster.startRepairer());
+    cluster.nodes.subList(0, 3).forEach(node -> node.process.kill());
+
+    cluster.assertContent(client, fileId, CONTENT, CONTENT.length);
+  }
+
+  @Test
+  void removesReplicaOfFileThatWasDeletedWhileItsServerWasDown() {
+    victim.process.kill();
+    cluster.await(client.files().deleteFile(fileId));
+    cluster.runForSeconds(1);
+    victim.start();
+    assertThat(victim.findReplicaName(fileId)).isPresent();
+
+    cluster.startRepairer();
+    cluster.runForSeconds(10);
+
+    assertThat(victim.findReplicaName(fileId)).isEmpty();
+  }
+
+  @Test
+  void keepsReplicaThatStaleSurveyCallsStray() {
+    FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
+
+    cluster.await(cluster.call(client, victim, FileMethods.DELETE_IF_STRAY, request));
+
+    cluster.assertReplica(client, victim, fileId, CONTENT);
+  }
+
+  @Test
+  void namesTheServersThatUnavailableFileNeeds() {
+    List<String> expectedNames =
+        cluster.getReplicaNodes(client, fileId).stream().map(node -> node.name).toList();
+    cluster.nodes.forEach(node -> node.process.kill());
+
+    FileHealthReport report = cluster.await(cluster.startRepairer().checkHealth());
+
+    assertThat(report.unavailableFiles())
+        .containsExactly(new UnavailableFile(fileId, expectedNames));
+  }
+}

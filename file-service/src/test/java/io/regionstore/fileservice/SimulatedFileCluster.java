@@ -1,0 +1,197 @@
+package io.regionstore.fileservice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.simulation.SimulatedDisk;
+import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** File servers and clients in one simulation, with the steps that tests share. */
+final class SimulatedFileCluster {
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
+  static final long CREATOR_ID = 7;
+
+  /** A file server's name, address and disk, which outlive its processes. */
+  final class Node {
+    final String name;
+    final Address address;
+    final SimulatedDisk disk = new SimulatedDisk(simulation.getRandom());
+    Settings settings = new Settings(Map.of());
+    SimulatedProcess process;
+
+    Node(String name) {
+      this.name = name;
+      this.address = new Address(name, 1);
+    }
+
+    CompletableFuture<Void> beginStart() {
+      process = simulation.startProcess(name, address, settings);
+      return new FileServer(process.getContext(), disk).start();
+    }
+
+    void start() {
+      await(beginStart());
+    }
+
+    void losePower() {
+      process.kill();
+      disk.losePower();
+    }
+
+    void restartAfter(Runnable diskFault) {
+      process.kill();
+      diskFault.run();
+      start();
+    }
+
+    Optional<String> findReplicaName(long fileId) {
+      return disk.listFiles().stream()
+          .filter(fileName -> fileName.startsWith(fileId + "-") && fileName.endsWith(".replica"))
+          .findFirst();
+    }
+
+    void corruptPage(long fileId, int pageIndex) {
+      disk.corruptByte(findReplicaName(fileId).orElseThrow(), pageIndex * (long) Page.BYTES + 100);
+    }
+
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  /** A client and its process. */
+  record Client(SimulatedProcess process, FileServiceClient files) {}
+
+  final Simulation simulation;
+  final List<Node> nodes = new ArrayList<>();
+  private int clientCount;
+
+  SimulatedFileCluster(long seed, int serverCount) {
+    simulation = new Simulation(seed);
+    for (int index = 0; index < serverCount; index++) {
+      addNode();
+    }
+  }
+
+  /** Returns seeded bytes in which every offset has its own content. */
+  static byte[] createContent(long seed, int length) {
+    byte[] content = new byte[length];
+    new SplittableRandom(seed).nextBytes(content);
+    return content;
+  }
+
+  Node addNode() {
+    var node = new Node("server-" + nodes.size());
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  Client startClient() {
+    String name = "client-" + clientCount++;
+    SimulatedProcess process =
+        simulation.startProcess(name, new Address(name, 1), new Settings(Map.of()));
+    var client = new Client(process, new FileServiceClient(process.getContext()));
+    simulation.runFor(Duration.ofMillis(50));
+    return client;
+  }
+
+  FileRepairer startRepairer() {
+    Client client = startClient();
+    var repairer = new FileRepairer(client.process().getContext(), client.files());
+    repairer.start();
+    return repairer;
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    return simulation.await(future, TIMEOUT);
+  }
+
+  /** Returns the failure of {@code future}, which must fail. */
+  StoreException awaitFailure(CompletableFuture<?> future) {
+    Throwable failure = await(future.handle((value, thrown) -> thrown));
+    assertThat(failure).as("the failure of the call").isNotNull();
+    return (StoreException) Futures.unwrap(failure);
+  }
+
+  /** Returns the simulated time that {@code action} takes. */
+  Duration measureTime(Runnable action) {
+    long startNanos = simulation.getNowNanos();
+    action.run();
+    return Duration.ofNanos(simulation.getNowNanos() - startNanos);
+  }
+
+  void runForSeconds(int seconds) {
+    simulation.runFor(Duration.ofSeconds(seconds));
+  }
+
+  FileWriter createLogSegment(Client client) {
+    return await(client.files().createFile(FileKind.LOG_SEGMENT, CREATOR_ID));
+  }
+
+  void append(FileWriter writer, byte[] content, int offset, int length) {
+    await(writer.append(content, offset, length));
+  }
+
+  long writeStoreFile(Client client, byte[] content) {
+    FileWriter writer = await(client.files().createFile(FileKind.STORE_FILE, CREATOR_ID));
+    for (int offset = 0; offset < content.length; offset += 100_000) {
+      append(writer, content, offset, Math.min(100_000, content.length - offset));
+    }
+    await(writer.seal());
+    simulation.runFor(Duration.ofMillis(20));
+    return writer.getFileId();
+  }
+
+  /** Returns the nodes that the catalog lists for a file, in its order. */
+  List<Node> getReplicaNodes(Client client, long fileId) {
+    FileRecord file = await(client.files().getCatalog().readExistingFile(fileId)).value();
+    return FileRecords.getServerNames(file).stream()
+        .map(name -> nodes.stream().filter(node -> node.name.equals(name)).findAny().orElseThrow())
+        .toList();
+  }
+
+  void assertContent(Client client, long fileId, byte[] expectedContent, long length) {
+    byte[] actual = await(client.files().read(fileId, 0, (int) length));
+    assertThat(Arrays.mismatch(actual, 0, actual.length, expectedContent, 0, (int) length))
+        .as("first wrong offset of fileId=%d with seed=%d", fileId, simulation.getSeed())
+        .isEqualTo(-1);
+  }
+
+  /** Calls one file server directly. */
+  <Q, R> CompletableFuture<R> call(Client client, Node node, RpcMethod<Q, R> method, Q request) {
+    return client.process().getContext().transport().call(node.address, method, request, TIMEOUT);
+  }
+
+  /** Asserts that {@code node} alone can serve all of a file. */
+  void assertReplica(Client client, Node node, long fileId, byte[] expectedContent) {
+    var range = new RangeRequest(fileId, 0, expectedContent.length);
+    assertThat(await(call(client, node, FileMethods.READ_BULK, range))).isEqualTo(expectedContent);
+  }
+
+  void waitUntilHealthy(FileRepairer repairer) {
+    for (int attempt = 0; attempt < 40; attempt++) {
+      if (await(repairer.checkHealth()).underReplicatedFileCount() == 0) {
+        return;
+      }
+      runForSeconds(2);
+    }
+    throw new AssertionError("files stayed under-replicated with seed=" + simulation.getSeed());
+  }
+}

@@ -1,0 +1,270 @@
+package io.regionstore.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.Disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A disk in memory, with seeded faults. It outlives the processes that use it: kill its process
+ * before a call to {@link #losePower}, {@link #wipe} or {@link #rollBack}.
+ */
+public final class SimulatedDisk implements Disk {
+  private static final int SECTOR_BYTES = 512;
+  private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
+
+  private final RandomGenerator random;
+  private final ByteBuffer transferBuffer = ByteBuffer.allocate(16 * BLOCK_BYTES);
+  private final List<Consumer<Map<String, SimulatedFile>>> unsyncedDirectoryChanges =
+      new ArrayList<>();
+  private Map<String, SimulatedFile> files = new TreeMap<>();
+  private Map<String, SimulatedFile> syncedFiles = new TreeMap<>();
+  private long capacityBytes = 1L << 40;
+  private @Nullable Runnable powerLossListener;
+
+  public SimulatedDisk(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** The synced content of a disk at one moment. */
+  public static final class Snapshot {
+    private final Map<String, List<byte[]>> blocksByName = new TreeMap<>();
+
+    private Snapshot() {}
+  }
+
+  /** Keeps, drops or tears each unsynced block, and keeps a prefix of the directory changes. */
+  public void losePower() {
+    int keptChangeCount = random.nextInt(unsyncedDirectoryChanges.size() + 1);
+    unsyncedDirectoryChanges.subList(0, keptChangeCount).forEach(it -> it.accept(syncedFiles));
+    files = new TreeMap<>(syncedFiles);
+    files.values().forEach(SimulatedFile::loseUnsyncedWrites);
+    syncDirectory();
+  }
+
+  /**
+   * Cuts the power during the next sync of a file, between a write and its completion.
+   *
+   * @param listener runs just before, and kills the disk's process
+   */
+  public void losePowerAtNextSync(Runnable listener) {
+    powerLossListener = listener;
+  }
+
+  /** Removes every file. */
+  public void wipe() {
+    rollBack(new Snapshot());
+  }
+
+  public Snapshot takeSnapshot() {
+    var snapshot = new Snapshot();
+    syncedFiles.forEach((name, file) -> snapshot.blocksByName.put(name, file.getSyncedBlocks()));
+    return snapshot;
+  }
+
+  public void rollBack(Snapshot snapshot) {
+    files = new TreeMap<>();
+    snapshot.blocksByName.forEach((name, blocks) -> files.put(name, new SimulatedFile(blocks)));
+    syncDirectory();
+  }
+
+  /** Inverts the byte at {@code offset} of the file {@code name}. */
+  public void corruptByte(String name, long offset) {
+    List<byte[]> blocks = requireNonNull(files.get(name), name).blocks;
+    int blockIndex = (int) (offset / BLOCK_BYTES);
+    byte[] block = blocks.get(blockIndex).clone();
+    block[(int) (offset % BLOCK_BYTES)] ^= (byte) 0xff;
+    blocks.set(blockIndex, block);
+  }
+
+  /** Inverts a random byte of a random file, unless all files are empty. */
+  public void corruptRandomByte() {
+    List<String> names = listFiles().stream().filter(name -> getSizeBytes(name) > 0).toList();
+    if (!names.isEmpty()) {
+      String name = names.get(random.nextInt(names.size()));
+      corruptByte(name, random.nextLong(getSizeBytes(name)));
+    }
+  }
+
+  /** Makes a write fail if it would raise the used space above {@code newCapacityBytes}. */
+  public void setCapacityBytes(long newCapacityBytes) {
+    capacityBytes = newCapacityBytes;
+  }
+
+  public long getUsedBytes() {
+    return files.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
+  }
+
+  public long getSizeBytes(String name) {
+    return requireNonNull(files.get(name), name).getSizeBytes();
+  }
+
+  @Override
+  public ByteBuffer getTransferBuffer() {
+    return transferBuffer.clear();
+  }
+
+  @Override
+  public void createFile(String name) {
+    var file = new SimulatedFile(List.of());
+    changeDirectory(directory -> directory.putIfAbsent(name, file));
+  }
+
+  @Override
+  public DiskFile openFile(String name) throws IOException {
+    return findFile(name);
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public void renameFile(String sourceName, String targetName) throws IOException {
+    SimulatedFile file = findFile(sourceName);
+    changeDirectory(
+        directory -> {
+          directory.remove(sourceName);
+          directory.put(targetName, file);
+        });
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    changeDirectory(directory -> directory.remove(name));
+  }
+
+  @Override
+  public void syncDirectory() {
+    syncedFiles = new TreeMap<>(files);
+    unsyncedDirectoryChanges.clear();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  private SimulatedFile findFile(String name) throws NoSuchFileException {
+    SimulatedFile file = files.get(name);
+    if (file == null) {
+      throw new NoSuchFileException(name);
+    }
+    return file;
+  }
+
+  private void changeDirectory(Consumer<Map<String, SimulatedFile>> change) {
+    change.accept(files);
+    unsyncedDirectoryChanges.add(change);
+  }
+
+  /** A file as a list of blocks. A block is never modified, so snapshots share it. */
+  private final class SimulatedFile implements DiskFile {
+    private final List<byte[]> blocks;
+
+    /** The content at the last sync of each block that has been written since. */
+    private final Map<Integer, byte[]> replacedBlocks = new TreeMap<>();
+
+    private int syncedBlockCount;
+
+    SimulatedFile(List<byte[]> initialBlocks) {
+      blocks = new ArrayList<>(initialBlocks);
+      syncedBlockCount = blocks.size();
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return (long) blocks.size() * BLOCK_BYTES;
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) {
+      int index = toBlockIndex(offset, target);
+      for (; target.hasRemaining() && index < blocks.size(); index++) {
+        target.put(blocks.get(index));
+      }
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer source) throws IOException {
+      int index = toBlockIndex(offset, source);
+      if (offset + source.remaining() - getSizeBytes() > getFreeBytes()) {
+        throw new IOException("No space left on device");
+      }
+      for (; source.hasRemaining(); index++) {
+        while (blocks.size() <= index) {
+          blocks.add(ZERO_BLOCK);
+        }
+        byte[] block = new byte[BLOCK_BYTES];
+        source.get(block);
+        replacedBlocks.putIfAbsent(index, blocks.set(index, block));
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      Runnable listener = powerLossListener;
+      if (listener != null) {
+        powerLossListener = null;
+        listener.run();
+        losePower();
+        throw new IOException("the power failed during a sync");
+      }
+      markSynced();
+    }
+
+    @Override
+    public void close() {}
+
+    List<byte[]> getSyncedBlocks() {
+      var syncedBlocks = new ArrayList<>(blocks);
+      replacedBlocks.forEach(syncedBlocks::set);
+      return syncedBlocks.subList(0, syncedBlockCount);
+    }
+
+    void loseUnsyncedWrites() {
+      replacedBlocks.forEach(
+          (index, oldBlock) -> blocks.set(index, tearBlock(oldBlock, blocks.get(index))));
+      blocks.subList(random.nextInt(syncedBlockCount, blocks.size() + 1), blocks.size()).clear();
+      markSynced();
+    }
+
+    private byte[] tearBlock(byte[] oldBlock, byte[] newBlock) {
+      if (random.nextInt(3) > 0) {
+        return random.nextBoolean() ? oldBlock : newBlock;
+      }
+      byte[] tornBlock = oldBlock.clone();
+      for (int offset = 0; offset < BLOCK_BYTES; offset += SECTOR_BYTES) {
+        if (random.nextBoolean()) {
+          System.arraycopy(newBlock, offset, tornBlock, offset, SECTOR_BYTES);
+        }
+      }
+      return tornBlock;
+    }
+
+    private void markSynced() {
+      replacedBlocks.clear();
+      syncedBlockCount = blocks.size();
+    }
+
+    private static int toBlockIndex(long offset, ByteBuffer buffer) {
+      if (offset % BLOCK_BYTES != 0 || buffer.remaining() % BLOCK_BYTES != 0) {
+        throw new IllegalArgumentException(
+            "offset=%d and length=%d must be multiples of %d"
+                .formatted(offset, buffer.remaining(), BLOCK_BYTES));
+      }
+      return Math.toIntExact(offset / BLOCK_BYTES);
+    }
+  }
+}
