@@ -85,7 +85,7 @@ final class BufferedBulkWriter implements BulkWriter {
         return false;
       }
       if (context.isClosed()
-          || (incomingMutations.isEmpty() && !context.tryExecute(this::startIncomingMutations))) {
+          || (incomingMutations.isEmpty() && !tryScheduleStart(incomingMutations))) {
         throw new RequestRefusedException(ClientContext.CLOSED_MESSAGE);
       }
       incomingMutations.add(snapshot);
@@ -110,10 +110,15 @@ final class BufferedBulkWriter implements BulkWriter {
   @Override
   public CompletableFuture<Void> flushAsync() {
     var result = new CompletableFuture<Void>();
-    if (!context.tryExecute(() -> startFlush(result))) {
-      // The client failed every outstanding row before it stopped its loop.
-      completeFlush(result);
+    synchronized (lock) {
+      // Later mutations go to a task that runs after this one, so the flush does not wait for them.
+      incomingMutations = new ArrayList<>();
+      if (context.tryExecute(() -> startFlush(result))) {
+        return result;
+      }
     }
+    // The client failed every outstanding row before it stopped its loop.
+    completeFlush(result);
     return result;
   }
 
@@ -130,10 +135,13 @@ final class BufferedBulkWriter implements BulkWriter {
     flush();
   }
 
-  private void startIncomingMutations() {
-    List<MutationSnapshot> mutations;
+  private boolean tryScheduleStart(List<MutationSnapshot> mutations) {
+    return context.tryExecute(() -> startMutations(mutations));
+  }
+
+  private void startMutations(List<MutationSnapshot> mutations) {
     synchronized (lock) {
-      mutations = incomingMutations;
+      // Ends additions to mutations. If this replaces a newer list, that one has its own task.
       incomingMutations = new ArrayList<>();
     }
     mutations.forEach(mutation -> sequencer.add(mutation, startedCount++));

@@ -1,0 +1,112 @@
+package io.regionstore.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.CreateTableRequest;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.TableRequest;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AdminTest extends SimulatedClientTest {
+  private AsyncAdmin admin;
+
+  @BeforeEach
+  void electFirstServer() {
+    cluster.masterAddress = "server0:1";
+    admin = client.getAsyncAdmin();
+  }
+
+  @Test
+  void repeatsSameRequestAtSuccessorOfSilentMaster() {
+    var requests = new ArrayList<CreateTableRequest>();
+    for (FakeServer server : cluster.servers) {
+      server.serve(
+          AdminMethods.CREATE_TABLE,
+          request -> {
+            requests.add(request);
+            return request.getSchema();
+          });
+    }
+    Retention retention =
+        Retention.expireOnAny(
+            Retention.keepFor(Duration.ofDays(100)),
+            Retention.expireOnAll(
+                Retention.keepVersions(3), Retention.keepFor(Duration.ofHours(1))));
+    TableDefinition definition =
+        TableDefinition.create("trucks")
+            .withFamily("a")
+            .withFamily("b", retention)
+            .withFamily("c", Retention.KEEP_ALL)
+            .withMaxRegionSize(1 << 20)
+            .withSeriesPrefixLength(8);
+    firstServer.process.pause();
+    CompletableFuture<TableDefinition> creation =
+        admin.createTable(definition, List.of(encodeUtf8("m")));
+    runForMillis(1000);
+    cluster.masterAddress = "server1:1";
+    assertThat(awaitWithinMillis(creation, 500)).isEqualTo(definition);
+    firstServer.process.resume();
+    runForMillis(100);
+    assertThat(requests).containsExactly(requests.get(0), requests.get(0));
+    assertThat(requests.get(0).getSchema().getFamilies(0).getRetention().getMaxVersions())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void waitsForLongCompactionWithoutRepeatingIt() {
+    var requests = new ArrayList<TableRequest>();
+    var context = firstServer.process.getContext();
+    context
+        .transport()
+        .serve(
+            AdminMethods.COMPACT_TABLE,
+            request -> {
+              requests.add(request);
+              return Futures.sleep(context.environment().getEventLoop(), Duration.ofMinutes(3))
+                  .thenApply(_ -> Empty.getDefaultInstance());
+            });
+    await(admin.compactTable("vehicles"));
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void refusesAfterOperationTimeoutWithoutMaster() {
+    cluster.masterAddress = "";
+    assertThatThrownBy(() -> awaitWithinMillis(admin.compactTable("vehicles"), 30_001))
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageContaining("no active master");
+  }
+
+  @Test
+  void reportsUnknownOutcomeOnlyForUnansweredChange() {
+    await(table.get("row"));
+    firstServer.process.pause();
+    assertThatThrownBy(() -> await(admin.moveRegion(1, "server1")))
+        .isInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(() -> await(admin.listTables())).isInstanceOf(RequestRefusedException.class);
+  }
+
+  @Test
+  void passesOnDefiniteErrorOfMaster() {
+    firstServer.serve(
+        AdminMethods.ALTER_TABLE,
+        request -> {
+          throw new StoreException(
+              ErrorCode.NOT_FOUND, "no family " + request.getFamilyChanges(0).getDrop());
+        });
+    assertThatThrownBy(
+            () -> await(admin.alterTable("vehicles", List.of(new TableChange.DropFamily("g")))))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("no family g");
+  }
+}

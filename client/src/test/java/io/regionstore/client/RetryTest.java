@@ -1,0 +1,183 @@
+package io.regionstore.client;
+
+import static io.regionstore.simulation.NetworkRule.matchReplies;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.WriteResponse;
+import io.regionstore.simulation.NetworkRule;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RetryTest extends SimulatedClientTest {
+  @Test
+  void appliesIncrementOnceWhenRepliesAreLost() {
+    NetworkRule loss = network.dropMessages(matchReplies(DataMethods.UPDATE)).limitTo(2);
+    assertThat(await(table.increment("counter", "f", "q", 1))).isEqualTo(1);
+    assertThat(await(table.increment("counter", "f", "q", 1))).isEqualTo(2);
+    assertThat(loss.getMatchCount()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsLaterValueWhenRetryReachesMovedDaughter() {
+    CompletableFuture<Void> first = putWithLostReply("row", "first");
+    cluster.splitRegion("m");
+    cluster.moveRegion("row", 1);
+    startClient(OPTIONS);
+    await(putValue("row", "second"));
+    await(first);
+    assertThat(cluster.listValues("row")).containsExactly("first", "second");
+    assertThat(cluster.repeatedOperationCount).isEqualTo(1);
+  }
+
+  @Test
+  void datesIdsByClusterTimeDespiteWrongLocalClock() {
+    clientProcess.setClockOffset(Duration.ofDays(1000));
+    writeRows(100);
+    assertThat(cluster.resultsByReceipt.keySet().stream().map(FakeCluster.Receipt::timeNanos))
+        .hasSize(100)
+        .isSorted()
+        .allMatch(timeNanos -> timeNanos / 1000 >= FakeCluster.START_TIME_MICROS)
+        .allMatch(timeNanos -> timeNanos / 1000 <= cluster.getClusterTimeMicros());
+  }
+
+  @Test
+  void takesNewIdIfStaleIdWasNeverAmbiguous() {
+    cluster.discardedTimeNanos = 1000 * (cluster.getClusterTimeMicros() + 3_600_000_000L);
+    await(putValue("row", "value"));
+    assertThat(cluster.listValues("row")).containsExactly("value");
+    assertThat(firstServer.writeRequests).hasSize(2);
+  }
+
+  @Test
+  void reportsUnknownOutcomeIfStaleIdWasAmbiguous() {
+    CompletableFuture<Void> write = putWithLostReply("row", "value");
+    cluster.discardedTimeNanos = 1000 * cluster.getClusterTimeMicros();
+    assertThatThrownBy(() -> await(write)).isInstanceOf(OutcomeUnknownException.class);
+    assertThat(cluster.listValues("row")).containsExactly("value");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INVALID", "OFFLINE", "OVERLOADED", "NOT_SERVING"})
+  void reportsUnknownOutcomeForAnyFailureAfterAmbiguousAttempt(Refusal.Reason reason) {
+    CompletableFuture<Void> write = putWithLostReply("row", "value");
+    firstServer.refusalInjector = key -> reason;
+    assertThatThrownBy(() -> await(write)).isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void doesNotRepeatAmbiguousWriteInRecreatedTable() {
+    CompletableFuture<Void> write = putWithLostReply("row", "old");
+    cluster.recreateTable();
+    assertThatThrownBy(() -> await(write)).hasMessageContainingAll("unknown", "dropped");
+    await(putValue("row", "new"));
+    assertThat(cluster.listValues("row")).containsExactly("new");
+  }
+
+  @Test
+  void refusesWriteAtTimeoutAndNeverSendsItAfterwards() {
+    firstServer.refusalInjector = key -> Refusal.Reason.OFFLINE;
+    assertThatThrownBy(() -> awaitWithinMillis(putValue("row", "value"), 30_001))
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageContainingAll("30000 ms", "server0:1", "OFFLINE");
+    firstServer.refusalInjector = key -> null;
+    runForMillis(10_000);
+    assertThat(cluster.cellsByKey).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "10, 5", "700, 35"})
+  void resumesSoonAfterRegionIsOnline(long offlineMillis, long maxDelayMillis) {
+    writeRows(1);
+    firstServer.refusalInjector = key -> Refusal.Reason.OFFLINE;
+    CompletableFuture<Void> write = putValue("row", "value");
+    runForMillis(offlineMillis);
+    assertThat(write).isNotDone();
+    firstServer.refusalInjector = key -> null;
+    awaitWithinMillis(write, maxDelayMillis);
+  }
+
+  @Test
+  void resumesSoonAfterKilledServerIsReplaced() {
+    writeRows(1);
+    firstServer.process.kill();
+    CompletableFuture<Void> write = putValue("row", "value");
+    runForMillis(700);
+    cluster.moveRegion("row", 2);
+    awaitWithinMillis(write, 50);
+    assertThat(cluster.listValues("row")).containsExactly("value");
+    assertThat(cluster.lookupCount).isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void leavesSilentServerOnceItsRegionHasMoved(long seed) {
+    startCluster(seed);
+    writeRows(1);
+    firstServer.process.pause();
+    CompletableFuture<Void> write = putValue("row", "value");
+    CompletableFuture<Long> count = table.countRows(Scan.forPrefix("row0"));
+    runForMillis(1000);
+    cluster.moveRegion("row", 2);
+    awaitWithinMillis(CompletableFuture.allOf(write, count), 150);
+    firstServer.process.resume();
+    runForMillis(1000);
+    assertThat(cluster.listValues("row")).containsExactly("value");
+    assertThat(await(count)).isEqualTo(1);
+  }
+
+  @Test
+  void sendsOnlyOnceToSlowServer() {
+    writeRows(1);
+    firstServer.process.pause();
+    CompletableFuture<Void> write = putValue("row", "value");
+    runForMillis(4000);
+    firstServer.process.resume();
+    await(write);
+    assertThat(firstServer.writeRequests).hasSize(2);
+  }
+
+  @Test
+  void leavesServerThatKeepsLostRegionOffline() {
+    writeRows(1);
+    firstServer.serve(
+        DataMethods.WRITE,
+        request ->
+            WriteResponse.newBuilder()
+                .addRefusals(
+                    Refusal.newBuilder().setReason(Refusal.Reason.OFFLINE).addRowIndexes(0))
+                .build());
+    cluster.moveRegion("row", 2);
+    awaitWithinMillis(putValue("row", "value"), 500);
+    assertThat(cluster.listValues("row")).containsExactly("value");
+  }
+
+  @Test
+  void classifiesOutstandingOperationsAtClose() {
+    writeRows(1);
+    firstServer.process.pause();
+    CompletableFuture<Void> write = putValue("row", "value");
+    CompletableFuture<Optional<Row>> read = table.get("row");
+    runForMillis(10);
+    client.close();
+    assertThatThrownBy(() -> awaitWithinMillis(write, 1))
+        .isInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(() -> await(read)).isInstanceOf(RequestRefusedException.class);
+    assertThatThrownBy(() -> await(putValue("row", "value"))).hasMessage("the client is closed");
+  }
+
+  private CompletableFuture<Void> putWithLostReply(String key, String value) {
+    NetworkRule loss = network.dropMessages(matchReplies(DataMethods.WRITE)).limitTo(1);
+    CompletableFuture<Void> write = putValue(key, value);
+    simulation.runUntil(() -> loss.getMatchCount() == 1, AWAIT_TIMEOUT);
+    return write;
+  }
+}
