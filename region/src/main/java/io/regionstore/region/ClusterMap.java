@@ -121,7 +121,7 @@ public final class ClusterMap {
   private void putLocation(RegionLocation location) {
     NavigableMap<ByteString, RegionLocation> locations =
         locationsByTableId.computeIfAbsent(
-            location.getTableId(), id -> new TreeMap<>(KeyRange.KEY_ORDER));
+            location.getTableId(), _ -> new TreeMap<>(KeyRange.KEY_ORDER));
     // Regions only divide, so a daughter replaces its parent, or its sibling has done so already.
     locations.put(location.getStartKey(), location);
   }

@@ -18,11 +18,11 @@ public final class SplitJournal {
   }
 
   public CompletableFuture<Void> add(SplitInTransition split) {
-    return store.create(getPath(split), split.toByteArray()).thenAccept(isCreated -> {});
+    return store.create(getPath(split), split.toByteArray()).thenAccept(_ -> {});
   }
 
   public CompletableFuture<Void> delete(SplitInTransition split) {
-    return store.delete(getPath(split), CoordinationStore.ANY_VERSION).thenAccept(isDeleted -> {});
+    return store.delete(getPath(split), CoordinationStore.ANY_VERSION).thenAccept(_ -> {});
   }
 
   public CompletableFuture<List<SplitInTransition>> list() {

@@ -101,6 +101,11 @@ public final class Futures {
         .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
   }
 
+  /** Completes normally when {@code future} completes, whether or not that fails. */
+  public static CompletableFuture<Void> awaitEnd(CompletableFuture<?> future) {
+    return future.handle((value, failure) -> true).thenAccept(unused -> {});
+  }
+
   /** Completes after {@code duration}. */
   public static CompletableFuture<Void> sleep(EventLoop loop, Duration duration) {
     var timer = new CompletableFuture<Void>();

@@ -1,0 +1,180 @@
+package io.regionstore.region;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.ColumnSelector;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.MutationType;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.RowMerger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Validates a row entry, and removes what depends on the moment at which it is applied, so that a
+ * replay of the log has the same effect.
+ */
+final class MutationResolver {
+  private final HostContext host;
+  private final MutationCursor mutations = new MutationCursor();
+  private final RowEntryCursor copy = new RowEntryCursor();
+
+  MutationResolver(HostContext host) {
+    this.host = host;
+  }
+
+  /** Appends the resolved form of the current entry of {@code entry} to {@code output}. */
+  void writeResolvedEntry(
+      RowEntryCursor entry,
+      Region region,
+      TableSchema schema,
+      ReadContext context,
+      ByteWriter output) {
+    Limits.checkKeyLength(entry.getKeyLength());
+    Limits.checkLength("row mutation", entry.getMutationsLength(), Limits.MAX_MUTATION_BYTES);
+    int entryOffset = output.getLength();
+    output.writeBytes(entry.getArray(), entry.getOffset(), entry.getLength());
+    mutations.reset(
+        output.getArray(),
+        output.getLength() - entry.getMutationsLength(),
+        entry.getMutationsLength());
+    long assignedTimestampMicros = PackedMutations.SERVER_TIMESTAMP;
+    List<ColumnSelector> partlyDeletedColumns = null;
+    while (mutations.advance()) {
+      validateMutation(schema);
+      if (mutations.getType() == MutationType.SET_CELL
+          && mutations.getTimestampMicros() == PackedMutations.SERVER_TIMESTAMP) {
+        if (assignedTimestampMicros == PackedMutations.SERVER_TIMESTAMP) {
+          assignedTimestampMicros = host.timestamps().assignTimestampMicros();
+        }
+        mutations.setTimestampMicros(assignedTimestampMicros);
+      } else if (canUncoverOldVersions(schema)) {
+        partlyDeletedColumns = Objects.requireNonNullElseGet(partlyDeletedColumns, ArrayList::new);
+        partlyDeletedColumns.add(selectCurrentColumn());
+      }
+    }
+    if (partlyDeletedColumns != null) {
+      copy.reset(output.getArray(), entryOffset, output.getLength() - entryOffset);
+      copy.advance();
+      ByteWriter rewritten =
+          rewriteColumns(new LinkedHashSet<>(partlyDeletedColumns), region, schema, context);
+      byte[] key = copy.copyKey();
+      byte[] result =
+          Arrays.copyOfRange(
+              copy.getArray(),
+              copy.getResultOffset(),
+              copy.getResultOffset() + copy.getResultLength());
+      output.truncate(entryOffset);
+      RowEntryCursor.writeEntry(
+          output, key, copy.getClientId(), copy.getOperationTimeNanos(), result, rewritten);
+    }
+  }
+
+  private void validateMutation(TableSchema schema) {
+    MutationType type = mutations.getType();
+    if (type != MutationType.DELETE_ROW) {
+      getFamily(schema, mutations.getFamilyId());
+    }
+    if (type == MutationType.SET_CELL || type == MutationType.DELETE_COLUMN) {
+      Limits.checkLength("qualifier", mutations.getQualifierLength(), Limits.MAX_QUALIFIER_BYTES);
+    }
+    long timestampMicros = mutations.getTimestampMicros();
+    if (type == MutationType.SET_CELL) {
+      Limits.checkLength("value", mutations.getValueLength(), Limits.MAX_VALUE_BYTES);
+      if (timestampMicros < PackedMutations.SERVER_TIMESTAMP
+          || timestampMicros == PackedMutations.END_OF_TIME) {
+        throw new StoreException(
+            ErrorCode.INVALID_ARGUMENT, "timestamp=" + timestampMicros + " is out of range");
+      }
+    } else if (type == MutationType.DELETE_COLUMN
+        && (timestampMicros < 0 || timestampMicros > mutations.getEndTimestampMicros())) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the time range [%d, %d) of a delete is invalid"
+              .formatted(timestampMicros, mutations.getEndTimestampMicros()));
+    }
+  }
+
+  /** Deleting some versions would otherwise reveal those beyond the limit that are still stored. */
+  private boolean canUncoverOldVersions(TableSchema schema) {
+    return mutations.getType() == MutationType.DELETE_COLUMN
+        && (mutations.getTimestampMicros() > 0
+            || mutations.getEndTimestampMicros() < PackedMutations.END_OF_TIME)
+        && hasVersionLimit(getFamily(schema, mutations.getFamilyId()).getRetention());
+  }
+
+  /**
+   * Returns the mutations of {@link #copy}, followed by the whole new content of {@code columns}.
+   */
+  private ByteWriter rewriteColumns(
+      Set<ColumnSelector> columns, Region region, TableSchema schema, ReadContext context) {
+    long nowMicros = host.cluster().getClusterTimeMicros();
+    CellSelection selection = CellSelection.newBuilder().addAllColumns(columns).build();
+    byte[] original =
+        Arrays.copyOfRange(
+            copy.getArray(),
+            copy.getMutationsOffset(),
+            copy.getMutationsOffset() + copy.getMutationsLength());
+    byte[] oldCells =
+        region.getStore().readRow(copy.copyKey(), selection, schema, nowMicros, context);
+    byte[] newCells = RowMerger.applyMutations(oldCells, original, schema, nowMicros);
+    var rewritten = new ByteWriter(original.length + newCells.length);
+    rewritten.writeBytes(original, 0, original.length);
+    for (ColumnSelector column : columns) {
+      PackedMutations.writeDeleteColumn(
+          rewritten,
+          column.getFamilyId(),
+          column.getQualifier().toByteArray(),
+          0,
+          PackedMutations.END_OF_TIME);
+    }
+    mutations.reset(newCells, 0, newCells.length);
+    while (mutations.advance()) {
+      if (columns.contains(selectCurrentColumn())) {
+        rewritten.writeBytes(newCells, mutations.getOffset(), mutations.getLength());
+      }
+    }
+    Limits.checkLength(
+        "column that a delete of some versions leaves",
+        rewritten.getLength(),
+        2 * Limits.MAX_MUTATION_BYTES);
+    return rewritten;
+  }
+
+  private ColumnSelector selectCurrentColumn() {
+    return ColumnSelector.newBuilder()
+        .setFamilyId(mutations.getFamilyId())
+        .setQualifier(ByteString.copyFrom(mutations.copyQualifier()))
+        .build();
+  }
+
+  private static boolean hasVersionLimit(RetentionRule rule) {
+    return rule.hasMaxVersions()
+        || rule.getAnyOf().getRulesList().stream().anyMatch(MutationResolver::hasVersionLimit)
+        || rule.getAllOf().getRulesList().stream().anyMatch(MutationResolver::hasVersionLimit);
+  }
+
+  private static FamilySchema getFamily(TableSchema schema, int familyId) {
+    for (int index = 0; index < schema.getFamiliesCount(); index++) {
+      if (schema.getFamilies(index).getFamilyId() == familyId) {
+        return schema.getFamilies(index);
+      }
+    }
+    throw new StoreException(
+        ErrorCode.INVALID_ARGUMENT,
+        "table '%s' has no family with familyId=%d".formatted(schema.getName(), familyId));
+  }
+}

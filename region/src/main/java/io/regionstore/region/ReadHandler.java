@@ -1,0 +1,143 @@
+package io.regionstore.region;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.ReadContext;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves gets and scans.
+ *
+ * <p>A read runs at once, and its response is held back until every entry that it consulted is
+ * durable and a read barrier, sent after the request arrived, has shown that no other server can
+ * have taken its region over.
+ */
+final class ReadHandler {
+  /** Bounds the responses that wait for a stalled log. */
+  private static final long MAX_HELD_BYTES = 64 << 20;
+
+  private static final long BYTES_PER_HELD_RESPONSE = 1 << 10;
+  private static final int GET_RESPONSE_TARGET_BYTES = 1 << 20;
+  private static final int MAX_KEYS_PER_GET_RESPONSE = 1_000;
+
+  private final HostContext host;
+  private final RequestRouter router;
+  private long heldBytes;
+
+  ReadHandler(HostContext host, RequestRouter router) {
+    this.host = host;
+    this.router = router;
+  }
+
+  CompletableFuture<GetResponse> get(GetRequest request) {
+    CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
+    return router.runWithBlocks(
+        context -> holdResponse(readRows(request, context), barrier, context));
+  }
+
+  CompletableFuture<ScanResponse> scan(ScanRequest request) {
+    CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
+    return router.runWithBlocks(
+        context -> {
+          ScanResponse page = readPage(request, context);
+          return page.hasRefusal() ? completedFuture(page) : holdResponse(page, barrier, context);
+        });
+  }
+
+  private GetResponse readRows(GetRequest request, ReadContext context) {
+    RequestRouter.Routes routes =
+        router.getRoutes(request.getTableId(), request.getSchemaVersion());
+    long nowMicros = host.cluster().getClusterTimeMicros();
+    GetResponse.Builder response = GetResponse.newBuilder();
+    var refusals = new Refusals();
+    var loads = new ArrayList<CompletableFuture<Void>>();
+    int keyCount = Math.min(request.getKeysCount(), MAX_KEYS_PER_GET_RESPONSE);
+    long responseBytes = 0;
+    for (int index = 0; index < keyCount && responseBytes < GET_RESPONSE_TARGET_BYTES; index++) {
+      byte[] key = request.getKeys(index).toByteArray();
+      Region region = routes.findServingRegion(key, false);
+      ByteString cells = ByteString.EMPTY;
+      if (region == null || isOverloaded()) {
+        refusals.add(
+            index, region == null ? routes.createRefusal(key, false) : createOverloadRefusal());
+      } else {
+        try {
+          cells =
+              UnsafeByteOperations.unsafeWrap(
+                  region
+                      .getStore()
+                      .readRow(
+                          key, request.getSelection(), routes.getSchema(), nowMicros, context));
+          region.recordRead();
+        } catch (BlockMissException miss) {
+          loads.add(miss.awaitBlocks());
+        } catch (StoreException exception) {
+          refusals.add(index, Refusals.createInvalid(exception));
+        }
+      }
+      response.addRows(cells);
+      responseBytes += cells.size();
+    }
+    if (!loads.isEmpty()) {
+      throw new BlockMissException(Futures.awaitAll(loads));
+    }
+    return response.addAllRefusals(refusals.toList()).build();
+  }
+
+  private ScanResponse readPage(ScanRequest request, ReadContext context) {
+    RequestRouter.Routes routes =
+        router.getRoutes(request.getTableId(), request.getSchemaVersion());
+    boolean isReverse = request.getIsReverse();
+    byte[] firstBound = (isReverse ? request.getEndKey() : request.getStartKey()).toByteArray();
+    Region region = routes.findServingRegion(firstBound, isReverse);
+    if (region == null || isOverloaded()) {
+      Refusal refusal =
+          region == null ? routes.createRefusal(firstBound, isReverse) : createOverloadRefusal();
+      return ScanResponse.newBuilder().setRefusal(refusal).build();
+    }
+    ScanResponse page =
+        region
+            .getStore()
+            .scanPage(request, routes.getSchema(), host.cluster().getClusterTimeMicros(), context);
+    region.recordRead();
+    return page;
+  }
+
+  private <T extends MessageLite> CompletableFuture<T> holdResponse(
+      T response, CompletableFuture<Void> barrier, ReadContext context) {
+    long sizeBytes = BYTES_PER_HELD_RESPONSE + response.getSerializedSize();
+    heldBytes += sizeBytes;
+    return barrier
+        .thenCompose(_ -> host.log().awaitDurable(context.getNewestLsn()))
+        .handle(
+            (_, failure) -> {
+              heldBytes -= sizeBytes;
+              if (failure != null) {
+                throw new StoreException(
+                    ErrorCode.UNAVAILABLE, "the server was fenced during the read");
+              }
+              return response;
+            });
+  }
+
+  private boolean isOverloaded() {
+    return heldBytes > MAX_HELD_BYTES;
+  }
+
+  private static Refusal createOverloadRefusal() {
+    return Refusals.createOverloaded("too many reads are waiting for the log");
+  }
+}

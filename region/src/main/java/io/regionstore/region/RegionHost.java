@@ -1,0 +1,204 @@
+package io.regionstore.region;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.log.LogService;
+import io.regionstore.log.WriteAheadLog;
+import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RegionReport;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.UpdateRequest;
+import io.regionstore.protocol.UpdateResponse;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.protocol.WriteResponse;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.LsmStorageEngine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The regions of one incarnation: of a region server, or the metadata region of a master. They
+ * share one log, whose id is the incarnation id. The host flushes, compacts and splits them by
+ * itself until that log is fenced or closed; then it serves nothing more.
+ */
+public final class RegionHost {
+  private final HostContext host;
+  private final ReadHandler readHandler;
+  private final WriteHandler writeHandler;
+  private final UpdateHandler updateHandler;
+  private final RegionOpener opener;
+  private final RegionReleaser releaser;
+  private final Splitter splitter;
+  private final Flusher flusher;
+  private final Compactor compactor;
+
+  public RegionHost(
+      ProcessContext process,
+      WriteAheadLog log,
+      LogService logService,
+      FileService fileService,
+      MetadataCommitter committer,
+      ClusterView cluster) {
+    var engine =
+        new LsmStorageEngine(
+            process.environment(),
+            new StoreFileAccess(fileService, log.getLogId()),
+            process.settings());
+    host =
+        new HostContext(
+            process.environment(),
+            process.settings(),
+            log,
+            engine,
+            cluster,
+            new RegionIndex(),
+            new TimestampSource(cluster));
+
+    var router = new RequestRouter(host, process.address());
+    var admission = new WriteAdmission(host);
+    var applier = new RowApplier(host);
+    readHandler = new ReadHandler(host, router);
+    writeHandler = new WriteHandler(host, router, admission, applier);
+    updateHandler = new UpdateHandler(host, router, admission, applier);
+
+    var commitQueue = new CommitQueue(host, committer);
+    var jobCommitter = new JobCommitter(host, commitQueue);
+    flusher = new Flusher(host, jobCommitter);
+    compactor = new Compactor(host, jobCommitter);
+    splitter = new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue);
+    opener = new RegionOpener(host, commitQueue, new LogReplayer(host, logService));
+    releaser = new RegionReleaser(host, flusher, commitQueue);
+
+    new MaintenanceScheduler(host, flusher, compactor, splitter).runChecks();
+  }
+
+  /** Applies the accepted rows in order. Those that need no file read form one log entry. */
+  public CompletableFuture<WriteResponse> write(WriteRequest request) {
+    return Futures.invoke(() -> writeHandler.write(request));
+  }
+
+  public CompletableFuture<UpdateResponse> update(UpdateRequest request) {
+    return updateHandler.update(request);
+  }
+
+  public CompletableFuture<GetResponse> get(GetRequest request) {
+    return readHandler.get(request);
+  }
+
+  public CompletableFuture<ScanResponse> scan(ScanRequest request) {
+    return readHandler.scan(request);
+  }
+
+  /**
+   * Opens the regions of {@code records}, whose tables the {@link ClusterView} knows. Fails with
+   * {@code UNAVAILABLE} if one of them turns out not to belong to this host.
+   */
+  public CompletableFuture<Void> openRegions(List<RegionRecord> records) {
+    return opener.openRegions(records).thenRun(() -> records.forEach(this::checkIsHosted));
+  }
+
+  /** Flushes a region and commits {@code targetServerId} as its owner. */
+  public CompletableFuture<Void> releaseRegion(long regionId, long targetServerId) {
+    return runTransition(
+        () -> host.regions().findById(regionId),
+        "regionId=" + regionId,
+        region ->
+            targetServerId == host.getServerId()
+                ? Futures.completedVoid()
+                : releaser.releaseRegion(region, targetServerId));
+  }
+
+  /** Makes {@code key} the start of a region. */
+  public CompletableFuture<Void> splitAtKey(long tableId, ByteString key) {
+    byte[] keyBytes = key.toByteArray();
+    return runTransition(
+        () -> host.regions().getRanges(tableId).find(keyBytes, 0, keyBytes.length),
+        "key=" + ByteText.format(keyBytes),
+        region ->
+            region.getRange().start().equals(key)
+                ? Futures.completedVoid()
+                : splitter.splitAtKey(region, key));
+  }
+
+  /** Flushes this host's regions of a table, one by one, and compacts them if so asked. */
+  public CompletableFuture<Void> maintainTable(long tableId, boolean isCompaction) {
+    var executor = new SerialExecutor(host.environment().getEventLoop());
+    var jobs = new ArrayList<CompletableFuture<Void>>();
+    for (Region region : host.regions().getRanges(tableId).getValues()) {
+      jobs.add(
+          executor.submit(
+              () ->
+                  region
+                      .getLastTransition()
+                      .awaitEnd()
+                      .thenCompose(_ -> flusher.flushRegion(region))));
+      if (isCompaction) {
+        jobs.add(executor.submit(() -> compactor.compactAllFiles(region)));
+      }
+    }
+    return Futures.awaitAll(jobs);
+  }
+
+  /** Closes the regions of the tables that the {@link ClusterView} no longer knows. */
+  public void closeDroppedTables() {
+    host.regions().listTableIds().stream()
+        .filter(tableId -> host.cluster().findSchema(tableId) == null)
+        .flatMap(tableId -> host.regions().listOverlapping(tableId, KeyRange.ALL).stream())
+        .forEach(host.regions()::remove);
+  }
+
+  public List<RegionReport> reportRegions() {
+    return host.regions().listAll().stream()
+        .filter(Region::isOwned)
+        .map(Region::createReport)
+        .toList();
+  }
+
+  /** Closes the log, which stops the host. */
+  public void close() {
+    host.log().close();
+  }
+
+  /**
+   * Starts {@code transition} on the region that {@code findRegion} returns, once it is in no
+   * other.
+   */
+  private CompletableFuture<Void> runTransition(
+      Supplier<@Nullable Region> findRegion,
+      String description,
+      Function<Region, CompletableFuture<Void>> transition) {
+    Region region = findRegion.get();
+    if (region != null && region.getLastTransition().isRunning()) {
+      return region
+          .getLastTransition()
+          .awaitEnd()
+          .thenComposeAsync(
+              _ -> runTransition(findRegion, description, transition),
+              host.environment().getEventLoop());
+    }
+    return region != null && region.isServing() && host.isRunning()
+        ? transition.apply(region)
+        : Futures.fail(ErrorCode.UNAVAILABLE, "this server does not serve " + description);
+  }
+
+  private void checkIsHosted(RegionRecord record) {
+    List<Region> hosted = host.regions().listOverlapping(record.getTableId(), KeyRange.of(record));
+    if (hosted.isEmpty() || !hosted.stream().allMatch(Region::isOwned)) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "regionId=" + record.getRegionId() + " does not belong to this server");
+    }
+  }
+}

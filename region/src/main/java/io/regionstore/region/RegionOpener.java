@@ -1,0 +1,113 @@
+package io.regionstore.region;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RegionState;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens regions that the metadata gives to this host. A region serves only after this host has won
+ * a commit that makes the last redo point its own, which a delayed request to open it loses.
+ */
+final class RegionOpener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RegionOpener.class);
+
+  private final HostContext host;
+  private final CommitQueue commitQueue;
+  private final LogReplayer replayer;
+
+  RegionOpener(HostContext host, CommitQueue commitQueue, LogReplayer replayer) {
+    this.host = host;
+    this.commitQueue = commitQueue;
+    this.replayer = replayer;
+  }
+
+  /** Completes when each region serves, or has turned out to belong to another server. */
+  CompletableFuture<Void> openRegions(List<RegionRecord> records) {
+    var job = new Job();
+    var completions = new ArrayList<CompletableFuture<Void>>();
+    var claims = new ArrayList<CompletableFuture<Optional<Region>>>();
+    for (RegionRecord record : records) {
+      List<Region> hosted =
+          host.regions().listOverlapping(record.getTableId(), KeyRange.of(record));
+      if (!hosted.isEmpty()) {
+        hosted.forEach(region -> completions.add(region.getLastTransition().awaitEnd()));
+      } else if (record.getOwnerId() == host.getServerId()) {
+        var region = new Region(host.engine(), record);
+        region.beginTransition(RegionState.OPENING, job);
+        host.regions().add(region);
+        claims.add(claimRegion(region));
+      }
+    }
+    completions.add(
+        job.endWith(
+            Futures.collectAll(claims)
+                .thenCompose(
+                    claimed ->
+                        recoverRegions(claimed.stream().flatMap(Optional::stream).toList()))));
+    return Futures.awaitAll(completions);
+  }
+
+  private CompletableFuture<Optional<Region>> claimRegion(Region region) {
+    if (RecordTransitions.isOpenedByOwner(region.getRecord())) {
+      return verifyRequestIsStale(region);
+    }
+    RegionRecord opened = RecordTransitions.open(region.getRecord(), host.log().getLastLsn());
+    return commitQueue
+        .commit(List.of(region), List.of(opened))
+        .thenCompose(
+            outcome ->
+                switch (outcome) {
+                  case CommitQueue.Committed(var records) -> {
+                    region.setRecord(records.getFirst());
+                    host.environment().reachFailpoint(Failpoint.OPEN_COMMITTED);
+                    yield completedFuture(Optional.of(region));
+                  }
+                  case CommitQueue.Superseded _ -> claimRegion(region);
+                  case CommitQueue.Lost _ -> discardRegion(region);
+                });
+  }
+
+  /**
+   * This host opened the region once and no longer has it, so the request should be older than a
+   * move. If the record is current instead, only a fence lets anyone replay this host's log.
+   */
+  private CompletableFuture<Optional<Region>> verifyRequestIsStale(Region region) {
+    return commitQueue
+        .commit(List.of(region), List.of(RecordTransitions.raiseEpoch(region.getRecord())))
+        .thenCompose(
+            outcome -> {
+              if (!(outcome instanceof CommitQueue.Lost)) {
+                LOGGER.warn("Leaving the cluster: {} is assigned here but was given up", region);
+                host.log().close();
+              }
+              return discardRegion(region);
+            });
+  }
+
+  private CompletableFuture<Optional<Region>> discardRegion(Region region) {
+    host.regions().remove(region);
+    return completedFuture(Optional.empty());
+  }
+
+  private CompletableFuture<Void> recoverRegions(List<Region> regions) {
+    return replayer
+        .replayLogs(regions)
+        .thenRun(
+            () -> {
+              if (!regions.isEmpty()) {
+                host.environment().reachFailpoint(Failpoint.OPEN_REPLAYED);
+              }
+              regions.forEach(Region::goOnline);
+            });
+  }
+}

@@ -1,0 +1,51 @@
+package io.regionstore.region;
+
+import io.regionstore.runtime.Setting;
+import java.util.List;
+
+/** The settings of every process that hosts regions. */
+public final class RegionSettings {
+  public static final Setting<Long> MEMTABLE_MEMORY =
+      Setting.ofSize(
+          "region.memtable-memory",
+          "512MiB",
+          "The heap for all memtables of a server. The largest are flushed above two thirds of it,"
+              + " and writes are refused above it.");
+  public static final Setting<Long> FLUSH_SIZE =
+      Setting.ofSize("region.flush-size", "64MiB", "A region's memtable is flushed at this size.");
+  public static final Setting<Long> LOG_MAX_SIZE =
+      Setting.ofSize(
+          "region.log-max-size",
+          "256MiB",
+          "The log size above which a server flushes the regions with the oldest entries. It bounds"
+              + " the replay after a crash. Writes are refused at four times this size.");
+  public static final Setting<Integer> MAX_FILE_COUNT =
+      Setting.ofCount(
+          "region.max-file-count",
+          "200",
+          "A region with more files refuses writes until compaction has caught up.");
+  public static final Setting<Integer> MAX_CONCURRENT_FLUSHES =
+      Setting.ofCount(
+          "region.max-concurrent-flushes", "4", "The flushes that a server runs at once.");
+  public static final Setting<Integer> MAX_CONCURRENT_COMPACTIONS =
+      Setting.ofCount(
+          "region.max-concurrent-compactions", "2", "The compactions that a server runs at once.");
+  public static final Setting<Boolean> AUTOMATIC_COMPACTION =
+      Setting.ofBoolean(
+          "region.automatic-compaction",
+          "true",
+          "Whether files and references are rewritten in the background. If false, only `table"
+              + " compact` rewrites them.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          MEMTABLE_MEMORY,
+          FLUSH_SIZE,
+          LOG_MAX_SIZE,
+          MAX_FILE_COUNT,
+          MAX_CONCURRENT_FLUSHES,
+          MAX_CONCURRENT_COMPACTIONS,
+          AUTOMATIC_COMPACTION);
+
+  private RegionSettings() {}
+}

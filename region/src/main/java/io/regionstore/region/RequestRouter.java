@@ -1,0 +1,151 @@
+package io.regionstore.region;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.RegionLocation;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.ReadContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the region that serves a key now, or the reason why there is none. */
+final class RequestRouter {
+  /** How often a request starts again because a file that it needs has been deleted. */
+  private static final int MAX_FAILED_LOADS = 3;
+
+  private final HostContext host;
+  private final String ownAddress;
+
+  RequestRouter(HostContext host, Address ownAddress) {
+    this.host = host;
+    this.ownAddress = ownAddress.toString();
+  }
+
+  /** Returns the routes of a request. They are valid until the event loop runs another task. */
+  Routes getRoutes(long tableId, int schemaVersion) {
+    TableSchema schema = host.cluster().findSchema(tableId);
+    if (schema == null || schema.getVersion() > schemaVersion) {
+      return new Routes(
+          tableId,
+          Refusals.create(Refusal.Reason.STALE_SCHEMA, "the table was altered or dropped"));
+    }
+    return schema.getVersion() < schemaVersion || !host.isRunning()
+        ? new Routes(tableId, Refusals.OFFLINE)
+        : new Routes(schema);
+  }
+
+  /**
+   * Runs {@code attempt} until it no longer misses a block. Each attempt routes its keys again, so
+   * it sees any split, move or compaction that happened during the load.
+   */
+  <T> CompletableFuture<T> runWithBlocks(Function<ReadContext, CompletableFuture<T>> attempt) {
+    return runAttempt(attempt, host.engine().createReadContext(), 0);
+  }
+
+  private <T> CompletableFuture<T> runAttempt(
+      Function<ReadContext, CompletableFuture<T>> attempt,
+      ReadContext context,
+      int failedLoadCount) {
+    try {
+      return attempt.apply(context);
+    } catch (BlockMissException miss) {
+      return miss.awaitBlocks()
+          .handle((_, failure) -> Optional.ofNullable(failure))
+          .thenCompose(
+              failure -> {
+                if (failure.isEmpty()) {
+                  return runAttempt(attempt, context, failedLoadCount);
+                }
+                // A compaction may have replaced the file, and the collector deleted it.
+                return StoreException.getCode(failure.get()) == ErrorCode.NOT_FOUND
+                        && failedLoadCount < MAX_FAILED_LOADS
+                    ? runAttempt(attempt, host.engine().createReadContext(), failedLoadCount + 1)
+                    : failedFuture(describeFailedLoad(Futures.unwrap(failure.get())));
+              });
+    } catch (RuntimeException exception) {
+      return failedFuture(exception);
+    }
+  }
+
+  /** Other rows of the request may have been applied, so the code must not promise otherwise. */
+  private static StoreException describeFailedLoad(Throwable failure) {
+    boolean isCorrupted = StoreException.getCode(failure) == ErrorCode.CORRUPTED;
+    return new StoreException(
+        isCorrupted ? ErrorCode.CORRUPTED : ErrorCode.OUTCOME_UNKNOWN,
+        "cannot read a store file: " + failure.getMessage(),
+        failure);
+  }
+
+  /** The serving regions of one table. */
+  final class Routes {
+    private final long tableId;
+    private final TableSchema schema;
+    private final @Nullable Refusal tableRefusal;
+    private final RangeIndex<Region> ranges;
+
+    private Routes(TableSchema schema) {
+      this.tableId = schema.getTableId();
+      this.schema = schema;
+      this.tableRefusal = null;
+      this.ranges = host.regions().getRanges(tableId);
+    }
+
+    private Routes(long tableId, Refusal tableRefusal) {
+      this.tableId = tableId;
+      this.schema = TableSchema.getDefaultInstance();
+      this.tableRefusal = tableRefusal;
+      this.ranges = new RangeIndex<>(List.of(), Region::getRange);
+    }
+
+    /** Returns the table's schema. It is meaningful only once a region has been found. */
+    TableSchema getSchema() {
+      return schema;
+    }
+
+    @Nullable Region findServingRegion(byte[] array, int keyOffset, int keyLength) {
+      return filterServing(ranges.find(array, keyOffset, keyLength));
+    }
+
+    /** With {@code isReverse}, finds the region of the keys just below {@code key}. */
+    @Nullable Region findServingRegion(byte[] key, boolean isReverse) {
+      return filterServing(findRegion(key, isReverse));
+    }
+
+    /** Explains why no region serves {@code key}. */
+    Refusal createRefusal(byte[] key, boolean isReverse) {
+      if (tableRefusal != null) {
+        return tableRefusal;
+      }
+      Region region = findRegion(key, isReverse);
+      if (region != null && region.isOwned()) {
+        return Refusals.OFFLINE;
+      }
+      RegionLocation location =
+          host.cluster().findLocation(tableId, ByteString.copyFrom(key), isReverse);
+      if (location != null && location.getAddress().equals(ownAddress) && region == null) {
+        // The region is about to open here, or the map is about to show that it has left.
+        return Refusals.OFFLINE;
+      }
+      Refusal.Builder refusal = Refusal.newBuilder().setReason(Refusal.Reason.NOT_SERVING);
+      return location == null ? refusal.build() : refusal.setLocation(location).build();
+    }
+
+    private @Nullable Region findRegion(byte[] key, boolean isReverse) {
+      return isReverse ? ranges.findBelow(key) : ranges.find(key, 0, key.length);
+    }
+
+    private static @Nullable Region filterServing(@Nullable Region region) {
+      return region != null && region.isServing() ? region : null;
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.regionstore.region;
+
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.ReadContext;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Turns row entries into one log entry, and applies each to its memtable as it goes. A batch begins
+ * and ends within one task of the event loop, so memtable order is log order.
+ */
+final class RowApplier {
+  private static final int RETAINED_BUFFER_BYTES = 1 << 20;
+
+  private final HostContext host;
+  private final MutationResolver resolver;
+  private final RowEntryCursor resolvedEntry = new RowEntryCursor();
+  private ByteWriter logEntry = new ByteWriter(0);
+
+  RowApplier(HostContext host) {
+    this.host = host;
+    this.resolver = new MutationResolver(host);
+  }
+
+  void beginBatch(long tableId) {
+    LogEntry.begin(logEntry, tableId);
+  }
+
+  /**
+   * Applies the current entry of {@code entry}, unless it is a duplicate. If this method throws
+   * {@link BlockMissException} or {@code INVALID_ARGUMENT}, nothing has changed.
+   */
+  void applyEntry(Region region, TableSchema schema, RowEntryCursor entry, ReadContext context) {
+    long lsn = host.log().getLastLsn() + 1;
+    int entryOffset = logEntry.getLength();
+    boolean isApplied = false;
+    try {
+      resolver.writeResolvedEntry(entry, region, schema, context, logEntry);
+      resolvedEntry.reset(logEntry.getArray(), entryOffset, logEntry.getLength() - entryOffset);
+      isApplied =
+          resolvedEntry.advance()
+              && region.getStore().applyOnce(resolvedEntry, lsn, schema, context);
+    } finally {
+      if (isApplied) {
+        region.recordWrite(lsn);
+      } else {
+        logEntry.truncate(entryOffset);
+      }
+    }
+  }
+
+  /** Logs what the batch has applied. It must follow every {@link #beginBatch}, come what may. */
+  void endBatch() {
+    if (logEntry.getLength() > LogEntry.HEADER_BYTES) {
+      LogEntry.finish(logEntry, host.timestamps().getLastTimestampMicros());
+      host.log().append(logEntry.getArray(), 0, logEntry.getLength());
+    }
+    if (logEntry.getArray().length > RETAINED_BUFFER_BYTES) {
+      logEntry = new ByteWriter(0);
+    }
+  }
+
+  /**
+   * Returns {@code response} once all that has been applied, duplicates' originals too, is durable.
+   */
+  <T> CompletableFuture<T> respondWhenDurable(T response) {
+    return host.log()
+        .awaitDurable(host.log().getLastLsn())
+        .handle(
+            (_, failure) -> {
+              if (failure != null) {
+                throw new StoreException(
+                    ErrorCode.OUTCOME_UNKNOWN, "the server was fenced during the write");
+              }
+              return response;
+            });
+  }
+}

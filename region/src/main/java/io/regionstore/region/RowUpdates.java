@@ -1,0 +1,160 @@
+package io.regionstore.region;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.CheckAndMutate;
+import io.regionstore.protocol.ColumnSelector;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.ModifyRule;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.UpdateRequest;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Computes what a conditional or read-modify-write operation writes and returns. */
+final class RowUpdates {
+  private static final Comparator<ColumnSelector> COLUMN_ORDER =
+      Comparator.comparingInt(ColumnSelector::getFamilyId)
+          .thenComparing(ColumnSelector::getQualifier, KeyRange.KEY_ORDER);
+
+  /** The packed mutations to apply, and the result as {@link UpdateResponse} defines it. */
+  record Effect(ByteWriter mutations, byte[] result) {}
+
+  private record Cell(long timestampMicros, byte[] value) {}
+
+  private RowUpdates() {}
+
+  /** Evaluates {@code request} on the row whose packed cells {@code readRow} returns. */
+  static Effect evaluate(
+      UpdateRequest request,
+      Function<CellSelection, byte[]> readRow,
+      LongSupplier assignTimestampMicros) {
+    return switch (request.getUpdateCase()) {
+      case CHECK_AND_MUTATE -> checkAndMutate(request.getCheckAndMutate(), readRow);
+      case READ_MODIFY_WRITE ->
+          readModifyWrite(
+              request.getReadModifyWrite().getRulesList(), readRow, assignTimestampMicros);
+      case UPDATE_NOT_SET ->
+          throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the update has no operation");
+    };
+  }
+
+  private static Effect checkAndMutate(
+      CheckAndMutate check, Function<CellSelection, byte[]> readRow) {
+    MutationCursor cells =
+        openCells(readRow.apply(check.getSelection().toBuilder().clearIsKeysOnly().build()));
+    boolean isMatched = false;
+    while (!isMatched && cells.advance()) {
+      isMatched =
+          !check.hasExpectedValue()
+              || check
+                  .getExpectedValue()
+                  .equals(
+                      UnsafeByteOperations.unsafeWrap(
+                          cells.getArray(), cells.getValueOffset(), cells.getValueLength()));
+    }
+    byte[] chosen =
+        (isMatched ? check.getMutationsIfTrue() : check.getMutationsIfFalse()).toByteArray();
+    var mutations = new ByteWriter(chosen.length);
+    mutations.writeBytes(chosen, 0, chosen.length);
+    return new Effect(mutations, new byte[] {(byte) (isMatched ? 1 : 0)});
+  }
+
+  private static Effect readModifyWrite(
+      List<ModifyRule> rules,
+      Function<CellSelection, byte[]> readRow,
+      LongSupplier assignTimestampMicros) {
+    if (rules.isEmpty()) {
+      throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the read-modify-write has no rule");
+    }
+    CellSelection.Builder selection = CellSelection.newBuilder().setMaxVersions(1);
+    rules.forEach(
+        rule -> selection.addColumns(selectColumn(rule.getFamilyId(), rule.getQualifier())));
+    var newestCells = new TreeMap<ColumnSelector, Cell>(COLUMN_ORDER);
+    for (MutationCursor cells = openCells(readRow.apply(selection.build())); cells.advance(); ) {
+      newestCells.put(
+          selectColumn(cells.getFamilyId(), ByteString.copyFrom(cells.copyQualifier())),
+          new Cell(cells.getTimestampMicros(), cells.copyValue()));
+    }
+    long timestampMicros = assignTimestampMicros.getAsLong();
+    for (ModifyRule rule : rules) {
+      newestCells.compute(
+          selectColumn(rule.getFamilyId(), rule.getQualifier()),
+          (column, cell) ->
+              cell == null
+                  ? new Cell(timestampMicros, applyRule(rule, null))
+                  : new Cell(
+                      Math.max(timestampMicros, cell.timestampMicros),
+                      applyRule(rule, cell.value)));
+    }
+    var mutations = new ByteWriter(64);
+    newestCells.forEach(
+        (column, cell) ->
+            PackedMutations.writeSetCell(
+                mutations,
+                column.getFamilyId(),
+                column.getQualifier().toByteArray(),
+                cell.timestampMicros,
+                cell.value));
+    return new Effect(mutations, mutations.toByteArray());
+  }
+
+  private static byte[] applyRule(ModifyRule rule, byte @Nullable [] oldValue) {
+    return switch (rule.getRuleCase()) {
+      case APPEND_VALUE -> append(oldValue == null ? new byte[0] : oldValue, rule.getAppendValue());
+      case INCREMENT_AMOUNT ->
+          increment(oldValue == null ? new byte[Long.BYTES] : oldValue, rule.getIncrementAmount());
+      case RULE_NOT_SET ->
+          throw new StoreException(
+              ErrorCode.INVALID_ARGUMENT, "a rule is neither an append nor an increment");
+    };
+  }
+
+  private static byte[] append(byte[] oldValue, ByteString suffix) {
+    Limits.checkLength(
+        "appended value", (long) oldValue.length + suffix.size(), Limits.MAX_VALUE_BYTES);
+    return ByteBuffer.allocate(oldValue.length + suffix.size())
+        .put(oldValue)
+        .put(suffix.asReadOnlyByteBuffer())
+        .array();
+  }
+
+  private static byte[] increment(byte[] oldValue, long amount) {
+    if (oldValue.length != Long.BYTES) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "cannot increment a value of %d bytes: a counter is an 8-byte big-endian integer"
+              .formatted(oldValue.length));
+    }
+    long counter = ByteBuffer.wrap(oldValue).getLong();
+    try {
+      return ByteBuffer.allocate(Long.BYTES).putLong(Math.addExact(counter, amount)).array();
+    } catch (ArithmeticException exception) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "adding amount=%d to counter=%d overflows 64 bits".formatted(amount, counter),
+          exception);
+    }
+  }
+
+  private static ColumnSelector selectColumn(int familyId, ByteString qualifier) {
+    return ColumnSelector.newBuilder().setFamilyId(familyId).setQualifier(qualifier).build();
+  }
+
+  private static MutationCursor openCells(byte[] packedCells) {
+    var cells = new MutationCursor();
+    cells.reset(packedCells, 0, packedCells.length);
+    return cells;
+  }
+}

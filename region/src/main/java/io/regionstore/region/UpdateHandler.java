@@ -1,0 +1,108 @@
+package io.regionstore.region;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.UpdateRequest;
+import io.regionstore.protocol.UpdateResponse;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.ReadContext;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves conditional and read-modify-write operations.
+ *
+ * <p>The read and the write happen in one task of the event loop, and the read sees entries that
+ * are not durable yet, so updates of one hot row share group commits. Every update logs its result,
+ * even one whose condition fails: that entry is its read barrier, and stops a delayed copy of the
+ * request.
+ */
+final class UpdateHandler {
+  private final HostContext host;
+  private final RequestRouter router;
+  private final WriteAdmission admission;
+  private final RowApplier applier;
+
+  UpdateHandler(
+      HostContext host, RequestRouter router, WriteAdmission admission, RowApplier applier) {
+    this.host = host;
+    this.router = router;
+    this.admission = admission;
+    this.applier = applier;
+  }
+
+  CompletableFuture<UpdateResponse> update(UpdateRequest request) {
+    byte[] key = request.getKey().toByteArray();
+    return router.runWithBlocks(context -> attemptUpdate(request, key, context));
+  }
+
+  private CompletableFuture<UpdateResponse> attemptUpdate(
+      UpdateRequest request, byte[] key, ReadContext context) {
+    UpdateResponse.Builder response =
+        UpdateResponse.newBuilder().setClusterTimeMicros(host.cluster().getClusterTimeMicros());
+    RequestRouter.Routes routes =
+        router.getRoutes(request.getTableId(), request.getSchemaVersion());
+    Region region = routes.findServingRegion(key, false);
+    if (region == null) {
+      return completedFuture(response.setRefusal(routes.createRefusal(key, false)).build());
+    }
+    Refusal refusal = admission.checkHost();
+    if (refusal == null) {
+      refusal =
+          admission.checkRegion(region, request.getClientId(), request.getOperationTimeNanos());
+    }
+    if (refusal != null) {
+      return completedFuture(response.setRefusal(refusal).build());
+    }
+    try {
+      byte[] result =
+          region
+              .getStore()
+              .findReceipt(key, request.getClientId(), request.getOperationTimeNanos(), context);
+      if (result == null) {
+        result = applyUpdate(request, key, region, routes.getSchema(), context);
+      }
+      return applier.respondWhenDurable(
+          response.setResult(UnsafeByteOperations.unsafeWrap(result)).build());
+    } catch (StoreException exception) {
+      // The error may depend on the row's content, so it is answered like a read.
+      UpdateResponse invalid = response.setRefusal(Refusals.createInvalid(exception)).build();
+      return Futures.awaitEnd(host.log().awaitReadBarrier())
+          .thenCompose(_ -> applier.respondWhenDurable(invalid));
+    }
+  }
+
+  private byte[] applyUpdate(
+      UpdateRequest request, byte[] key, Region region, TableSchema schema, ReadContext context) {
+    long nowMicros = host.cluster().getClusterTimeMicros();
+    RowUpdates.Effect effect =
+        RowUpdates.evaluate(
+            request,
+            selection -> region.getStore().readRow(key, selection, schema, nowMicros, context),
+            host.timestamps()::assignTimestampMicros);
+    var encoded =
+        new ByteWriter(key.length + effect.result().length + effect.mutations().getLength() + 32);
+    RowEntryCursor.writeEntry(
+        encoded,
+        key,
+        request.getClientId(),
+        request.getOperationTimeNanos(),
+        effect.result(),
+        effect.mutations());
+    var entry = new RowEntryCursor();
+    entry.reset(encoded.getArray(), 0, encoded.getLength());
+    entry.advance();
+    applier.beginBatch(request.getTableId());
+    try {
+      applier.applyEntry(region, schema, entry, context);
+    } finally {
+      applier.endBatch();
+    }
+    return effect.result();
+  }
+}

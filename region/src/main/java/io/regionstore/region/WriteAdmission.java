@@ -1,0 +1,52 @@
+package io.regionstore.region;
+
+import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.RowEntryCursor;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a region can take a write now, so that memory and replay time stay bounded. */
+final class WriteAdmission {
+  private static final long MAX_PENDING_LOG_BYTES = 64 << 20;
+  private static final int LOG_LIMIT_FACTOR = 4;
+
+  private final HostContext host;
+  private final long maxMemtableBytes;
+  private final long maxLogBytes;
+  private final int maxFileCount;
+
+  WriteAdmission(HostContext host) {
+    this.host = host;
+    maxMemtableBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
+    maxLogBytes = LOG_LIMIT_FACTOR * host.settings().get(RegionSettings.LOG_MAX_SIZE);
+    maxFileCount = host.settings().get(RegionSettings.MAX_FILE_COUNT);
+  }
+
+  /** Returns why the host takes no write now, or null. */
+  @Nullable Refusal checkHost() {
+    if (host.log().getPendingBytes() > MAX_PENDING_LOG_BYTES) {
+      return Refusals.createOverloaded("the file servers are not keeping up with the log");
+    }
+    if (host.engine().getMemtableBytes() > maxMemtableBytes) {
+      return Refusals.createOverloaded("the memtables exceed region.memtable-memory");
+    }
+    if (host.log().getRetainedBytes() > maxLogBytes) {
+      return Refusals.createOverloaded("flushes are not keeping up with region.log-max-size");
+    }
+    return null;
+  }
+
+  /** Returns why {@code region} does not take the given operation, or null. */
+  @Nullable Refusal checkRegion(Region region, long clientId, long operationTimeNanos) {
+    long discardedTimeNanos = region.getRecord().getDiscardedOperationTimeNanos();
+    if (operationTimeNanos <= discardedTimeNanos && clientId != RowEntryCursor.NO_CLIENT_ID) {
+      return Refusal.newBuilder()
+          .setReason(Refusal.Reason.STALE_OPERATION_ID)
+          .setDiscardedOperationTimeNanos(discardedTimeNanos)
+          .build();
+    }
+    if (region.getRecord().getFilesCount() > maxFileCount) {
+      return Refusals.createOverloaded("the region has more than region.max-file-count files");
+    }
+    return null;
+  }
+}

@@ -1,0 +1,121 @@
+package io.regionstore.region;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.protocol.WriteResponse;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.ReadContext;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Serves batches of unconditional row mutations. */
+final class WriteHandler {
+  private static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_MUTATION_BYTES;
+
+  private final HostContext host;
+  private final RequestRouter router;
+  private final WriteAdmission admission;
+  private final RowApplier applier;
+  private final RowEntryCursor entry = new RowEntryCursor();
+
+  WriteHandler(
+      HostContext host, RequestRouter router, WriteAdmission admission, RowApplier applier) {
+    this.host = host;
+    this.router = router;
+    this.admission = admission;
+    this.applier = applier;
+  }
+
+  CompletableFuture<WriteResponse> write(WriteRequest request) {
+    Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
+    // Counting also rejects a malformed request before any of its rows is applied.
+    var appliedRows = new BitSet(countEntries(request));
+    return router.runWithBlocks(
+        context -> {
+          applier.beginBatch(request.tableId());
+          Refusals refusals;
+          try {
+            refusals = applyRows(request, appliedRows, context);
+          } finally {
+            applier.endBatch();
+          }
+          WriteResponse response =
+              WriteResponse.newBuilder()
+                  .addAllRefusals(refusals.toList())
+                  .setClusterTimeMicros(host.cluster().getClusterTimeMicros())
+                  .build();
+          return appliedRows.isEmpty()
+              ? completedFuture(response)
+              : applier.respondWhenDurable(response);
+        });
+  }
+
+  private int countEntries(WriteRequest request) {
+    int entryCount = 0;
+    entry.reset(request.entries(), 0, request.length());
+    while (entry.advance()) {
+      entryCount++;
+    }
+    return entryCount;
+  }
+
+  /** Applies the rows that need no block load, then throws if some do. Each key keeps its order. */
+  private Refusals applyRows(WriteRequest request, BitSet appliedRows, ReadContext context) {
+    RequestRouter.Routes routes = router.getRoutes(request.tableId(), request.schemaVersion());
+    Refusal hostRefusal = admission.checkHost();
+    var refusals = new Refusals();
+    var loadsByKey = new HashMap<ByteBuffer, CompletableFuture<Void>>();
+    entry.reset(request.entries(), 0, request.length());
+    for (int index = 0; entry.advance(); index++) {
+      if (appliedRows.get(index) || (!loadsByKey.isEmpty() && loadsByKey.containsKey(wrapKey()))) {
+        continue;
+      }
+      try {
+        Refusal refusal = applyRow(routes, hostRefusal, context);
+        if (refusal == null) {
+          appliedRows.set(index);
+        } else {
+          refusals.add(index, refusal);
+        }
+      } catch (BlockMissException miss) {
+        loadsByKey.put(wrapKey(), miss.awaitBlocks());
+      } catch (StoreException exception) {
+        refusals.add(index, Refusals.createInvalid(exception));
+      }
+    }
+    if (!loadsByKey.isEmpty()) {
+      throw new BlockMissException(Futures.awaitAll(loadsByKey.values()));
+    }
+    return refusals;
+  }
+
+  private @Nullable Refusal applyRow(
+      RequestRouter.Routes routes, @Nullable Refusal hostRefusal, ReadContext context) {
+    Region region =
+        routes.findServingRegion(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+    if (region == null) {
+      return routes.createRefusal(entry.copyKey(), false);
+    }
+    Refusal refusal =
+        hostRefusal != null
+            ? hostRefusal
+            : admission.checkRegion(region, entry.getClientId(), entry.getOperationTimeNanos());
+    if (refusal == null) {
+      applier.applyEntry(region, routes.getSchema(), entry, context);
+    }
+    return refusal;
+  }
+
+  private ByteBuffer wrapKey() {
+    return ByteBuffer.wrap(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+  }
+}
