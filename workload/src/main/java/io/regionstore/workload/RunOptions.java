@@ -54,8 +54,8 @@ public class RunOptions {
       names = "--clients",
       paramLabel = "N",
       converter = CountConverter.class,
-      description = "Clients, each with one sending thread. Default: one per 3 cores, at most 6.")
-  int clientCount = Math.max(1, Math.min(6, Runtime.getRuntime().availableProcessors() / 3));
+      description = "Clients, each with one sending thread. Default: one per 2 cores, at most 8.")
+  int clientCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
 
   @Option(
       names = "--server-pids",
