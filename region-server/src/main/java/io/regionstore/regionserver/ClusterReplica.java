@@ -1,0 +1,88 @@
+package io.regionstore.regionserver;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ClusterInfo;
+import io.regionstore.protocol.ClusterMapUpdate;
+import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.LocateResponse;
+import io.regionstore.protocol.RegionLocation;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.region.ClusterMap;
+import io.regionstore.region.ClusterView;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A region server's copy of the cluster map and the cluster time, which heartbeats keep current. It
+ * only moves forward, so a table that leaves it has been dropped.
+ */
+final class ClusterReplica implements ClusterView {
+  private final Environment environment;
+  private final ClusterMap map = new ClusterMap();
+  private long newestTerm;
+  private long mapTerm;
+
+  /** Cluster time minus monotonic time. It has no value before the first heartbeat. */
+  private long clusterTimeOffsetMicros;
+
+  ClusterReplica(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Applies a heartbeat, or throws {@code FENCED} if its master has been succeeded. */
+  void applyHeartbeat(HeartbeatRequest heartbeat) {
+    if (heartbeat.getMasterTerm() < newestTerm) {
+      throw new StoreException(
+          ErrorCode.FENCED,
+          "masterTerm=%d is older than term %d".formatted(heartbeat.getMasterTerm(), newestTerm));
+    }
+    newestTerm = heartbeat.getMasterTerm();
+    clusterTimeOffsetMicros = heartbeat.getClusterTimeMicros() - getMonotonicMicros();
+    if (heartbeat.hasMapUpdate() && isApplicable(heartbeat.getMapUpdate())) {
+      map.applyUpdate(heartbeat.getMapUpdate());
+      mapTerm = newestTerm;
+    }
+  }
+
+  private boolean isApplicable(ClusterMapUpdate update) {
+    return update.getIsSnapshot()
+        ? mapTerm < newestTerm || update.getVersion() > map.getVersion()
+        : mapTerm == newestTerm && update.getBaseVersion() == map.getVersion();
+  }
+
+  /** Returns the map's version, or 0 if it does not come from the newest master. */
+  long getMapVersion() {
+    return mapTerm == newestTerm ? map.getVersion() : 0;
+  }
+
+  ClusterInfo getClusterInfo() {
+    return map.getClusterInfo();
+  }
+
+  Optional<LocateResponse> locate(LocateRequest request) {
+    return map.locate(request, getClusterTimeMicros());
+  }
+
+  @Override
+  public @Nullable TableSchema findSchema(long tableId) {
+    return map.findSchema(tableId);
+  }
+
+  @Override
+  public @Nullable RegionLocation findLocation(long tableId, ByteString key, boolean isReverse) {
+    return map.findLocation(tableId, key, isReverse);
+  }
+
+  @Override
+  public long getClusterTimeMicros() {
+    return getMonotonicMicros() + clusterTimeOffsetMicros;
+  }
+
+  private long getMonotonicMicros() {
+    return environment.getEventLoop().getMonotonicNanos() / 1_000;
+  }
+}

@@ -1,0 +1,244 @@
+package io.regionstore.regionserver;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.log.LogService;
+import io.regionstore.log.ReplicatedLogService;
+import io.regionstore.log.WriteAheadLog;
+import io.regionstore.protocol.ClusterInfo;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.HeartbeatResponse;
+import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.LocateResponse;
+import io.regionstore.protocol.OpenRegionsRequest;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RegisterRequest;
+import io.regionstore.region.RegionHost;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The region server role: a series of incarnations, each with its own id, log and regions. When the
+ * log of one is fenced, the server forgets its regions and registers as the next.
+ */
+public final class RegionServer implements Service {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RegionServer.class);
+  private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
+
+  /** An incarnation of this server. */
+  private sealed interface Membership {}
+
+  private record Unregistered() implements Membership {}
+
+  /** The master has assigned an id, whose log is being created. */
+  private record Joining(long serverId) implements Membership {}
+
+  private record Joined(WriteAheadLog log, RegionHost host) implements Membership {}
+
+  private final ProcessContext process;
+  private final FileServiceClient fileService;
+  private final LogService logService;
+  private final MasterConnection master;
+  private final ClusterReplica cluster;
+  private Membership membership = new Unregistered();
+  private boolean isRegistering;
+  private boolean isDraining;
+
+  public RegionServer(ProcessContext process) {
+    this.process = process;
+    fileService = new FileServiceClient(process);
+    logService = new ReplicatedLogService(process, fileService);
+    master = new MasterConnection(process);
+    cluster = new ClusterReplica(process.environment());
+  }
+
+  @Override
+  public CompletableFuture<Void> start() {
+    Transport transport = process.transport();
+    transport.serve(DataMethods.GET_CLUSTER_INFO, request -> completedFuture(describeCluster()));
+    transport.serve(DataMethods.LOCATE, this::locate);
+    serveOnHost(DataMethods.WRITE, RegionHost::write);
+    serveOnHost(DataMethods.UPDATE, RegionHost::update);
+    serveOnHost(DataMethods.GET, RegionHost::get);
+    serveOnHost(DataMethods.SCAN, RegionHost::scan);
+    transport.serve(ClusterMethods.HEARTBEAT, request -> completedFuture(answerHeartbeat(request)));
+    transport.serve(ClusterMethods.OPEN_REGIONS, request -> replyEmpty(openRegions(request)));
+    transport.serve(
+        ClusterMethods.RELEASE_REGION,
+        request ->
+            replyEmpty(
+                getIncarnation(request.getServerId())
+                    .host
+                    .releaseRegion(request.getRegionId(), request.getTargetServerId())));
+    serveOnHost(
+        ClusterMethods.SPLIT_AT_KEY,
+        (host, request) -> replyEmpty(host.splitAtKey(request.getTableId(), request.getKey())));
+    serveOnHost(
+        ClusterMethods.MAINTAIN_TABLE,
+        (host, request) ->
+            replyEmpty(host.maintainTable(request.getTableId(), request.getIsCompaction())));
+    joinCluster();
+    return Futures.completedVoid();
+  }
+
+  /** Asks the master, through the heartbeats, to move every region away, and waits for that. */
+  @Override
+  public CompletableFuture<Void> stop() {
+    isDraining = true;
+    return Futures.sleep(process.environment().getEventLoop(), DRAIN_CHECK_INTERVAL)
+        .thenCompose(
+            _ -> {
+              if (membership instanceof Joined joined) {
+                if (!joined.host.reportRegions().isEmpty()) {
+                  return stop();
+                }
+                joined.host.close();
+              }
+              fileService.close();
+              return Futures.completedVoid();
+            });
+  }
+
+  private void joinCluster() {
+    membership = new Unregistered();
+    if (!isDraining) {
+      Futures.logFailure(
+          Futures.retry(process.environment(), failure -> !isDraining, this::createIncarnation)
+              .thenAccept(this::startHost),
+          "Joining the cluster");
+    }
+  }
+
+  private CompletableFuture<WriteAheadLog> createIncarnation() {
+    membership = new Unregistered();
+    RegisterRequest request =
+        RegisterRequest.newBuilder()
+            .setName(process.name())
+            .setAddress(process.address().toString())
+            .build();
+    isRegistering = true;
+    return master
+        .call(ClusterMethods.REGISTER, request)
+        .whenComplete((response, failure) -> isRegistering = false)
+        .thenCompose(
+            response -> {
+              membership = new Joining(response.getServerId());
+              return logService.createLog(response.getServerId());
+            });
+  }
+
+  private void startHost(WriteAheadLog log) {
+    LOGGER.info("Joined the cluster as incarnation {}", log.getLogId());
+    membership =
+        new Joined(log, new RegionHost(process, log, logService, fileService, master, cluster));
+    Futures.logFailure(
+        log.awaitFenced()
+            .thenRun(
+                () -> {
+                  LOGGER.info("The log of incarnation {} is fenced or closed", log.getLogId());
+                  joinCluster();
+                }),
+        "Rejoining the cluster");
+  }
+
+  private HeartbeatResponse answerHeartbeat(HeartbeatRequest request) {
+    Joined incarnation = getIncarnation(request.getServerId());
+    cluster.applyHeartbeat(request);
+    master.observeMaster(
+        request.getMasterTerm(), request.getMapUpdate().getClusterInfo().getMasterAddress());
+    if (request.hasMapUpdate()) {
+      incarnation.host.closeDroppedTables();
+    }
+    return HeartbeatResponse.newBuilder()
+        .setMapVersion(cluster.getMapVersion())
+        .setWallClockMicros(process.environment().getWallClockMicros())
+        .setLogStallMillis(
+            Math.clamp(incarnation.log.getStallDuration().toMillis(), 0, Integer.MAX_VALUE))
+        .setIsDraining(isDraining)
+        .addAllRegions(
+            request.getIsReportRequested() ? incarnation.host.reportRegions() : List.of())
+        .build();
+  }
+
+  private CompletableFuture<Void> openRegions(OpenRegionsRequest request) {
+    RegionHost host = getIncarnation(request.getServerId()).host;
+    Map<Boolean, List<RegionRecord>> recordsBySchemaPresence =
+        request.getRecordsList().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    record -> cluster.findSchema(record.getTableId()) != null));
+    CompletableFuture<Void> opening =
+        host.openRegions(recordsBySchemaPresence.getOrDefault(true, List.of()));
+    return recordsBySchemaPresence.getOrDefault(false, List.of()).isEmpty()
+        ? opening
+        : opening.thenCompose(
+            _ ->
+                Futures.fail(
+                    ErrorCode.UNAVAILABLE, "no heartbeat has brought the table's schema yet"));
+  }
+
+  /** Only the master can say that a table does not exist. */
+  private CompletableFuture<LocateResponse> locate(LocateRequest request) {
+    return cluster
+        .locate(request)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> master.call(DataMethods.LOCATE, request));
+  }
+
+  private ClusterInfo describeCluster() {
+    return cluster.getClusterInfo().toBuilder().setMasterAddress(master.getMasterAddress()).build();
+  }
+
+  /**
+   * Returns the present incarnation if it is {@code serverId}, as {@link HeartbeatRequest} defines.
+   */
+  private Joined getIncarnation(long serverId) {
+    return switch (membership) {
+      case Joined joined when joined.log.getLogId() == serverId -> joined;
+      case Joining(long joiningId) when joiningId == serverId -> throw createJoiningException();
+      // A heartbeat can overtake the response to the registration.
+      case Unregistered _ when isRegistering -> throw createJoiningException();
+      default ->
+          throw new StoreException(
+              ErrorCode.NOT_FOUND, "this server is not incarnation " + serverId);
+    };
+  }
+
+  private <Q, R> void serveOnHost(
+      RpcMethod<Q, R> method, BiFunction<RegionHost, Q, CompletableFuture<R>> handler) {
+    process
+        .transport()
+        .serve(
+            method,
+            request ->
+                membership instanceof Joined joined
+                    ? handler.apply(joined.host, request)
+                    : failedFuture(createJoiningException()));
+  }
+
+  private StoreException createJoiningException() {
+    return new StoreException(ErrorCode.UNAVAILABLE, process.name() + " is joining the cluster");
+  }
+
+  private static CompletableFuture<Empty> replyEmpty(CompletableFuture<Void> operation) {
+    return operation.thenApply(_ -> Empty.getDefaultInstance());
+  }
+}
