@@ -83,7 +83,9 @@ final class HedgedCall<R> {
     }
     awaitedServers.remove(server);
     failedServers.add(server);
-    failureMessages.put(server, server + " (" + Failures.getMessage(failure) + ")");
+    String message = Failures.getMessage(failure);
+    failureMessages.put(
+        server, message.contains(server.toString()) ? message : server + ": " + message);
     unresponsiveServerListener.accept(server);
     if (!untriedServers.isEmpty()) {
       sendAttempt(untriedServers.remove());
@@ -91,7 +93,7 @@ final class HedgedCall<R> {
       result.completeExceptionally(
           new StoreException(
               ErrorCode.UNAVAILABLE,
-              "no server is available: tried " + String.join(", ", failureMessages.values())));
+              "no server is available: " + String.join("; ", failureMessages.values())));
     }
   }
 }

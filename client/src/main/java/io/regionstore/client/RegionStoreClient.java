@@ -8,7 +8,7 @@ import io.regionstore.runtime.Environment;
  * A connection to one cluster. Thread-safe: an application needs one.
  *
  * <pre>{@code
- * try (var client = RegionStoreClient.connect("localhost:7000")) {
+ * try (var client = RegionStoreClient.connect("127.0.0.1:7400")) {
  *   client.getAdmin().createTable(TableDefinition.create("vehicles").withFamily("status"));
  *   Table table = client.getTable("vehicles");
  *   table.put("van-7", "status", "driver", "Kim");
