@@ -21,7 +21,7 @@ import java.util.function.Function;
  * catalog can be sharded by bucket here.
  */
 final class Catalog {
-  /** Fails a read of a record that a later release wrote. */
+  /** The version of all records. A read of a record with another version fails. */
   static final int FORMAT_VERSION = 1;
 
   private static final String CLUSTER_ID_PATH = "/file-service/cluster-id";

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final int MAX_RECYCLED_PAGE_COUNT = (128 << 20) / Page.BYTES;
 
   private enum State {
     WRITABLE,
@@ -83,6 +84,14 @@ final class Replica {
 
   ReplicaName getName() {
     return file.getName();
+  }
+
+  /** Returns whether the disk file is worth keeping for another log segment. */
+  boolean isRecyclable() {
+    return isLogSegment
+        && extent != null
+        && !extent.isDamaged()
+        && extent.pageCount() <= MAX_RECYCLED_PAGE_COUNT;
   }
 
   /** Returns whether this incarnation created the replica for a log's writer. */

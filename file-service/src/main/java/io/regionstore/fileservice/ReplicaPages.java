@@ -24,6 +24,9 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
   private static final int SUMMARY_PAGE_INDEX = 0;
   private static final int FIRST_CONTENT_PAGE_INDEX = Extent.EMPTY.pageCount();
 
+  /** A scan ends after this many invalid pages in a row, such as the rest of a recycled file. */
+  private static final int MAX_INVALID_PAGE_RUN = 2048;
+
   /** Writes {@code chunks} after {@code extent}, syncs them, and returns the new extent. */
   Extent commit(Extent extent, List<byte[]> chunks) throws IOException {
     ByteBuffer buffer = disk.getTransferBuffer();
@@ -113,31 +116,35 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
   }
 
   /**
-   * Scans the whole file. An invalid page is a torn tail, unless a later page proves that it had
+   * Finds the valid prefix. An invalid page is a torn tail, unless a later page proves that it had
    * been synced. Corruption within the last commit is therefore taken for a torn tail, which is why
    * a restarted replica alone does not vouch for a length.
    */
   private Extent scanExtent() throws IOException {
-    Extent prefix = Extent.EMPTY;
-    Page lastPage = null;
+    Extent extent = Extent.EMPTY;
     int filePageCount = getFilePageCount();
-    for (int pageIndex = FIRST_CONTENT_PAGE_INDEX; pageIndex < filePageCount; ) {
-      ByteBuffer buffer = readPages(pageIndex, filePageCount - pageIndex);
+    int pageIndex = FIRST_CONTENT_PAGE_INDEX;
+    int endIndex = Math.min(filePageCount, pageIndex + MAX_INVALID_PAGE_RUN);
+    while (pageIndex < endIndex) {
+      ByteBuffer buffer = readPages(pageIndex, endIndex - pageIndex);
       int position = 0;
       do {
-        Page page = Page.decode(buffer, position, fileId, pageIndex);
-        if (page != null && pageIndex == prefix.pageCount() && page.offset() == prefix.length()) {
-          prefix = new Extent(page.getEndOffset(), pageIndex + 1, false);
-        } else if (page != null && page.syncedPageCount() > prefix.pageCount()) {
-          lastPage = page;
+        Page page = Page.decode(buffer, position, fileId, pageIndex++);
+        if (page != null) {
+          extent = extendExtent(extent, page);
+          endIndex = Math.min(filePageCount, pageIndex + MAX_INVALID_PAGE_RUN);
         }
-        pageIndex++;
         position += Page.BYTES;
       } while (position < buffer.limit());
     }
-    return lastPage == null
-        ? prefix
-        : new Extent(lastPage.getEndOffset(), lastPage.index() + 1, true);
+    return extent;
+  }
+
+  private static Extent extendExtent(Extent extent, Page page) {
+    boolean isNext = page.index() == extent.pageCount() && page.offset() == extent.length();
+    return isNext || page.syncedPageCount() > extent.pageCount()
+        ? new Extent(page.getEndOffset(), page.index() + 1, extent.isDamaged() || !isNext)
+        : extent;
   }
 
   private int findPageIndex(long offset, int lowestIndex, int highestIndex) throws IOException {

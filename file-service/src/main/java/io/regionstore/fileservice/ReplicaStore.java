@@ -176,7 +176,7 @@ final class ReplicaStore {
             .retire()
             .thenCompose(
                 _ ->
-                    replica.isLogSegment()
+                    replica.isRecyclable()
                         ? scheduler
                             .run(
                                 Priority.CLEANUP, () -> disk.renameFile(fileName, recycledFileName))

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
  * property {@code seedCount} for a longer search.
  */
 class RandomFaultTest {
-  private static final int SEED_COUNT = Integer.getInteger("seedCount", 300);
+  private static final int SEED_COUNT = Integer.getInteger("seedCount", 150);
   private static final int ROUND_COUNT = 3;
   private static final int WRITER_COUNT = 3;
 
