@@ -41,7 +41,9 @@ final class ClusterReplica implements ClusterView {
           "masterTerm=%d is older than term %d".formatted(heartbeat.getMasterTerm(), newestTerm));
     }
     newestTerm = heartbeat.getMasterTerm();
-    clusterTimeOffsetMicros = heartbeat.getClusterTimeMicros() - getMonotonicMicros();
+    if (heartbeat.getClusterTimeMicros() != 0) {
+      clusterTimeOffsetMicros = heartbeat.getClusterTimeMicros() - getMonotonicMicros();
+    }
     if (heartbeat.hasMapUpdate() && isApplicable(heartbeat.getMapUpdate())) {
       map.applyUpdate(heartbeat.getMapUpdate());
       mapTerm = newestTerm;

@@ -1,0 +1,169 @@
+package io.regionstore.master;
+
+import io.regionstore.fileservice.FileRepairer;
+import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.log.LogService;
+import io.regionstore.log.ReplicatedLogService;
+import io.regionstore.log.WriteAheadLog;
+import io.regionstore.protocol.ClusterInfo;
+import io.regionstore.protocol.ClusterStatus;
+import io.regionstore.protocol.CommitRequest;
+import io.regionstore.protocol.CommitResponse;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.LocateResponse;
+import io.regionstore.runtime.Failpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The components of one term, once it owns the metadata region and has loaded its rows. */
+final class ActiveMaster {
+  final MasterTerm term;
+  final MetadataRegion metadataRegion;
+  final ServerMonitor monitor;
+  final TableAdmin tableAdmin;
+  final RegionAdmin regionAdmin;
+  final StatusReporter statusReporter;
+  final ConsistencyChecker checker;
+  private final FileServiceClient fileService;
+  private final MetadataStore store;
+  private final MapPublisher publisher;
+  private final ClusterClock clock;
+
+  /** Starts every component. None acts on the metadata before all have subscribed to it. */
+  private ActiveMaster(
+      MasterTerm term,
+      FileServiceClient fileService,
+      LogService logService,
+      ClusterClock clock,
+      MetadataRegion metadataRegion,
+      MetadataStore store) {
+    this.term = term;
+    this.fileService = fileService;
+    this.clock = clock;
+    this.metadataRegion = metadataRegion;
+    this.store = store;
+    publisher = new MapPublisher(store.getState(), term.getContext().address());
+    monitor = new ServerMonitor(term, store, publisher, clock);
+    var reconciler = new Reconciler(term, store, monitor, logService);
+    var balancer = new Balancer(term, store.getState(), monitor);
+    var splitResolver = new SplitResolver(term, store);
+    var repairer = new FileRepairer(term.getContext(), fileService);
+    List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
+    regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer);
+    tableAdmin = new TableAdmin(store, monitor, regionAdmin);
+    statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
+    checker =
+        new ConsistencyChecker(
+            stores, reconciler, splitResolver, fileService, logService, repairer);
+
+    new GarbageCollector(term, store, fileService, logService).start();
+    monitor.start();
+    reconciler.start();
+    balancer.start();
+    splitResolver.start();
+    new OrphanSweeper(term, stores, fileService, logService).start();
+    repairer.start();
+    term.addCleanup(repairer::close);
+  }
+
+  /** Takes the metadata region over from the previous term, and starts to act on its rows. */
+  static CompletableFuture<ActiveMaster> activate(MasterTerm term) {
+    var fileService = new FileServiceClient(term.getContext());
+    term.addCleanup(fileService::close);
+    var logService = new ReplicatedLogService(term.getContext(), fileService);
+    var clock = new ClusterClock(term.getContext().environment());
+    return RootStorage.takeOver(term, logService)
+        .thenCombine(
+            createLog(term, logService),
+            (rootStore, log) -> {
+              new GarbageCollector(term, rootStore, fileService, logService).start();
+              return new MetadataRegion(term, log, logService, fileService, rootStore, clock);
+            })
+        .thenCompose(
+            region ->
+                region
+                    .openStore()
+                    .thenApply(
+                        store ->
+                            new ActiveMaster(term, fileService, logService, clock, region, store)));
+  }
+
+  CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    term.reachFailpoint(Failpoint.COMMIT_RECEIVED);
+    return store
+        .commit(request)
+        .thenApply(
+            response -> {
+              term.reachFailpoint(Failpoint.COMMIT_DURABLE);
+              return response;
+            });
+  }
+
+  CompletableFuture<Empty> probe() {
+    return store.read(Empty::getDefaultInstance);
+  }
+
+  CompletableFuture<LocateResponse> locate(LocateRequest request) {
+    return store.probe().thenApply(_ -> lookUpLocations(request));
+  }
+
+  ClusterInfo getClusterInfo() {
+    return publisher.getMap().getClusterInfo();
+  }
+
+  CompletableFuture<ClusterStatus> getClusterStatus() {
+    return statusReporter
+        .getClusterStatus()
+        .thenApply(
+            status ->
+                status
+                    .setLiveFileServerCount(fileService.getLiveFileServerCount())
+                    .setGarbageFileCount(checker.countGarbage())
+                    .build());
+  }
+
+  /** Returns the reason why another process may be a better master, if there is one. */
+  Optional<String> findImpairment() {
+    Duration timeout = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
+    if (metadataRegion.getLogStallDuration().compareTo(timeout) > 0
+        && !monitor.listAssignableServers().isEmpty()) {
+      return Optional.of("its log is stalled while other logs progress");
+    }
+    return monitor.areAllServersSilent()
+        ? Optional.of("it reaches no region server")
+        : Optional.empty();
+  }
+
+  private LocateResponse lookUpLocations(LocateRequest request) {
+    if (request.getTableName().equals(MetadataRegion.SCHEMA.getName())) {
+      return LocateResponse.newBuilder()
+          .setSchema(MetadataRegion.SCHEMA)
+          .addLocations(
+              MapPublisher.createLocation(
+                  metadataRegion.getRecord(), term.getContext().address().toString()))
+          .setClusterTimeMicros(clock.getTimeMicros())
+          .build();
+    }
+    return publisher
+        .getMap()
+        .locate(request, clock.getTimeMicros())
+        .orElseThrow(() -> MetadataState.createMissingTableError(request.getTableName()));
+  }
+
+  private static CompletableFuture<WriteAheadLog> createLog(
+      MasterTerm term, LogService logService) {
+    return term.bind(
+        logService
+            .createLog(term.getIncarnationId())
+            .thenApply(
+                log -> {
+                  term.addCleanup(log::close);
+                  term.runInBackground(
+                      log.awaitFenced().thenRun(() -> term.end("its log is fenced")), "the log");
+                  return log;
+                }));
+  }
+}

@@ -1,0 +1,242 @@
+package io.regionstore.master;
+
+import io.regionstore.fileservice.FileHealthReport;
+import io.regionstore.fileservice.FileRepairer;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileService.FileSummary;
+import io.regionstore.log.LogService;
+import io.regionstore.protocol.CheckReport;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RedoPoint;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.SplitInTransition;
+import io.regionstore.protocol.TableSchema;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Verifies the invariants on one snapshot of the metadata.
+ *
+ * <p>The file service is surveyed after the snapshot, by when a file may have been compacted away
+ * and collected. A file is therefore reported only if it is still mentioned after the survey: a
+ * lost mention never returns, so it was mentioned throughout.
+ */
+final class ConsistencyChecker {
+  private static final Duration MAX_SETTLING_TIME = Duration.ofSeconds(30);
+  private static final int MAX_REPORTED_VIOLATIONS = 1_000;
+
+  private final MetadataStore store;
+  private final List<MetadataState> states;
+  private final Reconciler reconciler;
+  private final SplitResolver splitResolver;
+  private final FileService fileService;
+  private final LogService logService;
+  private final FileRepairer repairer;
+
+  /** The first of {@code stores} is the metadata table, and the second is the root record. */
+  ConsistencyChecker(
+      List<MetadataStore> stores,
+      Reconciler reconciler,
+      SplitResolver splitResolver,
+      FileService fileService,
+      LogService logService,
+      FileRepairer repairer) {
+    this.store = stores.getFirst();
+    this.states = stores.stream().map(MetadataStore::getState).toList();
+    this.reconciler = reconciler;
+    this.splitResolver = splitResolver;
+    this.fileService = fileService;
+    this.logService = logService;
+    this.repairer = repairer;
+  }
+
+  CompletableFuture<CheckReport> checkCluster() {
+    return store
+        .read(this::checkSnapshot)
+        .thenCompose(
+            snapshot ->
+                surveyStorage()
+                    .thenCompose(survey -> store.read(() -> createReport(snapshot, survey))));
+  }
+
+  int countGarbage() {
+    return states.stream().mapToInt(MetadataState::getGarbageCount).sum();
+  }
+
+  /**
+   * Returns the violations that the rows of {@code state} show by themselves, without its indexes.
+   */
+  static List<String> findViolations(MetadataState state, List<TableSchema> schemas) {
+    var violations = new ArrayList<String>();
+    var regionsByTableId = new TreeMap<Long, List<RegionRecord>>();
+    Set<MetadataRow> garbageRows =
+        state.getRows().stream().filter(MetadataRows::isGarbage).collect(Collectors.toSet());
+    for (RegionRecord region : listRegions(state)) {
+      regionsByTableId.computeIfAbsent(region.getTableId(), id -> new ArrayList<>()).add(region);
+      for (FileReference file : region.getFilesList()) {
+        if (garbageRows.contains(MetadataRows.ofGarbageFile(file.getFileId()))) {
+          violations.add(
+              describe(
+                  "LIVE_FILES", region, "names fileId=" + file.getFileId() + ", which is garbage"));
+        }
+      }
+      for (RedoPoint redo : region.getRedoPointsList()) {
+        if (garbageRows.contains(MetadataRows.ofGarbageLog(redo.getLogId()))) {
+          violations.add(
+              describe(
+                  "LIVE_FILES", region, "names logId=" + redo.getLogId() + ", which is garbage"));
+        }
+        if (redo.getLogId() != region.getOwnerId() && !state.isBarred(redo.getLogId())) {
+          violations.add(
+              describe(
+                  "SINGLE_OWNER",
+                  region,
+                  "names logId=" + redo.getLogId() + " of another live server"));
+        }
+      }
+    }
+    for (TableSchema schema : schemas) {
+      List<RegionRecord> regions =
+          Objects.requireNonNullElse(
+              regionsByTableId.remove(schema.getTableId()), new ArrayList<>());
+      regions.sort(Comparator.comparing(RegionRecord::getStartKey, KeyRange.KEY_ORDER));
+      if (!CommitRules.isTiling(KeyRange.ALL, regions)) {
+        violations.add(
+            "TILING: the regions of table '" + schema.getName() + "' have a gap or an overlap");
+      }
+    }
+    regionsByTableId
+        .keySet()
+        .forEach(id -> violations.add("TILING: regions belong to the absent tableId=" + id));
+    return violations;
+  }
+
+  private Snapshot checkSnapshot() {
+    MetadataState state = store.getState();
+    var violations =
+        new ArrayList<>(
+            findViolations(state, state.getTables().stream().map(TableRecord::getSchema).toList()));
+    violations.addAll(findViolations(states.getLast(), List.of(MetadataRegion.SCHEMA)));
+    for (RegionRecord region : reconciler.listUnservedRegions(MAX_SETTLING_TIME)) {
+      violations.add(
+          describe(
+              "SINGLE_OWNER",
+              region,
+              "has had no serving owner for over " + MAX_SETTLING_TIME.toSeconds() + " s"));
+    }
+    return new Snapshot(
+        states.stream().flatMap(each -> listRegions(each).stream()).toList(), violations);
+  }
+
+  private CompletableFuture<Survey> surveyStorage() {
+    CompletableFuture<List<FileSummary>> files = fileService.listFiles();
+    // After the listing, so that the health report covers every file that was sealed in it.
+    CompletableFuture<FileHealthReport> health = files.thenCompose(_ -> repairer.checkHealth());
+    CompletableFuture<List<Long>> logIds = logService.listLogIds();
+    CompletableFuture<List<SplitInTransition>> splits = splitResolver.listSplits();
+    return CompletableFuture.allOf(health, logIds, splits)
+        .thenApply(
+            _ ->
+                new Survey(
+                    files.join(), health.join(), new HashSet<>(logIds.join()), splits.join()));
+  }
+
+  private CheckReport createReport(Snapshot snapshot, Survey survey) {
+    var violations = new ArrayList<>(snapshot.violations());
+    addStorageViolations(snapshot.regions(), survey, violations);
+    for (SplitInTransition split : survey.splits()) {
+      Duration age = splitResolver.getAge(split);
+      if (age.compareTo(MAX_SETTLING_TIME) > 0) {
+        violations.add(
+            "ATOMIC_SPLIT: the split of regionId=%d has been in transition for %d s"
+                .formatted(split.getParentId(), age.toSeconds()));
+      }
+    }
+    return CheckReport.newBuilder()
+        .addAllViolations(violations.stream().limit(MAX_REPORTED_VIOLATIONS).toList())
+        .setSplitsInTransition(survey.splits().size())
+        .setUnderReplicatedFiles(survey.health().underReplicatedFileCount())
+        .setGarbageFiles(countGarbage())
+        .build();
+  }
+
+  private void addStorageViolations(
+      List<RegionRecord> regions, Survey survey, List<String> violations) {
+    Set<Long> existingFileIds =
+        survey.files().stream().map(FileSummary::fileId).collect(Collectors.toSet());
+    var defectsByFileId = new HashMap<Long, String>();
+    for (FileHealthReport.UnavailableFile file : survey.health().unavailableFiles()) {
+      defectsByFileId.put(
+          file.fileId(), "has no intact replica; it needs one of " + file.neededServerNames());
+    }
+    // The segments of a live log come and go, and its writer still has their rows in memory.
+    var defectsByLogId = new HashMap<Long, String>();
+    for (FileSummary file : survey.files()) {
+      String defect = defectsByFileId.get(file.fileId());
+      if (defect != null
+          && file.kind() == FileKind.LOG_SEGMENT
+          && file.isSealed()
+          && isInAnyState(state -> state.isBarred(file.creatorId()))) {
+        defectsByLogId.put(
+            file.creatorId(), "has the segment fileId=" + file.fileId() + ", which " + defect);
+      }
+    }
+    for (RegionRecord region : regions) {
+      for (FileReference file : region.getFilesList()) {
+        long fileId = file.getFileId();
+        String defect =
+            existingFileIds.contains(fileId) ? defectsByFileId.get(fileId) : "does not exist";
+        if (defect != null && isInAnyState(state -> state.getMentions().isFileMentioned(fileId))) {
+          violations.add(
+              describe("LIVE_FILES", region, "names fileId=" + fileId + ", which " + defect));
+        }
+      }
+      for (RedoPoint redo : region.getRedoPointsList()) {
+        long logId = redo.getLogId();
+        String defect =
+            survey.logIds().contains(logId) ? defectsByLogId.get(logId) : "does not exist";
+        if (defect != null && isInAnyState(state -> state.getMentions().isLogMentioned(logId))) {
+          violations.add(
+              describe("LIVE_FILES", region, "names logId=" + logId + ", which " + defect));
+        }
+      }
+    }
+  }
+
+  private boolean isInAnyState(Predicate<MetadataState> condition) {
+    return states.stream().anyMatch(condition);
+  }
+
+  private static List<RegionRecord> listRegions(MetadataState state) {
+    return state.getRows().stream()
+        .filter(MetadataRow::hasRegion)
+        .map(MetadataRow::getRegion)
+        .toList();
+  }
+
+  private static String describe(String invariant, RegionRecord region, String finding) {
+    return "%s: regionId=%d of tableId=%d with range %s %s"
+        .formatted(
+            invariant, region.getRegionId(), region.getTableId(), KeyRange.of(region), finding);
+  }
+
+  private record Snapshot(List<RegionRecord> regions, List<String> violations) {}
+
+  private record Survey(
+      List<FileSummary> files,
+      FileHealthReport health,
+      Set<Long> logIds,
+      List<SplitInTransition> splits) {}
+}

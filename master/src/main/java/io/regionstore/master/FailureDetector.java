@@ -1,0 +1,120 @@
+package io.regionstore.master;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Decides from silence and log stalls which peers have failed. A wrong verdict costs time, never
+ * safety.
+ *
+ * <p>It measures time on its own clock, which advances by at most two intervals per {@link
+ * #detectFailures} call, so that a pause of this process is not counted against its peers.
+ */
+final class FailureDetector {
+  /** The factor on the timeout when all peers are silent, and for a peer that has not joined. */
+  private static final int MAX_TIMEOUT_FACTOR = 10;
+
+  private final long maxStepNanos;
+  private final long timeoutNanos;
+  private final Map<Long, Peer> peersById = new TreeMap<>();
+  private long lastCallNanos;
+  private long clockNanos;
+
+  /** A peer that has failed, and has been removed from the detector. */
+  record Verdict(long peerId, String reason) {}
+
+  FailureDetector(Duration interval, Duration timeout, long nowNanos) {
+    maxStepNanos = 2 * interval.toNanos();
+    timeoutNanos = timeout.toNanos();
+    lastCallNanos = nowNanos;
+  }
+
+  void addPeer(long peerId, boolean isJoined) {
+    peersById.put(peerId, new Peer(clockNanos, isJoined));
+  }
+
+  void removePeer(long peerId) {
+    peersById.remove(peerId);
+  }
+
+  void recordResponse(long peerId, Duration logStall) {
+    Peer peer = peersById.get(peerId);
+    if (peer != null) {
+      peer.isJoined = true;
+      peer.lastResponseNanos = clockNanos;
+      peer.isLogStalled = logStall.toNanos() > timeoutNanos / 2;
+    }
+  }
+
+  /** Returns whether the peer has answered recently and its log progresses. */
+  boolean isHealthy(long peerId) {
+    Peer peer = peersById.get(peerId);
+    return peer != null && isHealthy(peer);
+  }
+
+  /** Returns whether there are joined peers, and each has been silent for the plain timeout. */
+  boolean areAllSilent() {
+    int joinedCount = countPeers(peer -> peer.isJoined);
+    return joinedCount > 0
+        && joinedCount == countPeers(peer -> peer.isJoined && getSilenceNanos(peer) > timeoutNanos);
+  }
+
+  /** Advances the clock, and returns the peers that have failed. Call it once per interval. */
+  List<Verdict> detectFailures(long nowNanos) {
+    long stepNanos = Math.min(nowNanos - lastCallNanos, maxStepNanos);
+    lastCallNanos = nowNanos;
+    clockNanos += stepNanos;
+    int otherCount = countPeers(peer -> peer.isJoined) - 1;
+    int otherSuspectCount = Math.max(0, countPeers(this::isSuspect) - 1);
+    double suspectShare = (double) otherSuspectCount / Math.max(1, otherCount);
+    double timeoutFactor = 1 + (MAX_TIMEOUT_FACTOR - 1) * suspectShare * suspectShare;
+    // A stall that most logs share lies with the file service, and new owners would stall too.
+    boolean doMostLogsProgress = 2 * countPeers(this::isHealthy) > otherCount;
+    var verdicts = new ArrayList<Verdict>();
+    peersById.forEach(
+        (peerId, peer) -> {
+          peer.isolatedStallNanos =
+              peer.isLogStalled && doMostLogsProgress ? peer.isolatedStallNanos + stepNanos : 0;
+          long silenceNanos = getSilenceNanos(peer);
+          if (silenceNanos > timeoutNanos * (peer.isJoined ? timeoutFactor : MAX_TIMEOUT_FACTOR)) {
+            verdicts.add(new Verdict(peerId, "silent for " + silenceNanos / 1_000_000 + " ms"));
+          } else if (peer.isolatedStallNanos > timeoutNanos) {
+            verdicts.add(new Verdict(peerId, "its log is stalled while other logs progress"));
+          }
+        });
+    verdicts.forEach(verdict -> removePeer(verdict.peerId()));
+    return verdicts;
+  }
+
+  private boolean isHealthy(Peer peer) {
+    return peer.isJoined && !peer.isLogStalled && !isSuspect(peer);
+  }
+
+  private boolean isSuspect(Peer peer) {
+    return peer.isJoined && getSilenceNanos(peer) > timeoutNanos / 2 + maxStepNanos / 2;
+  }
+
+  private long getSilenceNanos(Peer peer) {
+    return clockNanos - peer.lastResponseNanos;
+  }
+
+  private int countPeers(Predicate<Peer> condition) {
+    return (int) peersById.values().stream().filter(condition).count();
+  }
+
+  private static final class Peer {
+    long lastResponseNanos;
+    boolean isJoined;
+    boolean isLogStalled;
+    long isolatedStallNanos;
+
+    Peer(long lastResponseNanos, boolean isJoined) {
+      this.lastResponseNanos = lastResponseNanos;
+      this.isJoined = isJoined;
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.regionstore.master;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * The master role. It is a standby, or holds a term and is the active master of that term; {@link
+ * MasterElection} decides which. Only the active master answers calls other than GetClusterInfo.
+ */
+public final class Master implements Service {
+  private final ProcessContext context;
+  private final MasterElection election;
+
+  public Master(ProcessContext context) {
+    MasterSettings.validateSettings(context.settings());
+    this.context = context;
+    election = new MasterElection(context);
+  }
+
+  @Override
+  public CompletableFuture<Void> start() {
+    Transport transport = context.transport();
+    transport.serve(
+        DataMethods.GET_CLUSTER_INFO, request -> completedFuture(election.getClusterInfo()));
+    transport.serve(DataMethods.WRITE, request -> refuseWrite(request.tableId()));
+    transport.serve(DataMethods.UPDATE, request -> refuseWrite(request.getTableId()));
+    serveIfActive(DataMethods.LOCATE, ActiveMaster::locate);
+    serveIfActive(DataMethods.GET, (master, request) -> master.metadataRegion.get(request));
+    serveIfActive(DataMethods.SCAN, (master, request) -> master.metadataRegion.scan(request));
+
+    serveIfActive(ClusterMethods.REGISTER, (master, request) -> master.monitor.register(request));
+    serveIfActive(ClusterMethods.COMMIT, ActiveMaster::commit);
+    serveIfActive(ClusterMethods.PROBE_MASTER, (master, request) -> master.probe());
+
+    serveIfActive(
+        AdminMethods.CREATE_TABLE, (master, request) -> master.tableAdmin.createTable(request));
+    serveIfActive(
+        AdminMethods.ALTER_TABLE, (master, request) -> master.tableAdmin.alterTable(request));
+    serveIfActive(
+        AdminMethods.DROP_TABLE, (master, request) -> master.tableAdmin.dropTable(request));
+    serveIfActive(AdminMethods.LIST_TABLES, (master, request) -> master.tableAdmin.listTables());
+    serveIfActive(
+        AdminMethods.DESCRIBE_TABLE, (master, request) -> master.tableAdmin.describeTable(request));
+    serveIfActive(
+        AdminMethods.FLUSH_TABLE, (master, request) -> master.regionAdmin.flushTable(request));
+    serveIfActive(
+        AdminMethods.COMPACT_TABLE, (master, request) -> master.regionAdmin.compactTable(request));
+    serveIfActive(
+        AdminMethods.SPLIT_REGION, (master, request) -> master.regionAdmin.splitRegion(request));
+    serveIfActive(
+        AdminMethods.MOVE_REGION, (master, request) -> master.regionAdmin.moveRegion(request));
+    serveIfActive(
+        AdminMethods.LIST_REGIONS, (master, request) -> master.statusReporter.listRegions(request));
+    serveIfActive(AdminMethods.GET_CLUSTER_STATUS, (master, request) -> master.getClusterStatus());
+    serveIfActive(AdminMethods.CHECK, (master, request) -> master.checker.checkCluster());
+    election.start();
+    return Futures.completedVoid();
+  }
+
+  /** Resigns. A standby learns of that with its next probe. */
+  @Override
+  public CompletableFuture<Void> stop() {
+    election.stop();
+    return Futures.completedVoid();
+  }
+
+  private <Q, R> void serveIfActive(
+      RpcMethod<Q, R> method, BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler) {
+    context
+        .transport()
+        .serve(
+            method,
+            request -> {
+              ActiveMaster master = election.findActiveMaster();
+              return master == null
+                  ? Futures.fail(
+                      ErrorCode.UNAVAILABLE, context.name() + " is not the active master")
+                  : master.term.bind(Futures.invoke(() -> handler.apply(master, request)));
+            });
+  }
+
+  private <R> CompletableFuture<R> refuseWrite(long tableId) {
+    return tableId == MetadataRegion.TABLE_ID
+        ? failedFuture(MetadataRegion.createReadOnlyError())
+        : Futures.fail(
+            ErrorCode.UNAVAILABLE, context.name() + " is a master and hosts no user table");
+  }
+}

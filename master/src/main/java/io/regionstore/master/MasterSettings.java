@@ -1,0 +1,88 @@
+package io.regionstore.master;
+
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.Units;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the master role. */
+public final class MasterSettings {
+  public static final Setting<Duration> HEARTBEAT_INTERVAL =
+      definePositiveDuration(
+          "master.heartbeat-interval",
+          "100ms",
+          "How often the active master contacts each region server, and a standby the active master.");
+  public static final Setting<Duration> FAILURE_TIMEOUT =
+      definePositiveDuration(
+          "master.failure-timeout",
+          "1s",
+          "How long a region server or the active master may be silent before it is replaced. It"
+              + " rises up to tenfold while many servers are silent together.");
+  public static final Setting<Duration> GARBAGE_DELAY =
+      Setting.ofDuration(
+          "master.garbage-delay",
+          "5s",
+          "How long a file or log outlives its last mention, so that reads in progress can finish.");
+  public static final Setting<Duration> SWEEP_INTERVAL =
+      definePositiveDuration(
+          "master.sweep-interval",
+          "10m",
+          "How often the file catalog is searched for files that a dead process never committed. A"
+              + " search also follows each failure.");
+  public static final Setting<Boolean> BALANCER_ENABLED =
+      Setting.ofBoolean(
+          "master.balancer-enabled",
+          "true",
+          "Whether regions move to even out load and size. A stopping server is drained either way.");
+  public static final Setting<Integer> BALANCER_MAX_MOVES =
+      Setting.ofCount(
+          "master.balancer-max-moves",
+          "32",
+          "The most moves that the balancer starts in a second, and has in progress, in the cluster.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          HEARTBEAT_INTERVAL,
+          FAILURE_TIMEOUT,
+          GARBAGE_DELAY,
+          SWEEP_INTERVAL,
+          BALANCER_ENABLED,
+          BALANCER_MAX_MOVES);
+
+  private MasterSettings() {}
+
+  /** Throws {@code INVALID_ARGUMENT} if a setting is malformed or contradicts another. */
+  static void validateSettings(Settings settings) {
+    ALL.forEach(settings::get);
+    Duration interval = settings.get(HEARTBEAT_INTERVAL);
+    Duration timeout = settings.get(FAILURE_TIMEOUT);
+    if (timeout.compareTo(interval.multipliedBy(3)) < 0) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s=%dms must be at least 3 times %s=%dms"
+              .formatted(
+                  FAILURE_TIMEOUT.key(),
+                  timeout.toMillis(),
+                  HEARTBEAT_INTERVAL.key(),
+                  interval.toMillis()));
+    }
+  }
+
+  private static Setting<Duration> definePositiveDuration(
+      String key, String defaultText, String description) {
+    return new Setting<>(
+        key,
+        defaultText,
+        description,
+        text -> {
+          Duration duration = Units.parseDuration(text);
+          if (duration.isZero()) {
+            throw new IllegalArgumentException("expected a positive duration, got '" + text + "'");
+          }
+          return duration;
+        });
+  }
+}

@@ -1,0 +1,174 @@
+package io.regionstore.master;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The lifetime of one claim to be the active master. All of its work stops when it ends. */
+final class MasterTerm {
+  /** Master incarnation ids lie above this, and region server ids far below. */
+  static final long INCARNATION_ID_BASE = 1L << 48;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(MasterTerm.class);
+
+  private final ProcessContext context;
+  private final long number;
+  private final Deque<Runnable> cleanups = new ArrayDeque<>();
+  private final PendingFutures boundFutures = new PendingFutures();
+  private boolean isActive = true;
+
+  MasterTerm(ProcessContext context, long number) {
+    this.context = context;
+    this.number = number;
+  }
+
+  ProcessContext getContext() {
+    return context;
+  }
+
+  long getNumber() {
+    return number;
+  }
+
+  /** Returns the id of this term's log, and the owner id in the metadata region's record. */
+  long getIncarnationId() {
+    return INCARNATION_ID_BASE + number;
+  }
+
+  long getNowNanos() {
+    return getLoop().getMonotonicNanos();
+  }
+
+  EventLoop getLoop() {
+    return context.environment().getEventLoop();
+  }
+
+  <T> T getSetting(Setting<T> setting) {
+    return context.settings().get(setting);
+  }
+
+  void reachFailpoint(Failpoint failpoint) {
+    context.environment().reachFailpoint(failpoint);
+  }
+
+  boolean isActive() {
+    return isActive;
+  }
+
+  /**
+   * Fails the bound futures and runs the cleanups, newest first. Only the first call has effect.
+   */
+  void end(String reason) {
+    if (isActive) {
+      isActive = false;
+      LOGGER.info("{} ends term {}: {}", context.name(), number, reason);
+      boundFutures.failAll(createEndError());
+      while (!cleanups.isEmpty()) {
+        cleanups.pop().run();
+      }
+    }
+  }
+
+  /** Runs {@code cleanup} when this term ends, or now if it has. */
+  void addCleanup(Runnable cleanup) {
+    if (isActive) {
+      cleanups.push(cleanup);
+    } else {
+      cleanup.run();
+    }
+  }
+
+  /** Mirrors {@code future}, but fails with {@code OUTCOME_UNKNOWN} if this term ends first. */
+  <T> CompletableFuture<T> bind(CompletableFuture<T> future) {
+    return isActive ? boundFutures.track(future) : failedFuture(createEndError());
+  }
+
+  /** As {@link #bind}, and a failure of {@code future} ends this term. */
+  <T> CompletableFuture<T> require(CompletableFuture<T> future, String description) {
+    return bind(
+        future.whenComplete(
+            (value, failure) -> {
+              if (failure != null && isActive) {
+                Futures.logFailure(future, description);
+                end(description + " failed");
+              }
+            }));
+  }
+
+  /** Repeats {@code attempt} after each transient failure, for as long as this term lasts. */
+  <T> CompletableFuture<T> retry(Supplier<CompletableFuture<T>> attempt) {
+    return retryWhile(() -> true, attempt);
+  }
+
+  /** As {@link #retry}, but passes on a failure that occurs after {@code timeout}. */
+  <T> CompletableFuture<T> retryFor(Duration timeout, Supplier<CompletableFuture<T>> attempt) {
+    long startNanos = getNowNanos();
+    return retryWhile(() -> getNowNanos() - startNanos < timeout.toNanos(), attempt);
+  }
+
+  /** Ends a chain whose result nobody awaits, and logs its failure unless the term has ended. */
+  void runInBackground(CompletableFuture<?> future, String description) {
+    future.exceptionally(
+        failure -> {
+          if (isActive) {
+            Futures.logFailure(future, description);
+          }
+          return null;
+        });
+  }
+
+  /** Runs {@code task} after {@code delay}, unless this term has ended. */
+  void schedule(Duration delay, Runnable task) {
+    getLoop()
+        .schedule(
+            delay,
+            () -> {
+              if (isActive) {
+                task.run();
+              }
+            });
+  }
+
+  /** Runs {@code task} now and after every {@code interval}. */
+  void runPeriodically(Duration interval, Runnable task) {
+    schedule(interval, () -> runPeriodically(interval, task));
+    task.run();
+  }
+
+  /** Runs {@code task} now, and again {@code delay} after each of its successes or failures. */
+  void repeatTask(Duration delay, String description, Supplier<CompletableFuture<Void>> task) {
+    runInBackground(
+        Futures.invoke(task)
+            .whenComplete(
+                (_, failure) -> schedule(delay, () -> repeatTask(delay, description, task))),
+        description);
+  }
+
+  private <T> CompletableFuture<T> retryWhile(
+      BooleanSupplier condition, Supplier<CompletableFuture<T>> attempt) {
+    return bind(
+        Futures.retry(
+            context.environment(),
+            failure -> isActive && Futures.isTransient(failure) && condition.getAsBoolean(),
+            () -> isActive ? attempt.get() : failedFuture(createEndError())));
+  }
+
+  private StoreException createEndError() {
+    return new StoreException(
+        ErrorCode.OUTCOME_UNKNOWN, context.name() + " is no longer the master of term " + number);
+  }
+}

@@ -1,0 +1,231 @@
+package io.regionstore.master;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.log.LogService;
+import io.regionstore.log.WriteAheadLog;
+import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.RegionLocation;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.region.ClusterView;
+import io.regionstore.region.RegionHost;
+import io.regionstore.region.StoredMessages;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one region of the metadata table, in a {@link RegionHost} on this term's log. Each row has
+ * the key that {@link MetadataRows} derives, and one cell, {@code metadata:row}, with a {@link
+ * MetadataRow}. The root record carries the format version.
+ */
+final class MetadataRegion implements MetadataStorage {
+  static final long TABLE_ID = 0;
+  static final long REGION_ID = 1;
+  private static final int FAMILY_ID = 1;
+  private static final byte[] QUALIFIER = "row".getBytes(StandardCharsets.UTF_8);
+
+  static final TableSchema SCHEMA =
+      TableSchema.newBuilder()
+          .setTableId(TABLE_ID)
+          .setName("regionstore.metadata")
+          .setVersion(1)
+          .addFamilies(FamilySchema.newBuilder().setFamilyId(FAMILY_ID).setName("metadata"))
+          .setLastFamilyId(FAMILY_ID)
+          .setMaxRegionSizeBytes(Long.MAX_VALUE)
+          .build();
+
+  private final MasterTerm term;
+  private final WriteAheadLog log;
+  private final MetadataStore rootStore;
+  private final RegionHost host;
+
+  MetadataRegion(
+      MasterTerm term,
+      WriteAheadLog log,
+      LogService logService,
+      FileService fileService,
+      MetadataStore rootStore,
+      ClusterClock clock) {
+    this.term = term;
+    this.log = log;
+    this.rootStore = rootStore;
+    host =
+        new RegionHost(term.getContext(), log, logService, fileService, rootStore, new View(clock));
+    term.addCleanup(host::close);
+  }
+
+  /** Opens the region, which replays its predecessors' logs, and loads every row. */
+  CompletableFuture<MetadataStore> openStore() {
+    var state = new MetadataState(/* minServerId= */ 1);
+    return term.retry(() -> host.openRegions(List.of(getRecord())))
+        .thenCompose(_ -> loadRows(state, ByteString.EMPTY))
+        .thenApply(_ -> new MetadataStore(term, state, this));
+  }
+
+  static StoreException createReadOnlyError() {
+    return new StoreException(
+        ErrorCode.INVALID_ARGUMENT, "table '" + SCHEMA.getName() + "' is read-only");
+  }
+
+  RegionRecord getRecord() {
+    return requireNonNull(rootStore.getState().findRegion(REGION_ID));
+  }
+
+  MetadataStore getRootStore() {
+    return rootStore;
+  }
+
+  Duration getLogStallDuration() {
+    return log.getStallDuration();
+  }
+
+  CompletableFuture<GetResponse> get(GetRequest request) {
+    return hideFence(host.get(request));
+  }
+
+  CompletableFuture<ScanResponse> scan(ScanRequest request) {
+    return hideFence(host.scan(request));
+  }
+
+  @Override
+  public CompletableFuture<Void> writeChanges(List<RowChange> changes) {
+    var entries = new ByteWriter(1024);
+    var mutations = new ByteWriter(1024);
+    for (RowChange change : changes) {
+      mutations.truncate(0);
+      PackedMutations.writeDeleteRow(mutations);
+      if (!change.isRemoval()) {
+        PackedMutations.writeSetCell(
+            mutations,
+            FAMILY_ID,
+            QUALIFIER,
+            /* timestampMicros= */ 0,
+            change.newRow().toByteArray());
+      }
+      RowEntryCursor.writeEntry(
+          entries,
+          change.key().getBytes(StandardCharsets.UTF_8),
+          RowEntryCursor.NO_CLIENT_ID,
+          /* operationTimeNanos= */ 0,
+          new byte[0],
+          mutations);
+    }
+    var request =
+        new WriteRequest(TABLE_ID, SCHEMA.getVersion(), entries.getArray(), entries.getLength());
+    return term.retry(
+        () ->
+            host.write(request)
+                .thenAccept(
+                    response -> {
+                      if (response.getRefusalsCount() > 0) {
+                        throw createRefusalError(response.getRefusals(0));
+                      }
+                    }));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier() {
+    return log.awaitReadBarrier();
+  }
+
+  private CompletableFuture<Void> loadRows(MetadataState state, ByteString startKey) {
+    ScanRequest request =
+        ScanRequest.newBuilder()
+            .setTableId(TABLE_ID)
+            .setSchemaVersion(SCHEMA.getVersion())
+            .setStartKey(startKey)
+            .build();
+    return term.retry(
+            () ->
+                host.scan(request)
+                    .thenApply(
+                        page -> {
+                          if (page.hasRefusal()) {
+                            throw createRefusalError(page.getRefusal());
+                          }
+                          return page;
+                        }))
+        .thenComposeAsync(
+            page -> {
+              decodeRows(page).forEach(state::loadRow);
+              return page.getResumeKey().isEmpty()
+                  ? Futures.completedVoid()
+                  : loadRows(state, page.getResumeKey());
+            },
+            term.getLoop());
+  }
+
+  static List<MetadataRow> decodeRows(ScanResponse page) {
+    byte[] rows = page.getRows().toByteArray();
+    var decodedRows = new ArrayList<MetadataRow>();
+    var reader = new ByteReader();
+    var cells = new MutationCursor();
+    reader.reset(rows, 0, rows.length);
+    while (reader.hasRemaining()) {
+      reader.skipBytes(reader.readVarint()); // The key follows from the value.
+      int cellsLength = reader.readVarint();
+      cells.reset(rows, reader.skipBytes(cellsLength), cellsLength);
+      while (cells.advance()) {
+        decodedRows.add(
+            StoredMessages.parse(MetadataRow.parser(), cells.copyValue(), "a metadata row"));
+      }
+    }
+    return decodedRows;
+  }
+
+  /** {@code FENCED} concerns this master; for its caller it means only "ask the next master". */
+  private static <T> CompletableFuture<T> hideFence(CompletableFuture<T> response) {
+    return response.exceptionallyCompose(
+        failure ->
+            StoreException.getCode(failure) == ErrorCode.FENCED
+                ? Futures.fail(ErrorCode.UNAVAILABLE, "this master has been deposed")
+                : response);
+  }
+
+  private static StoreException createRefusalError(Refusal refusal) {
+    boolean isRetryable =
+        refusal.getReason() == Refusal.Reason.OVERLOADED
+            || refusal.getReason() == Refusal.Reason.OFFLINE;
+    return new StoreException(
+        isRetryable ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL,
+        "the metadata region refused with " + refusal.getReason() + " " + refusal.getMessage());
+  }
+
+  private record View(ClusterClock clock) implements ClusterView {
+    @Override
+    public @Nullable TableSchema findSchema(long tableId) {
+      return tableId == TABLE_ID ? SCHEMA : null;
+    }
+
+    @Override
+    public @Nullable RegionLocation findLocation(long tableId, ByteString key, boolean isReverse) {
+      return null;
+    }
+
+    @Override
+    public long getClusterTimeMicros() {
+      return clock.getTimeMicros();
+    }
+  }
+}

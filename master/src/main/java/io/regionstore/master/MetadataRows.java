@@ -1,0 +1,65 @@
+package io.regionstore.master;
+
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.HexFormat;
+
+/**
+ * Builds the rows of the metadata table, and derives their keys. A key is {@code counters}, or the
+ * row's kind, a slash and its id in 16 hexadecimal digits.
+ */
+final class MetadataRows {
+  private MetadataRows() {}
+
+  static MetadataRow of(IdCounters counters) {
+    return MetadataRow.newBuilder().setCounters(counters).build();
+  }
+
+  static MetadataRow of(TableRecord table) {
+    return MetadataRow.newBuilder().setTable(table).build();
+  }
+
+  static MetadataRow of(RegionRecord region) {
+    return MetadataRow.newBuilder().setRegion(region).build();
+  }
+
+  static MetadataRow of(ServerRecord server) {
+    return MetadataRow.newBuilder().setServer(server).build();
+  }
+
+  static MetadataRow of(SplitParent splitParent) {
+    return MetadataRow.newBuilder().setSplitParent(splitParent).build();
+  }
+
+  static MetadataRow ofGarbageFile(long fileId) {
+    return MetadataRow.newBuilder().setGarbageFileId(fileId).build();
+  }
+
+  static MetadataRow ofGarbageLog(long logId) {
+    return MetadataRow.newBuilder().setGarbageLogId(logId).build();
+  }
+
+  static boolean isGarbage(MetadataRow row) {
+    return row.hasGarbageFileId() || row.hasGarbageLogId();
+  }
+
+  static String getKey(MetadataRow row) {
+    return switch (row.getContentCase()) {
+      case COUNTERS -> "counters";
+      case TABLE -> formatKey("table", row.getTable().getSchema().getTableId());
+      case REGION -> formatKey("region", row.getRegion().getRegionId());
+      case SERVER -> formatKey("server", row.getServer().getServerId());
+      case SPLIT_PARENT ->
+          formatKey("split-parent", row.getSplitParent().getParent().getRegionId());
+      case GARBAGE_FILE_ID -> formatKey("garbage-file", row.getGarbageFileId());
+      case GARBAGE_LOG_ID -> formatKey("garbage-log", row.getGarbageLogId());
+      case CONTENT_NOT_SET ->
+          throw new StoreException(ErrorCode.CORRUPTED, "metadata row of an unknown kind: " + row);
+    };
+  }
+
+  private static String formatKey(String kind, long id) {
+    return kind + "/" + HexFormat.of().toHexDigits(id);
+  }
+}

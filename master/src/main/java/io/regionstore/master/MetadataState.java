@@ -1,0 +1,275 @@
+package io.regionstore.master;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RedoPoint;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of the metadata table, or of the root record, with their indexes. The cost of an edit is
+ * proportional to its size. Getters return live views, which the next edit changes.
+ *
+ * <p>LIVE_FILES rests on {@link #applyEdit}: the edit that drops the last mention of a file, or of
+ * a barred incarnation's log, also writes its garbage row.
+ */
+final class MetadataState {
+  private final long minServerId;
+  private final Map<String, MetadataRow> rowsByKey = new LinkedHashMap<>();
+  private final Map<String, TableRecord> tablesByName = new TreeMap<>();
+  private final Map<Long, ServerRecord> serversById = new TreeMap<>();
+  private final Map<Long, RegionRecord> regionsById = new HashMap<>();
+  private final Map<Long, NavigableMap<ByteString, RegionRecord>> regionsByTableId =
+      new HashMap<>();
+  private final Map<Long, Map<Long, RegionRecord>> regionsByOwnerId = new TreeMap<>();
+  private final Map<Long, Map<String, MetadataRow>> parentRowsByFileId = new HashMap<>();
+  private final Set<Long> garbageFileIds = new HashSet<>();
+  private final Set<Long> garbageLogIds = new HashSet<>();
+  private final MentionIndex mentions = new MentionIndex();
+  private IdCounters counters = IdCounters.getDefaultInstance();
+
+  /** Creates an empty state that is responsible for the incarnations from {@code minServerId}. */
+  MetadataState(long minServerId) {
+    this.minServerId = minServerId;
+  }
+
+  /** Adds a stored row. */
+  void loadRow(MetadataRow row) {
+    rowsByKey.put(MetadataRows.getKey(row), row);
+    addToIndexes(row);
+  }
+
+  /** Applies {@code edit}, and returns its changes and those that follow from lost mentions. */
+  List<RowChange> applyEdit(MetadataEdit edit) {
+    List<RowChange> changes = writeRows(edit);
+    var derivedEdit = new MetadataEdit();
+    for (RowChange change : changes) {
+      MetadataRow oldRow = change.oldRow();
+      for (FileReference file : oldRow.getRegion().getFilesList()) {
+        collectFileIfUnmentioned(derivedEdit, file.getFileId());
+        collectSplitParents(derivedEdit, file.getFileId());
+      }
+      for (RedoPoint redo : oldRow.getRegion().getRedoPointsList()) {
+        collectLogIfUnmentioned(derivedEdit, redo.getLogId());
+      }
+      if (oldRow.hasServer()) {
+        collectLogIfUnmentioned(derivedEdit, oldRow.getServer().getServerId());
+      }
+    }
+    changes.addAll(writeRows(derivedEdit));
+    return changes;
+  }
+
+  /** Adds a garbage row unless the file is mentioned. No later commit may introduce the file. */
+  void collectFileIfUnmentioned(MetadataEdit edit, long fileId) {
+    if (isFileUnknown(fileId)) {
+      edit.putRow(MetadataRows.ofGarbageFile(fileId));
+    }
+  }
+
+  /** Adds a garbage row if the log is not mentioned and its writer is barred. */
+  void collectLogIfUnmentioned(MetadataEdit edit, long logId) {
+    if (isBarred(logId) && !mentions.isLogMentioned(logId) && !garbageLogIds.contains(logId)) {
+      edit.putRow(MetadataRows.ofGarbageLog(logId));
+    }
+  }
+
+  /** Returns the next unused incarnation id. It is barred unless {@code edit} adds its server. */
+  long allocateServerId(MetadataEdit edit) {
+    long serverId = counters.getLastServerId() + 1;
+    edit.putRow(MetadataRows.of(counters.toBuilder().setLastServerId(serverId).build()));
+    return serverId;
+  }
+
+  /** Returns whether {@code serverId} was assigned and can never commit again. */
+  boolean isBarred(long serverId) {
+    return serverId >= minServerId
+        && serverId <= counters.getLastServerId()
+        && !serversById.containsKey(serverId);
+  }
+
+  /** Returns whether neither a region record nor a garbage row names the file. */
+  boolean isFileUnknown(long fileId) {
+    return !mentions.isFileMentioned(fileId) && !garbageFileIds.contains(fileId);
+  }
+
+  MentionIndex getMentions() {
+    return mentions;
+  }
+
+  IdCounters getCounters() {
+    return counters;
+  }
+
+  Collection<MetadataRow> getRows() {
+    return rowsByKey.values();
+  }
+
+  /** Returns the tables in name order. */
+  Collection<TableRecord> getTables() {
+    return tablesByName.values();
+  }
+
+  @Nullable TableRecord findTable(String name) {
+    return tablesByName.get(name);
+  }
+
+  /** Returns the table, or throws {@code NOT_FOUND}. */
+  TableRecord getTable(String name) {
+    TableRecord table = findTable(name);
+    if (table == null) {
+      throw createMissingTableError(name);
+    }
+    return table;
+  }
+
+  static StoreException createMissingTableError(String name) {
+    return new StoreException(ErrorCode.NOT_FOUND, "table '" + name + "' does not exist");
+  }
+
+  Collection<ServerRecord> getServers() {
+    return serversById.values();
+  }
+
+  @Nullable ServerRecord findServer(long serverId) {
+    return serversById.get(serverId);
+  }
+
+  int getRegionCount() {
+    return regionsById.size();
+  }
+
+  @Nullable RegionRecord findRegion(long regionId) {
+    return regionsById.get(regionId);
+  }
+
+  @Nullable RegionRecord findRegionByKey(long tableId, ByteString key) {
+    NavigableMap<ByteString, RegionRecord> regions = regionsByTableId.get(tableId);
+    Map.Entry<ByteString, RegionRecord> entry = regions == null ? null : regions.floorEntry(key);
+    return entry == null ? null : entry.getValue();
+  }
+
+  /** Returns a table's regions in key order. */
+  Collection<RegionRecord> getTableRegions(long tableId) {
+    return regionsByTableId.getOrDefault(tableId, Collections.emptyNavigableMap()).values();
+  }
+
+  /** Returns the ids that own at least one region, alive or not. */
+  Set<Long> getOwnerIds() {
+    return regionsByOwnerId.keySet();
+  }
+
+  Collection<RegionRecord> getOwnedRegions(long ownerId) {
+    return regionsByOwnerId.getOrDefault(ownerId, Map.of()).values();
+  }
+
+  /** Returns the number of garbage rows, of files and of logs. */
+  int getGarbageCount() {
+    return garbageFileIds.size() + garbageLogIds.size();
+  }
+
+  private void collectSplitParents(MetadataEdit edit, long fileId) {
+    if (mentions.hasPartialReference(fileId)) {
+      return;
+    }
+    for (MetadataRow row : parentRowsByFileId.getOrDefault(fileId, Map.of()).values()) {
+      if (row.getSplitParent().getParent().getFilesList().stream()
+          .noneMatch(file -> mentions.hasPartialReference(file.getFileId()))) {
+        edit.removeRow(row);
+      }
+    }
+  }
+
+  private List<RowChange> writeRows(MetadataEdit edit) {
+    var changes = new ArrayList<RowChange>();
+    edit.getRowsByKey()
+        .forEach(
+            (key, row) ->
+                changes.add(
+                    new RowChange(key, rowsByKey.getOrDefault(key, RowChange.ABSENT), row)));
+    // All removals precede all additions, because a lower daughter has its parent's start key.
+    changes.forEach(change -> removeFromIndexes(change.oldRow()));
+    for (RowChange change : changes) {
+      if (change.isRemoval()) {
+        rowsByKey.remove(change.key());
+      } else {
+        rowsByKey.put(change.key(), change.newRow());
+        addToIndexes(change.newRow());
+      }
+    }
+    return changes;
+  }
+
+  private void addToIndexes(MetadataRow row) {
+    switch (row.getContentCase()) {
+      case COUNTERS -> counters = row.getCounters();
+      case TABLE -> tablesByName.put(row.getTable().getSchema().getName(), row.getTable());
+      case SERVER -> serversById.put(row.getServer().getServerId(), row.getServer());
+      case GARBAGE_FILE_ID -> garbageFileIds.add(row.getGarbageFileId());
+      case GARBAGE_LOG_ID -> garbageLogIds.add(row.getGarbageLogId());
+      case REGION -> {
+        RegionRecord region = row.getRegion();
+        regionsById.put(region.getRegionId(), region);
+        regionsByTableId
+            .computeIfAbsent(region.getTableId(), id -> new TreeMap<>(KeyRange.KEY_ORDER))
+            .put(region.getStartKey(), region);
+        regionsByOwnerId
+            .computeIfAbsent(region.getOwnerId(), id -> new TreeMap<>())
+            .put(region.getRegionId(), region);
+        mentions.addRegion(region);
+      }
+      case SPLIT_PARENT -> {
+        for (FileReference file : row.getSplitParent().getParent().getFilesList()) {
+          parentRowsByFileId
+              .computeIfAbsent(file.getFileId(), id -> new TreeMap<>())
+              .put(MetadataRows.getKey(row), row);
+        }
+      }
+      case CONTENT_NOT_SET -> {}
+    }
+  }
+
+  private void removeFromIndexes(MetadataRow row) {
+    switch (row.getContentCase()) {
+      case TABLE -> tablesByName.remove(row.getTable().getSchema().getName());
+      case SERVER -> serversById.remove(row.getServer().getServerId());
+      case GARBAGE_FILE_ID -> garbageFileIds.remove(row.getGarbageFileId());
+      case GARBAGE_LOG_ID -> garbageLogIds.remove(row.getGarbageLogId());
+      case REGION -> {
+        RegionRecord region = row.getRegion();
+        regionsById.remove(region.getRegionId());
+        removeFromGroup(regionsByTableId, region.getTableId(), region.getStartKey());
+        removeFromGroup(regionsByOwnerId, region.getOwnerId(), region.getRegionId());
+        mentions.removeRegion(region);
+      }
+      case SPLIT_PARENT -> {
+        for (FileReference file : row.getSplitParent().getParent().getFilesList()) {
+          removeFromGroup(parentRowsByFileId, file.getFileId(), MetadataRows.getKey(row));
+        }
+      }
+      case COUNTERS, CONTENT_NOT_SET -> {}
+    }
+  }
+
+  private static <K> void removeFromGroup(
+      Map<Long, ? extends Map<K, ?>> groups, long groupId, K key) {
+    Map<K, ?> group = groups.get(groupId);
+    if (group != null && group.remove(key) != null && group.isEmpty()) {
+      groups.remove(groupId);
+    }
+  }
+}

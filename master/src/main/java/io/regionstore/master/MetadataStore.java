@@ -1,0 +1,134 @@
+package io.regionstore.master;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.protocol.CommitRequest;
+import io.regionstore.protocol.CommitResponse;
+import io.regionstore.region.MetadataCommitter;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serial transactions on a {@link MetadataState}, with group commit.
+ *
+ * <p>A transaction changes the state at once, so the next one is validated against it without
+ * waiting. The state is therefore ahead of the storage, and nothing outside the process may learn
+ * of it except through the futures and listeners of this class, which wait until it is durable.
+ */
+final class MetadataStore implements MetadataCommitter {
+  private static final int MAX_QUEUED_CHANGES = 100_000;
+
+  private final MasterTerm term;
+  private final MetadataState state;
+  private final MetadataStorage storage;
+  private final List<Consumer<List<RowChange>>> listeners = new ArrayList<>();
+  private Batch queuedBatch = new Batch();
+  private @Nullable Batch writingBatch;
+
+  MetadataStore(MasterTerm term, MetadataState state, MetadataStorage storage) {
+    this.term = term;
+    this.state = state;
+    this.storage = storage;
+  }
+
+  /** Returns the state, which includes changes that are not durable yet. */
+  MetadataState getState() {
+    return state;
+  }
+
+  /**
+   * Passes durable changes to {@code listener}, in order and before their transactions complete.
+   */
+  void addListener(Consumer<List<RowChange>> listener) {
+    listeners.add(listener);
+  }
+
+  /**
+   * Runs {@code transaction} now and applies its edit, unless it throws. Its result or exception is
+   * released once the edit is durable or, without one, after a read barrier.
+   */
+  <T> CompletableFuture<T> transact(Function<MetadataEdit, T> transaction) {
+    if (!term.isActive()) {
+      return Futures.fail(ErrorCode.UNAVAILABLE, "the master has resigned");
+    }
+    var edit = new MetadataEdit();
+    CompletableFuture<T> result = Futures.invoke(() -> completedFuture(transaction.apply(edit)));
+    if (result.isCompletedExceptionally() || edit.getRowsByKey().isEmpty()) {
+      return probe().thenCompose(_ -> result);
+    }
+    queuedBatch.changes().addAll(state.applyEdit(edit));
+    CompletableFuture<Void> durable = awaitDurable();
+    writeNextBatch();
+    return durable.thenCompose(_ -> result);
+  }
+
+  /** As {@link #transact}, with no result. */
+  CompletableFuture<Void> update(Consumer<MetadataEdit> transaction) {
+    return transact(
+            edit -> {
+              transaction.accept(edit);
+              return edit;
+            })
+        .thenAccept(edit -> {});
+  }
+
+  /** Evaluates {@code query} now, and releases its result or exception after a read barrier. */
+  <T> CompletableFuture<T> read(Supplier<T> query) {
+    return transact(edit -> query.get());
+  }
+
+  /** Completes once the present state is durable. */
+  CompletableFuture<Void> awaitDurable() {
+    Batch lastBatch = queuedBatch.changes().isEmpty() ? writingBatch : queuedBatch;
+    return term.bind(lastBatch == null ? Futures.completedVoid() : lastBatch.durable());
+  }
+
+  @Override
+  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    if (queuedBatch.changes().size() > MAX_QUEUED_CHANGES) {
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE, queuedBatch.changes().size() + " metadata changes await the log");
+    }
+    return transact(edit -> CommitRules.decideCommit(state, request, edit));
+  }
+
+  /** Completes once the present state is durable and is known to be the newest. */
+  @Override
+  public CompletableFuture<Void> probe() {
+    return CompletableFuture.allOf(
+        awaitDurable(), term.require(storage.awaitReadBarrier(), "a read barrier"));
+  }
+
+  private void writeNextBatch() {
+    if (writingBatch != null || queuedBatch.changes().isEmpty()) {
+      return;
+    }
+    Batch batch = queuedBatch;
+    writingBatch = batch;
+    queuedBatch = new Batch();
+    CompletableFuture<Void> written =
+        term.bind(Futures.invoke(() -> storage.writeChanges(batch.changes())))
+            .thenRun(
+                () -> {
+                  // Commit point: every later master loads these changes.
+                  listeners.forEach(listener -> listener.accept(batch.changes()));
+                  batch.durable().complete(null);
+                  writingBatch = null;
+                  writeNextBatch();
+                });
+    term.runInBackground(term.require(written, "a metadata write"), "metadata write");
+  }
+
+  private record Batch(List<RowChange> changes, CompletableFuture<Void> durable) {
+    Batch() {
+      this(new ArrayList<>(), new CompletableFuture<>());
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.regionstore.master;
+
+import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileService.FileSummary;
+import io.regionstore.log.LogService;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Writes garbage rows for the files and logs that barred incarnations created and never committed.
+ * The listings only propose candidates. Each is judged inside a transaction, by the metadata alone,
+ * so a stale or incomplete listing can delay a deletion but never cause a wrong one.
+ */
+final class OrphanSweeper {
+  /** The delay from a failure, or the start of a term, to a sweep. It lets recovery go first. */
+  private static final Duration SWEEP_DELAY = Duration.ofSeconds(10);
+
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** Bounds one commit, and keeps the root record far below the coordination store's size limit. */
+  private static final int MAX_ROWS_PER_SWEEP = 5_000;
+
+  private final MasterTerm term;
+  private final List<MetadataStore> stores;
+  private final FileService fileService;
+  private final LogService logService;
+  private long nextSweepNanos;
+
+  OrphanSweeper(
+      MasterTerm term, List<MetadataStore> stores, FileService fileService, LogService logService) {
+    this.term = term;
+    this.stores = stores;
+    this.fileService = fileService;
+    this.logService = logService;
+    nextSweepNanos = term.getNowNanos() + term.getSetting(MasterSettings.SWEEP_INTERVAL).toNanos();
+  }
+
+  void start() {
+    requestSweep();
+    for (MetadataStore store : stores) {
+      store.addListener(
+          changes -> {
+            if (changes.stream().anyMatch(change -> change.oldRow().hasServer())) {
+              requestSweep();
+            }
+          });
+    }
+    term.repeatTask(POLL_INTERVAL, "sweeping orphans", this::sweepIfDue);
+  }
+
+  private void requestSweep() {
+    long nowNanos = term.getNowNanos();
+    nextSweepNanos = nowNanos + Math.min(nextSweepNanos - nowNanos, SWEEP_DELAY.toNanos());
+  }
+
+  private CompletableFuture<Void> sweepIfDue() {
+    if (term.getNowNanos() - nextSweepNanos < 0) {
+      return Futures.completedVoid();
+    }
+    nextSweepNanos = term.getNowNanos() + term.getSetting(MasterSettings.SWEEP_INTERVAL).toNanos();
+    return logService
+        .listLogIds()
+        .thenCompose(
+            logIds -> fileService.listFiles().thenCompose(files -> sweepStores(logIds, files)))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                requestSweep();
+              }
+            });
+  }
+
+  private CompletableFuture<Void> sweepStores(List<Long> logIds, List<FileSummary> files) {
+    return Futures.awaitAll(
+            stores.stream()
+                .map(
+                    store ->
+                        store.update(edit -> addGarbageRows(store.getState(), edit, logIds, files)))
+                .toList())
+        .thenCompose(_ -> logService.deleteUnlistedSegments(files));
+  }
+
+  private void addGarbageRows(
+      MetadataState state, MetadataEdit edit, List<Long> logIds, List<FileSummary> files) {
+    logIds.forEach(logId -> state.collectLogIfUnmentioned(edit, logId));
+    for (FileSummary file : files) {
+      if (edit.getRowsByKey().size() >= MAX_ROWS_PER_SWEEP) {
+        requestSweep();
+        return;
+      }
+      if (file.kind() == FileKind.STORE_FILE && state.isBarred(file.creatorId())) {
+        state.collectFileIfUnmentioned(edit, file.fileId());
+      }
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.regionstore.master;
+
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Deals regions out to a set of servers, each to the server that then owns the fewest. */
+final class Placement {
+  private final PriorityQueue<Candidate> candidates =
+      new PriorityQueue<>(
+          Comparator.comparingInt(Candidate::regionCount).thenComparingLong(Candidate::serverId));
+
+  /** Uses the {@code maxServerCount} of {@code servers} that own the fewest regions. */
+  Placement(MetadataState state, List<ServerSession> servers, int maxServerCount) {
+    if (servers.isEmpty()) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, "no region server is available");
+    }
+    servers.stream()
+        .map(server -> new Candidate(server.getId(), state.getOwnedRegions(server.getId()).size()))
+        .sorted(candidates.comparator())
+        .limit(maxServerCount)
+        .forEach(candidates::add);
+  }
+
+  long chooseServerId() {
+    Candidate chosen = candidates.remove();
+    candidates.add(new Candidate(chosen.serverId(), chosen.regionCount() + 1));
+    return chosen.serverId();
+  }
+
+  private record Candidate(long serverId, int regionCount) {}
+}

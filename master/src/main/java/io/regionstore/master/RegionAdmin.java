@@ -1,0 +1,226 @@
+package io.regionstore.master;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MaintainTableRequest;
+import io.regionstore.protocol.MoveRegionRequest;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.SplitAtKeyRequest;
+import io.regionstore.protocol.SplitRegionRequest;
+import io.regionstore.protocol.TableRequest;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Splits, moves, flushes and compacts on request. Each call reads the metadata, asks the owners,
+ * and starts again if an owner has changed or died.
+ */
+final class RegionAdmin {
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration SPLIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration MAINTENANCE_TIMEOUT = Duration.ofHours(6);
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final ServerMonitor monitor;
+  private final Reconciler reconciler;
+  private final Balancer balancer;
+
+  RegionAdmin(
+      MasterTerm term,
+      MetadataStore store,
+      ServerMonitor monitor,
+      Reconciler reconciler,
+      Balancer balancer) {
+    this.term = term;
+    this.store = store;
+    this.state = store.getState();
+    this.monitor = monitor;
+    this.reconciler = reconciler;
+    this.balancer = balancer;
+  }
+
+  /** Completes once every region of the table serves. */
+  CompletableFuture<Void> awaitTableServing(long tableId) {
+    return term.retryFor(
+        RETRY_TIMEOUT, () -> readRegions(tableId).thenCompose(reconciler::openRegions));
+  }
+
+  CompletableFuture<Empty> splitRegion(SplitRegionRequest request) {
+    SchemaRules.checkSplitKey(request.getKey());
+    return runToCompletion(
+        () ->
+            store
+                .read(() -> getRegionByKey(getTableId(request.getTableName()), request.getKey()))
+                .thenCompose(record -> splitAtKey(record, request.getKey())));
+  }
+
+  CompletableFuture<Empty> moveRegion(MoveRegionRequest request) {
+    return store
+        .read(() -> getRegion(request.getRegionId()))
+        .thenCompose(record -> runToCompletion(() -> attemptMove(record, request.getServerName())));
+  }
+
+  CompletableFuture<Empty> flushTable(TableRequest request) {
+    return maintainTable(request, /* isCompaction= */ false);
+  }
+
+  CompletableFuture<Empty> compactTable(TableRequest request) {
+    return maintainTable(request, /* isCompaction= */ true);
+  }
+
+  private CompletableFuture<Empty> maintainTable(TableRequest request, boolean isCompaction) {
+    return store
+        .read(() -> getTableId(request.getTableName()))
+        .thenCompose(
+            tableId ->
+                runToCompletion(
+                    () ->
+                        readRegions(tableId)
+                            .thenCompose(records -> maintainRegions(records, isCompaction))));
+  }
+
+  private CompletableFuture<Empty> runToCompletion(Supplier<CompletableFuture<Void>> attempt) {
+    return term.retryFor(RETRY_TIMEOUT, attempt)
+        .thenCompose(_ -> monitor.awaitMapPropagated())
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Void> splitAtKey(RegionRecord record, ByteString key) {
+    if (record.getStartKey().equals(key)) {
+      return reconciler.openRegions(List.of(record));
+    }
+    SplitAtKeyRequest request =
+        SplitAtKeyRequest.newBuilder().setTableId(record.getTableId()).setKey(key).build();
+    return monitor
+        .callServer(record.getOwnerId(), ClusterMethods.SPLIT_AT_KEY, request, SPLIT_TIMEOUT)
+        .thenAccept(response -> {});
+  }
+
+  private CompletableFuture<Void> attemptMove(RegionRecord requested, String serverName) {
+    return Futures.invoke(
+            () ->
+                balancer.moveManually(getRegion(requested.getRegionId()), getTargetId(serverName)))
+        // By key, because the region may split as soon as its new owner serves it.
+        .thenCompose(
+            _ -> store.read(() -> getRegionByKey(requested.getTableId(), requested.getStartKey())))
+        .thenCompose(record -> reconciler.openRegions(List.of(record)));
+  }
+
+  /**
+   * Has the owners of {@code records} do the work, and then any server that got a range meanwhile.
+   */
+  private CompletableFuture<Void> maintainRegions(
+      List<RegionRecord> records, boolean isCompaction) {
+    if (records.isEmpty()) {
+      return Futures.completedVoid();
+    }
+    long tableId = records.getFirst().getTableId();
+    MaintainTableRequest request =
+        MaintainTableRequest.newBuilder().setTableId(tableId).setIsCompaction(isCompaction).build();
+    return reconciler
+        .openRegions(records)
+        .thenCompose(
+            _ ->
+                Futures.awaitAll(
+                    records.stream()
+                        .map(RegionRecord::getOwnerId)
+                        .distinct()
+                        .map(
+                            id ->
+                                monitor.callServer(
+                                    id,
+                                    ClusterMethods.MAINTAIN_TABLE,
+                                    request,
+                                    MAINTENANCE_TIMEOUT))
+                        .toList()))
+        .thenCompose(_ -> readRegions(tableId))
+        .thenCompose(
+            currentRecords -> maintainRegions(selectMoved(records, currentRecords), isCompaction));
+  }
+
+  /** Returns the current records that lie in the range of an old record with another owner. */
+  private static List<RegionRecord> selectMoved(
+      List<RegionRecord> oldRecords, List<RegionRecord> currentRecords) {
+    var oldRecordsByStartKey = new TreeMap<ByteString, RegionRecord>(KeyRange.KEY_ORDER);
+    oldRecords.forEach(record -> oldRecordsByStartKey.put(record.getStartKey(), record));
+    return currentRecords.stream()
+        .filter(
+            record -> {
+              Map.Entry<ByteString, RegionRecord> old =
+                  oldRecordsByStartKey.floorEntry(record.getStartKey());
+              return old != null
+                  && KeyRange.of(old.getValue()).contains(record.getStartKey())
+                  && old.getValue().getOwnerId() != record.getOwnerId();
+            })
+        .toList();
+  }
+
+  private CompletableFuture<List<RegionRecord>> readRegions(long tableId) {
+    return store.read(() -> List.copyOf(state.getTableRegions(tableId)));
+  }
+
+  private long getTableId(String tableName) {
+    SchemaRules.checkTableName(tableName);
+    return state.getTable(tableName).getSchema().getTableId();
+  }
+
+  private RegionRecord getRegion(long regionId) {
+    if (regionId == MetadataRegion.REGION_ID) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "the metadata region stays on the active master");
+    }
+    RegionRecord record = state.findRegion(regionId);
+    if (record == null) {
+      throw new StoreException(
+          ErrorCode.NOT_FOUND, "region " + regionId + " does not exist; it may have split");
+    }
+    return record;
+  }
+
+  private RegionRecord getRegionByKey(long tableId, ByteString key) {
+    RegionRecord record = state.findRegionByKey(tableId, key);
+    if (record == null) {
+      throw new StoreException(
+          ErrorCode.NOT_FOUND, "the table with id " + tableId + " was dropped");
+    }
+    return record;
+  }
+
+  /** Returns the newest incarnation that has the name. */
+  private long getTargetId(String serverName) {
+    ServerRecord target =
+        state.getServers().stream()
+            .filter(server -> server.getName().equals(serverName))
+            .max(Comparator.comparingLong(ServerRecord::getServerId))
+            .orElseThrow(
+                () ->
+                    new StoreException(
+                        ErrorCode.NOT_FOUND,
+                        "no live region server is named '%s'; live servers include %s"
+                            .formatted(
+                                serverName,
+                                state.getServers().stream()
+                                    .map(ServerRecord::getName)
+                                    .limit(10)
+                                    .toList())));
+    if (monitor.listAssignableServers().stream()
+        .noneMatch(server -> server.getId() == target.getServerId())) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "region server '" + serverName + "' is joining, draining or unresponsive");
+    }
+    return target.getServerId();
+  }
+}

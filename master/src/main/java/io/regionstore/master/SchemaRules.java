@@ -1,0 +1,192 @@
+package io.regionstore.master;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.FamilyChange;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Builds and changes table schemas, and throws {@code INVALID_ARGUMENT} for an invalid request. */
+final class SchemaRules {
+  static final long DEFAULT_MAX_REGION_SIZE_BYTES = 10L << 30;
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
+  private static final String RESERVED_PREFIX = "regionstore.";
+  private static final long MIN_REGION_SIZE_BYTES = 1 << 10;
+  private static final int MAX_FAMILY_COUNT = 256;
+  private static final int MAX_RULE_BYTES = 500;
+  private static final int MAX_RULE_DEPTH = 8;
+  private static final int MAX_SPLIT_KEY_COUNT = 500_000;
+  private static final int MAX_TOTAL_SPLIT_KEY_BYTES = 16 << 20;
+
+  private SchemaRules() {}
+
+  /** Returns the first version of a table, with the ids that the master assigns. */
+  static TableSchema createSchema(TableSchema requested, long tableId) {
+    checkTableName(requested.getName());
+    checkArgument(requested.getFamiliesCount() > 0, "a table needs at least one column family");
+    checkArgument(
+        Integer.toUnsignedLong(requested.getSeriesPrefixLength()) <= Limits.MAX_KEY_BYTES,
+        "the series prefix length exceeds the longest row key of "
+            + Limits.MAX_KEY_BYTES
+            + " bytes");
+    TableSchema.Builder schema =
+        TableSchema.newBuilder()
+            .setTableId(tableId)
+            .setName(requested.getName())
+            .setVersion(1)
+            .setSeriesPrefixLength(requested.getSeriesPrefixLength());
+    setMaxRegionSize(schema, requested.getMaxRegionSizeBytes());
+    requested.getFamiliesList().forEach(family -> addFamily(schema, family));
+    return schema.build();
+  }
+
+  /** Returns the next version of a table. */
+  static TableSchema alterSchema(TableSchema current, AlterTableRequest request) {
+    TableSchema.Builder schema = current.toBuilder().setVersion(current.getVersion() + 1);
+    for (FamilyChange change : request.getFamilyChangesList()) {
+      switch (change.getChangeCase()) {
+        case ADD -> addFamily(schema, change.getAdd());
+        case UPDATE ->
+            schema
+                .getFamiliesBuilder(getFamilyIndex(schema, change.getUpdate().getName()))
+                .setRetention(checkRetention(change.getUpdate()));
+        case DROP -> schema.removeFamilies(getFamilyIndex(schema, change.getDrop()));
+        case CHANGE_NOT_SET -> throw createError("a family change must add, update or drop");
+      }
+    }
+    checkArgument(
+        schema.getFamiliesCount() > 0,
+        "cannot drop the last column family; drop the table instead");
+    if (request.hasMaxRegionSizeBytes()) {
+      setMaxRegionSize(schema, request.getMaxRegionSizeBytes());
+    }
+    return schema.build();
+  }
+
+  /** Returns the ranges into which {@code splitKeys}, in any order, divide the key space. */
+  static List<KeyRange> divideKeySpace(List<ByteString> splitKeys) {
+    checkArgument(
+        splitKeys.size() <= MAX_SPLIT_KEY_COUNT,
+        splitKeys.size() + " split keys exceed the limit of " + MAX_SPLIT_KEY_COUNT);
+    Limits.checkLength(
+        "list of split keys",
+        splitKeys.stream().mapToLong(ByteString::size).sum(),
+        MAX_TOTAL_SPLIT_KEY_BYTES);
+    var ranges = new ArrayList<KeyRange>();
+    ByteString startKey = ByteString.EMPTY;
+    for (ByteString splitKey : splitKeys.stream().sorted(KeyRange.KEY_ORDER).toList()) {
+      checkSplitKey(splitKey);
+      if (splitKey.equals(startKey)) {
+        throw createError(
+            "the split key '" + ByteText.format(splitKey.toByteArray()) + "' occurs twice");
+      }
+      ranges.add(new KeyRange(startKey, splitKey));
+      startKey = splitKey;
+    }
+    ranges.add(new KeyRange(startKey, ByteString.EMPTY));
+    return ranges;
+  }
+
+  static void checkSplitKey(ByteString splitKey) {
+    checkArgument(!splitKey.isEmpty(), "a split key must not be empty");
+    Limits.checkLength("split key", splitKey.size(), Limits.MAX_KEY_BYTES);
+  }
+
+  /** Throws unless users may create or change a table of this name. */
+  static void checkTableName(String name) {
+    checkName("table", name);
+    checkArgument(
+        !name.startsWith(RESERVED_PREFIX),
+        "table '%s' is read-only or reserved: names that start with '%s' belong to the system"
+            .formatted(name, RESERVED_PREFIX));
+  }
+
+  private static void setMaxRegionSize(TableSchema.Builder schema, long sizeBytes) {
+    checkArgument(
+        sizeBytes == 0 || sizeBytes >= MIN_REGION_SIZE_BYTES,
+        "the maximum region size is %d bytes, and must be at least %d"
+            .formatted(sizeBytes, MIN_REGION_SIZE_BYTES));
+    schema.setMaxRegionSizeBytes(sizeBytes == 0 ? DEFAULT_MAX_REGION_SIZE_BYTES : sizeBytes);
+  }
+
+  private static void addFamily(TableSchema.Builder schema, FamilySchema family) {
+    checkName("column family", family.getName());
+    checkArgument(
+        !listFamilyNames(schema).contains(family.getName()),
+        "table '%s' already has a column family '%s'"
+            .formatted(schema.getName(), family.getName()));
+    checkArgument(
+        schema.getFamiliesCount() < MAX_FAMILY_COUNT,
+        "a table may have at most " + MAX_FAMILY_COUNT + " column families");
+    checkRetention(family);
+    schema.setLastFamilyId(schema.getLastFamilyId() + 1);
+    schema.addFamilies(family.toBuilder().setFamilyId(schema.getLastFamilyId()));
+  }
+
+  private static int getFamilyIndex(TableSchema.Builder schema, String name) {
+    List<String> names = listFamilyNames(schema);
+    checkArgument(
+        names.contains(name),
+        "table '%s' has no column family '%s'; it has %s".formatted(schema.getName(), name, names));
+    return names.indexOf(name);
+  }
+
+  private static List<String> listFamilyNames(TableSchema.Builder schema) {
+    return schema.getFamiliesList().stream().map(FamilySchema::getName).toList();
+  }
+
+  private static RetentionRule checkRetention(FamilySchema family) {
+    RetentionRule rule = family.getRetention();
+    String subject = "retention rule of column family '" + family.getName() + "'";
+    Limits.checkLength(subject, rule.getSerializedSize(), MAX_RULE_BYTES);
+    if (rule.getRuleCase() != RetentionRule.RuleCase.RULE_NOT_SET) {
+      checkRule(rule, "the " + subject, 1);
+    }
+    return rule;
+  }
+
+  private static void checkRule(RetentionRule rule, String subject, int depth) {
+    checkArgument(depth <= MAX_RULE_DEPTH, subject + " is nested deeper than " + MAX_RULE_DEPTH);
+    switch (rule.getRuleCase()) {
+      case MAX_VERSIONS ->
+          checkArgument(rule.getMaxVersions() > 0, subject + " must keep at least 1 version");
+      case MAX_AGE_MICROS ->
+          checkArgument(rule.getMaxAgeMicros() > 0, subject + " needs a positive age");
+      case ANY_OF, ALL_OF -> {
+        List<RetentionRule> operands =
+            (rule.hasAnyOf() ? rule.getAnyOf() : rule.getAllOf()).getRulesList();
+        checkArgument(!operands.isEmpty(), subject + " combines no rules");
+        operands.forEach(operand -> checkRule(operand, subject, depth + 1));
+      }
+      case RULE_NOT_SET -> throw createError(subject + " combines an empty rule");
+    }
+  }
+
+  private static void checkName(String kind, String name) {
+    checkArgument(
+        NAME.matcher(name).matches(),
+        ("invalid %s name '%.200s': expected 1 to 128 letters, digits, '_', '-' or '.', not starting"
+                + " with '-' or '.'")
+            .formatted(kind, name));
+  }
+
+  private static void checkArgument(boolean condition, String message) {
+    if (!condition) {
+      throw createError(message);
+    }
+  }
+
+  private static StoreException createError(String message) {
+    return new StoreException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+}

@@ -1,0 +1,43 @@
+package io.regionstore.master;
+
+import io.regionstore.protocol.RegionReport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One server's last report, and its totals. */
+record ServerLoad(
+    long serverId, Map<Long, RegionLoad> regionsById, long sizeBytes, double operationsPerSecond) {
+  /** The weight of the newest interval in a region's rate. */
+  private static final double SMOOTHING_FACTOR = 0.3;
+
+  static ServerLoad of(long serverId, List<RegionLoad> regions) {
+    var regionsById = new LinkedHashMap<Long, RegionLoad>();
+    regions.forEach(region -> regionsById.put(region.getRegionId(), region));
+    return new ServerLoad(
+        serverId,
+        regionsById,
+        regions.stream().mapToLong(region -> region.report().getSizeBytes()).sum(),
+        regions.stream().mapToDouble(RegionLoad::operationsPerSecond).sum());
+  }
+
+  /** Returns the load after {@code reports}, which follow this load by {@code elapsedSeconds}. */
+  ServerLoad advance(List<RegionReport> reports, double elapsedSeconds) {
+    return of(
+        serverId, reports.stream().map(report -> advanceRegion(report, elapsedSeconds)).toList());
+  }
+
+  private RegionLoad advanceRegion(RegionReport report, double elapsedSeconds) {
+    RegionLoad previous = regionsById.get(report.getRegionId());
+    if (previous == null) {
+      // The time over which the count accumulated is unknown until the next report.
+      return new RegionLoad(report, 0);
+    }
+    long operationCount = report.getOperationCount() - previous.report().getOperationCount();
+    double rate = Math.max(0, operationCount) / Math.max(elapsedSeconds, 0.001);
+    double previousRate = previous.operationsPerSecond();
+    double weight = SMOOTHING_FACTOR * Math.min(1, elapsedSeconds);
+    return new RegionLoad(
+        report, previousRate == 0 ? rate : previousRate + weight * (rate - previousRate));
+  }
+}

@@ -1,0 +1,360 @@
+package io.regionstore.master;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.HeartbeatResponse;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RegionState;
+import io.regionstore.protocol.RegisterRequest;
+import io.regionstore.protocol.RegisterResponse;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Registers region servers, sends them heartbeats with the cluster time and map, gathers their
+ * reports, and declares them dead.
+ */
+final class ServerMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerMonitor.class);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+
+  /** Bounds the map snapshots in flight after a failover, when every server needs one. */
+  private static final int MAX_SNAPSHOT_LOCATIONS_IN_FLIGHT = 200_000;
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final MapPublisher publisher;
+  private final ClusterClock clock;
+  private final Duration heartbeatInterval;
+  private final Duration heartbeatTimeout;
+  private final FailureDetector detector;
+  private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
+  private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
+  private final Deque<MapWaiter> mapWaiters = new ArrayDeque<>();
+
+  /** A server whose map is below this version gets an update without waiting for the interval. */
+  private long urgentMapVersion = 1;
+
+  private int snapshotsInFlight;
+  private long lastJoinNanos;
+
+  ServerMonitor(MasterTerm term, MetadataStore store, MapPublisher publisher, ClusterClock clock) {
+    this.term = term;
+    this.store = store;
+    this.publisher = publisher;
+    this.clock = clock;
+    heartbeatInterval = term.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
+    Duration failureTimeout = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
+    heartbeatTimeout = failureTimeout.multipliedBy(2);
+    detector = new FailureDetector(heartbeatInterval, failureTimeout, term.getNowNanos());
+    lastJoinNanos = term.getNowNanos();
+  }
+
+  void start() {
+    store.getState().getServers().forEach(this::addSession);
+    store.addListener(this::publishChanges);
+    term.runPeriodically(heartbeatInterval, this::runHeartbeatRound);
+  }
+
+  /** Calls {@code listener} after each report. A server's first answer includes one. */
+  void addReportListener(Consumer<ServerSession> listener) {
+    reportListeners.add(listener);
+  }
+
+  CompletableFuture<RegisterResponse> register(RegisterRequest request) {
+    try {
+      Address.parse(request.getAddress());
+    } catch (IllegalArgumentException exception) {
+      return Futures.fail(ErrorCode.INVALID_ARGUMENT, "invalid address: " + exception.getMessage());
+    }
+    return store
+        .transact(
+            edit -> {
+              ServerRecord server =
+                  ServerRecord.newBuilder()
+                      .setServerId(store.getState().allocateServerId(edit))
+                      .setName(request.getName())
+                      .setAddress(request.getAddress())
+                      .build();
+              edit.putRow(MetadataRows.of(server));
+              return server;
+            })
+        .thenApply(
+            server -> {
+              LOGGER.info("{} registered as serverId={}", server.getName(), server.getServerId());
+              addSession(server);
+              return RegisterResponse.newBuilder().setServerId(server.getServerId()).build();
+            });
+  }
+
+  @Nullable ServerSession findSession(long serverId) {
+    return sessionsById.get(serverId);
+  }
+
+  /** Returns the servers that have answered in this term, in id order. */
+  List<ServerSession> listJoinedServers() {
+    return sessionsById.values().stream().filter(session -> session.hasAnswered).toList();
+  }
+
+  /** Returns the joined servers that are healthy and not draining, in id order. */
+  List<ServerSession> listAssignableServers() {
+    return listJoinedServers().stream()
+        .filter(session -> !session.isDraining && detector.isHealthy(session.getId()))
+        .toList();
+  }
+
+  long getLastJoinNanos() {
+    return lastJoinNanos;
+  }
+
+  boolean areAllServersSilent() {
+    return detector.areAllSilent();
+  }
+
+  /** Completes once every server that may be serving has the present map, or is dead. */
+  CompletableFuture<Void> awaitMapPropagated() {
+    var waiter = new MapWaiter(publisher.getMap().getVersion(), new CompletableFuture<>());
+    mapWaiters.add(waiter);
+    pushMap();
+    completeMapWaiters();
+    return term.bind(waiter.propagated());
+  }
+
+  /** Completes once every live server has sent a new report or has failed to. */
+  CompletableFuture<Void> refreshReports() {
+    return Futures.awaitAll(
+        List.copyOf(sessionsById.values()).stream()
+            .filter(this::mayBeServing)
+            .map(session -> sendHeartbeat(session, /* isReportRequested= */ true))
+            .toList());
+  }
+
+  /** Makes the next periodic heartbeat to {@code serverId} request a report. */
+  void requestReport(long serverId) {
+    ServerSession session = sessionsById.get(serverId);
+    if (session != null) {
+      session.nextReportNanos = term.getNowNanos();
+    }
+  }
+
+  /** Returns whether the owner of {@code record} is alive, and last reported it as open. */
+  boolean isServed(RegionRecord record) {
+    ServerSession owner = sessionsById.get(record.getOwnerId());
+    RegionLoad load = owner == null ? null : owner.load.regionsById().get(record.getRegionId());
+    return load != null && load.report().getState() != RegionState.OPENING;
+  }
+
+  /**
+   * Calls a region server. Fails with {@code UNAVAILABLE} if the server is dead or no longer has
+   * the region, because the caller must then read the metadata again.
+   */
+  <Q, R> CompletableFuture<R> callServer(
+      long serverId, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    ServerSession session = sessionsById.get(serverId);
+    if (session == null) {
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE,
+          "serverId=" + serverId + " is dead, and its regions await an owner");
+    }
+    CompletableFuture<R> response =
+        term.getContext().transport().call(session.address, method, request, timeout);
+    return term.bind(session.pendingCalls.track(response))
+        .exceptionallyCompose(
+            failure ->
+                switch (StoreException.getCode(failure)) {
+                  case NOT_FOUND, FENCED, CONNECTION_REFUSED ->
+                      Futures.fail(
+                          ErrorCode.UNAVAILABLE,
+                          session.record.getName() + ": " + Futures.unwrap(failure).getMessage());
+                  default -> failedFuture(failure);
+                });
+  }
+
+  private void addSession(ServerRecord server) {
+    var session = new ServerSession(server, term.getNowNanos());
+    sessionsById.put(session.getId(), session);
+    detector.addPeer(session.getId(), mayBeServing(session));
+  }
+
+  private boolean mayBeServing(ServerSession session) {
+    return session.hasAnswered || store.getState().getOwnerIds().contains(session.getId());
+  }
+
+  private void publishChanges(List<RowChange> changes) {
+    publisher.publishChanges(changes);
+    if (changes.stream().anyMatch(RowChange::isOwnerChange)) {
+      pushMap();
+    }
+  }
+
+  private void pushMap() {
+    urgentMapVersion = publisher.getMap().getVersion();
+    List.copyOf(sessionsById.values()).forEach(this::pushMapTo);
+  }
+
+  private void pushMapTo(ServerSession session) {
+    if (session.mapVersion < urgentMapVersion && canSendMapUpdate(session)) {
+      term.runInBackground(sendHeartbeat(session, /* isReportRequested= */ false), "heartbeat");
+    }
+  }
+
+  private void runHeartbeatRound() {
+    long nowNanos = term.getNowNanos();
+    detector
+        .detectFailures(nowNanos)
+        .forEach(verdict -> declareDead(verdict.peerId(), verdict.reason()));
+    clock.updateMedian();
+    publisher.publishServers(
+        sessionsById.values().stream().filter(this::mayBeServing).map(session -> session.record));
+    for (ServerSession session : List.copyOf(sessionsById.values())) {
+      boolean isReportDue = !session.hasAnswered || nowNanos - session.nextReportNanos >= 0;
+      if (isReportDue) {
+        session.nextReportNanos = nowNanos + REPORT_INTERVAL.toNanos();
+      }
+      term.runInBackground(sendHeartbeat(session, isReportDue), "heartbeat");
+    }
+  }
+
+  /** The median outvotes one wrong clock, which may be this master's, only with two more clocks. */
+  private boolean canSendTime(ServerSession session) {
+    return session.hasAnswered
+        && (clock.getSampleCount() >= 2
+            || sessionsById.values().stream()
+                .allMatch(other -> other.hasAnswered || !mayBeServing(other)));
+  }
+
+  /** A server that has a map serves requests, so the first map goes with the cluster time. */
+  private boolean canSendMapUpdate(ServerSession session) {
+    return canSendTime(session)
+        && !session.isMapUpdateInFlight
+        && session.mapVersion < publisher.getMap().getVersion()
+        && ((long) snapshotsInFlight * store.getState().getRegionCount()
+                < MAX_SNAPSHOT_LOCATIONS_IN_FLIGHT
+            || !publisher.needsSnapshot(session.mapVersion));
+  }
+
+  /** Sends one heartbeat. The future completes normally once its outcome has been processed. */
+  private CompletableFuture<Void> sendHeartbeat(ServerSession session, boolean isReportRequested) {
+    HeartbeatRequest.Builder builder =
+        HeartbeatRequest.newBuilder()
+            .setServerId(session.getId())
+            .setMasterTerm(term.getNumber())
+            .setClusterTimeMicros(canSendTime(session) ? clock.getTimeMicros() : 0)
+            .setIsReportRequested(isReportRequested);
+    if (canSendMapUpdate(session)) {
+      builder.setMapUpdate(publisher.createUpdate(session.mapVersion));
+      session.isMapUpdateInFlight = true;
+      snapshotsInFlight += builder.getMapUpdate().getIsSnapshot() ? 1 : 0;
+    }
+    HeartbeatRequest request = builder.build();
+    long sendNanos = term.getNowNanos();
+    return term.getContext()
+        .transport()
+        .call(session.address, ClusterMethods.HEARTBEAT, request, heartbeatTimeout)
+        .handle(
+            (response, failure) -> {
+              if (request.hasMapUpdate()) {
+                session.isMapUpdateInFlight = false;
+                snapshotsInFlight -= request.getMapUpdate().getIsSnapshot() ? 1 : 0;
+              }
+              if (term.isActive() && sessionsById.containsKey(session.getId())) {
+                if (failure == null) {
+                  processResponse(session, request, response, term.getNowNanos() - sendNanos);
+                } else {
+                  processFailure(session, failure);
+                }
+              }
+              return session;
+            })
+        .thenAccept(_ -> {});
+  }
+
+  private void processResponse(
+      ServerSession session,
+      HeartbeatRequest request,
+      HeartbeatResponse response,
+      long roundTripNanos) {
+    long nowNanos = term.getNowNanos();
+    boolean isFirstAnswer = !session.hasAnswered;
+    if (isFirstAnswer) {
+      session.hasAnswered = true;
+      lastJoinNanos = nowNanos;
+    }
+    detector.recordResponse(session.getId(), Duration.ofMillis(response.getLogStallMillis()));
+    clock.recordSample(session.getId(), response.getWallClockMicros(), roundTripNanos);
+    session.isDraining |= response.getIsDraining();
+    // Responses can overtake each other, and a map's version never falls within a term.
+    session.mapVersion = Math.max(session.mapVersion, response.getMapVersion());
+    if (request.getMapUpdate().getIsSnapshot() || isFirstAnswer) {
+      // Either can release an update that was withheld from another server.
+      List.copyOf(sessionsById.values()).forEach(this::pushMapTo);
+    } else {
+      pushMapTo(session);
+    }
+    if (request.getIsReportRequested()) {
+      session.load =
+          session.load.advance(
+              response.getRegionsList(), (nowNanos - session.lastReportNanos) / 1e9);
+      session.lastReportNanos = nowNanos;
+      reportListeners.forEach(listener -> listener.accept(session));
+    }
+    if (request.hasMapUpdate()) {
+      completeMapWaiters();
+    }
+  }
+
+  private void processFailure(ServerSession session, Throwable failure) {
+    switch (StoreException.getCode(failure)) {
+      case CONNECTION_REFUSED, NOT_FOUND ->
+          declareDead(session.getId(), String.valueOf(Futures.unwrap(failure).getMessage()));
+      case FENCED -> term.end(session.record.getName() + " has seen a later term");
+      default -> {} // The detector measures the silence.
+    }
+  }
+
+  /** Bars the incarnation by removing its row. Reconciliation then recovers its regions. */
+  private void declareDead(long serverId, String reason) {
+    ServerSession session = sessionsById.remove(serverId);
+    if (session == null) {
+      return;
+    }
+    LOGGER.info("{} with serverId={} is dead: {}", session.record.getName(), serverId, reason);
+    detector.removePeer(serverId);
+    clock.removeServer(serverId);
+    term.runInBackground(
+        store.update(edit -> edit.removeRow(MetadataRows.of(session.record))), "barring a server");
+    session.pendingCalls.failAll(
+        new StoreException(ErrorCode.OUTCOME_UNKNOWN, session.record.getName() + " is dead"));
+    completeMapWaiters();
+  }
+
+  private void completeMapWaiters() {
+    while (!mapWaiters.isEmpty() && isPropagated(mapWaiters.getFirst().version())) {
+      mapWaiters.removeFirst().propagated().complete(null);
+    }
+  }
+
+  private boolean isPropagated(long mapVersion) {
+    return sessionsById.values().stream()
+        .allMatch(session -> session.mapVersion >= mapVersion || !mayBeServing(session));
+  }
+
+  private record MapWaiter(long version, CompletableFuture<Void> propagated) {}
+}

@@ -1,0 +1,35 @@
+package io.regionstore.master;
+
+import io.regionstore.rpc.Address;
+import java.util.List;
+
+/** What this term knows of one live region server. Only {@link ServerMonitor} changes it. */
+final class ServerSession {
+  final ServerRecord record;
+  final Address address;
+
+  /** The calls other than heartbeats that fail when the server is declared dead. */
+  final PendingFutures pendingCalls = new PendingFutures();
+
+  /** Whether the server has answered a heartbeat of this term. */
+  boolean hasAnswered;
+
+  boolean isDraining;
+  long mapVersion;
+  boolean isMapUpdateInFlight;
+  ServerLoad load;
+  long lastReportNanos;
+  long nextReportNanos;
+
+  ServerSession(ServerRecord record, long nowNanos) {
+    this.record = record;
+    address = Address.parse(record.getAddress());
+    load = ServerLoad.of(record.getServerId(), List.of());
+    lastReportNanos = nowNanos;
+    nextReportNanos = nowNanos;
+  }
+
+  long getId() {
+    return record.getServerId();
+  }
+}

@@ -1,0 +1,111 @@
+package io.regionstore.master;
+
+import io.regionstore.protocol.ClusterStatus;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.RegionList;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RegionState;
+import io.regionstore.protocol.RegionSummary;
+import io.regionstore.protocol.ServerSummary;
+import io.regionstore.protocol.TableRequest;
+import io.regionstore.region.RecordTransitions;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Combines the metadata with fresh reports into region listings and the cluster's status. */
+final class StatusReporter {
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final MetadataRegion metadataRegion;
+  private final ServerMonitor monitor;
+
+  StatusReporter(
+      MasterTerm term, MetadataStore store, MetadataRegion metadataRegion, ServerMonitor monitor) {
+    this.term = term;
+    this.store = store;
+    this.state = store.getState();
+    this.metadataRegion = metadataRegion;
+    this.monitor = monitor;
+  }
+
+  CompletableFuture<RegionList> listRegions(TableRequest request) {
+    if (request.getTableName().equals(MetadataRegion.SCHEMA.getName())) {
+      return store.read(
+          () ->
+              RegionList.newBuilder()
+                  .addRegions(
+                      summarizeRecord(metadataRegion.getRecord())
+                          .setServerName(term.getContext().name())
+                          .setState(RegionState.ONLINE))
+                  .build());
+    }
+    return readWithFreshReports(
+        () -> {
+          long tableId = state.getTable(request.getTableName()).getSchema().getTableId();
+          return RegionList.newBuilder()
+              .addAllRegions(
+                  state.getTableRegions(tableId).stream().map(this::summarizeRegion).toList())
+              .build();
+        });
+  }
+
+  /** Returns the status, except the fields that concern files. */
+  CompletableFuture<ClusterStatus.Builder> getClusterStatus() {
+    return readWithFreshReports(
+        () -> {
+          ClusterStatus.Builder status =
+              ClusterStatus.newBuilder()
+                  .setMasterName(term.getContext().name())
+                  .setRegionCount(state.getRegionCount());
+          for (ServerSession server : monitor.listJoinedServers()) {
+            Collection<RegionRecord> records = state.getOwnedRegions(server.getId());
+            status.addRegionServers(
+                ServerSummary.newBuilder()
+                    .setName(server.record.getName())
+                    .setAddress(server.record.getAddress())
+                    .setRegionCount(records.size())
+                    .setIsDraining(server.isDraining));
+            long onlineCount = records.stream().filter(monitor::isServed).count();
+            status.setOnlineRegionCount(status.getOnlineRegionCount() + (int) onlineCount);
+          }
+          return status;
+        });
+  }
+
+  private <T> CompletableFuture<T> readWithFreshReports(Supplier<T> query) {
+    return monitor.refreshReports().thenCompose(_ -> store.read(query));
+  }
+
+  private RegionSummary summarizeRegion(RegionRecord record) {
+    RegionSummary.Builder summary = summarizeRecord(record);
+    ServerSession owner = monitor.findSession(record.getOwnerId());
+    if (owner != null) {
+      summary.setServerName(owner.record.getName());
+      RegionLoad load = owner.load.regionsById().get(record.getRegionId());
+      if (load == null) {
+        summary.setState(
+            RecordTransitions.isOpenedByOwner(record)
+                ? RegionState.SPLITTING
+                : RegionState.OPENING);
+      } else {
+        summary.setState(load.report().getState()).setSizeBytes(load.report().getSizeBytes());
+      }
+    }
+    return summary.build();
+  }
+
+  private static RegionSummary.Builder summarizeRecord(RegionRecord record) {
+    List<FileReference> files = record.getFilesList();
+    return RegionSummary.newBuilder()
+        .setRegionId(record.getRegionId())
+        .setStartKey(record.getStartKey())
+        .setEndKey(record.getEndKey())
+        .setEpoch(record.getEpoch())
+        .setSizeBytes(files.stream().mapToLong(FileReference::getSizeEstimateBytes).sum())
+        .setFileCount(files.size())
+        .setReferenceCount((int) files.stream().filter(FileReference::getIsPartial).count());
+  }
+}

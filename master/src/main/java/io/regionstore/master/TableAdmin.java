@@ -1,0 +1,143 @@
+package io.regionstore.master;
+
+import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.CreateTableRequest;
+import io.regionstore.protocol.DropTableRequest;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.TableList;
+import io.regionstore.protocol.TableRequest;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.region.RecordTransitions;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates, alters, drops and describes tables. */
+final class TableAdmin {
+  /** A region id is an incarnation id in its high bits, and that incarnation's counter in these. */
+  private static final int REGION_COUNTER_BITS = 24;
+
+  private static final int RETAINED_ALTER_REQUEST_IDS = 64;
+
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final ServerMonitor monitor;
+  private final RegionAdmin regionAdmin;
+
+  TableAdmin(MetadataStore store, ServerMonitor monitor, RegionAdmin regionAdmin) {
+    this.store = store;
+    this.state = store.getState();
+    this.monitor = monitor;
+    this.regionAdmin = regionAdmin;
+  }
+
+  CompletableFuture<TableSchema> createTable(CreateTableRequest request) {
+    return store
+        .transact(edit -> addTable(request, edit))
+        .thenCompose(this::awaitVisible)
+        .thenCompose(
+            schema -> regionAdmin.awaitTableServing(schema.getTableId()).thenApply(_ -> schema));
+  }
+
+  CompletableFuture<TableSchema> alterTable(AlterTableRequest request) {
+    return store.transact(edit -> changeTable(request, edit)).thenCompose(this::awaitVisible);
+  }
+
+  CompletableFuture<Empty> dropTable(DropTableRequest request) {
+    return store
+        .update(edit -> removeTable(request.getTableId(), edit))
+        .thenCompose(_ -> awaitVisible(Empty.getDefaultInstance()));
+  }
+
+  CompletableFuture<TableList> listTables() {
+    return store.read(
+        () ->
+            TableList.newBuilder()
+                .addAllSchemas(state.getTables().stream().map(TableRecord::getSchema).toList())
+                .build());
+  }
+
+  CompletableFuture<TableSchema> describeTable(TableRequest request) {
+    return store.read(
+        () ->
+            request.getTableName().equals(MetadataRegion.SCHEMA.getName())
+                ? MetadataRegion.SCHEMA
+                : state.getTable(request.getTableName()).getSchema());
+  }
+
+  private <T> CompletableFuture<T> awaitVisible(T result) {
+    return monitor.awaitMapPropagated().thenApply(_ -> result);
+  }
+
+  private TableSchema addTable(CreateTableRequest request, MetadataEdit edit) {
+    IdCounters counters = state.getCounters();
+    TableSchema schema =
+        SchemaRules.createSchema(request.getSchema(), counters.getLastTableId() + 1);
+    List<KeyRange> ranges = SchemaRules.divideKeySpace(request.getSplitKeysList());
+    TableRecord existing = state.findTable(schema.getName());
+    if (existing != null) {
+      if (request.getRequestId() != 0 && existing.getCreateRequestId() == request.getRequestId()) {
+        return existing.getSchema();
+      }
+      throw new StoreException(
+          ErrorCode.ALREADY_EXISTS, "table '" + schema.getName() + "' already exists");
+    }
+    List<ServerSession> servers = monitor.listAssignableServers();
+    var placement = new Placement(state, servers, servers.size());
+    // No server ever gets this incarnation id, so no daughter can get one of these region ids.
+    long reservedId = counters.getLastServerId() + 1;
+    edit.putRow(
+        MetadataRows.of(
+            counters.toBuilder()
+                .setLastServerId(reservedId)
+                .setLastTableId(schema.getTableId())
+                .build()));
+    edit.putRow(
+        MetadataRows.of(
+            TableRecord.newBuilder()
+                .setSchema(schema)
+                .setCreateRequestId(request.getRequestId())
+                .build()));
+    long regionId = reservedId << REGION_COUNTER_BITS;
+    for (KeyRange range : ranges) {
+      edit.putRow(
+          MetadataRows.of(
+              RecordTransitions.createRegion(
+                  schema.getTableId(), regionId++, range, placement.chooseServerId())));
+    }
+    return schema;
+  }
+
+  private TableSchema changeTable(AlterTableRequest request, MetadataEdit edit) {
+    SchemaRules.checkTableName(request.getTableName());
+    TableRecord table = state.getTable(request.getTableName());
+    List<Long> requestIds = table.getAlterRequestIdsList();
+    if (request.getRequestId() != 0 && requestIds.contains(request.getRequestId())) {
+      return table.getSchema();
+    }
+    TableSchema schema = SchemaRules.alterSchema(table.getSchema(), request);
+    edit.putRow(
+        MetadataRows.of(
+            table.toBuilder()
+                .setSchema(schema)
+                .clearAlterRequestIds()
+                .addAllAlterRequestIds(
+                    requestIds.subList(
+                        requestIds.size() < RETAINED_ALTER_REQUEST_IDS ? 0 : 1, requestIds.size()))
+                .addAlterRequestIds(request.getRequestId())
+                .build()));
+    return schema;
+  }
+
+  private void removeTable(long tableId, MetadataEdit edit) {
+    if (tableId == MetadataRegion.TABLE_ID) {
+      throw MetadataRegion.createReadOnlyError();
+    }
+    state.getTables().stream()
+        .filter(table -> table.getSchema().getTableId() == tableId)
+        .forEach(table -> edit.removeRow(MetadataRows.of(table)));
+    state.getTableRegions(tableId).forEach(record -> edit.removeRow(MetadataRows.of(record)));
+  }
+}

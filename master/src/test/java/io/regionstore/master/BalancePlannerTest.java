@@ -1,0 +1,125 @@
+package io.regionstore.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.master.BalancePlanner.Move;
+import io.regionstore.protocol.RegionReport;
+import io.regionstore.protocol.RegionState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class BalancePlannerTest {
+  private static final long GIB = 1L << 30;
+
+  @Test
+  void spreadsTwoDaughtersOverIdleServers() {
+    var cluster = new Cluster(3);
+    cluster.addRegions(0, 2, 0, 0);
+    assertThat(cluster.balance(regionId -> true)).isEqualTo(1);
+    assertThat(cluster.countRegions()).containsExactlyInAnyOrder(1, 1, 0);
+  }
+
+  @Test
+  void fillsNewServer() {
+    var cluster = new Cluster(4);
+    IntStream.range(0, 3).forEach(serverId -> cluster.addRegions(serverId, 40, GIB, 100));
+    cluster.balance(regionId -> true);
+    assertThat(cluster.countRegions()).allMatch(count -> count >= 24 && count <= 36);
+  }
+
+  @Test
+  void separatesBusyRegionsAlthoughCountsAreEqual() {
+    var cluster = new Cluster(2);
+    cluster.addRegions(0, 2, GIB, 50_000);
+    cluster.addRegions(0, 8, GIB, 0);
+    cluster.addRegions(1, 10, GIB, 0);
+    cluster.balance(regionId -> true);
+    assertThat(cluster.listLoads()).allMatch(load -> load.operationsPerSecond() == 50_000);
+  }
+
+  @Test
+  void leavesSmallDifferencesAndPinnedRegionsAlone() {
+    var cluster = new Cluster(2);
+    cluster.addRegions(0, 22, GIB, 100);
+    cluster.addRegions(1, 18, GIB, 100);
+    assertThat(cluster.balance(regionId -> true)).isZero();
+    cluster.addRegions(0, 40, GIB, 100);
+    assertThat(cluster.balance(regionId -> false)).isZero();
+  }
+
+  @Property(tries = 200, seed = "3")
+  void convergesWithoutCooldowns(@ForAll long seed) {
+    var random = new Random(seed);
+    int serverCount = random.nextInt(2, 12);
+    int regionCount = random.nextInt(1, 200);
+    var cluster = new Cluster(serverCount);
+    for (int rank = 1; rank <= regionCount; rank++) {
+      cluster.addRegions(
+          random.nextInt(1 + serverCount / 2), 1, random.nextLong(10 * GIB), 50_000.0 / rank);
+    }
+    assertThat(cluster.balance(regionId -> true)).isLessThanOrEqualTo(2 * regionCount);
+  }
+
+  private static final class Cluster {
+    private static final int MAX_MOVES_PER_ROUND = 8;
+    private final List<Map<Long, RegionLoad>> regionsByServerIndex = new ArrayList<>();
+    private long lastRegionId;
+
+    Cluster(int serverCount) {
+      IntStream.range(0, serverCount).forEach(index -> regionsByServerIndex.add(new TreeMap<>()));
+    }
+
+    void addRegions(int serverId, int count, long sizeBytes, double operationsPerSecond) {
+      for (int index = 0; index < count; index++) {
+        RegionReport report =
+            RegionReport.newBuilder()
+                .setRegionId(++lastRegionId)
+                .setState(RegionState.ONLINE)
+                .setSizeBytes(sizeBytes)
+                .build();
+        regionsByServerIndex
+            .get(serverId)
+            .put(lastRegionId, new RegionLoad(report, operationsPerSecond));
+      }
+    }
+
+    /** Applies plans until one is empty, or for 1,000 rounds, and returns the number of moves. */
+    int balance(LongPredicate isMovable) {
+      int moveCount = 0;
+      for (int round = 0; round < 1_000; round++) {
+        List<Move> moves =
+            new BalancePlanner(listLoads()).planMoves(MAX_MOVES_PER_ROUND, isMovable);
+        assertThat(moves).hasSizeLessThanOrEqualTo(MAX_MOVES_PER_ROUND);
+        if (moves.isEmpty()) {
+          break;
+        }
+        for (Move move : moves) {
+          RegionLoad region =
+              regionsByServerIndex.get((int) move.sourceId()).remove(move.regionId());
+          regionsByServerIndex.get((int) move.targetId()).put(move.regionId(), region);
+        }
+        moveCount += moves.size();
+      }
+      return moveCount;
+    }
+
+    List<ServerLoad> listLoads() {
+      return IntStream.range(0, regionsByServerIndex.size())
+          .mapToObj(
+              index -> ServerLoad.of(index, List.copyOf(regionsByServerIndex.get(index).values())))
+          .toList();
+    }
+
+    List<Integer> countRegions() {
+      return regionsByServerIndex.stream().map(Map::size).toList();
+    }
+  }
+}

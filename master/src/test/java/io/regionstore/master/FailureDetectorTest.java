@@ -1,0 +1,87 @@
+package io.regionstore.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FailureDetectorTest {
+  private static final Duration INTERVAL = Duration.ofMillis(100);
+
+  private final FailureDetector detector = new FailureDetector(INTERVAL, Duration.ofSeconds(1), 0);
+  private long nowNanos;
+  private int peerCount;
+
+  @Test
+  void declaresSilentPeerDeadAfterTheTimeout() {
+    addPeers(3);
+    assertThat(runRounds(10, peerId -> peerId == 0, _ -> false)).isEmpty();
+    assertThat(runRounds(1, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
+    assertThat(runRounds(100, _ -> false, _ -> false)).isEmpty();
+  }
+
+  @Test
+  void discountsItsOwnPause() {
+    addPeers(1);
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(runRounds(5, _ -> true, _ -> false)).isEmpty();
+  }
+
+  @Test
+  void waitsTenTimesAsLongWhenAllAreSilent() {
+    addPeers(5);
+    assertThat(runRounds(100, _ -> true, _ -> false)).isEmpty();
+    assertThat(detector.areAllSilent()).isTrue();
+    assertThat(runRounds(1, _ -> true, _ -> false)).hasSize(5);
+  }
+
+  @Test
+  void doesNotSlowDownForOneMachineOfLargeCluster() {
+    addPeers(600);
+    assertThat(runRounds(11, peerId -> peerId < 12, _ -> false)).hasSize(12);
+  }
+
+  @Test
+  void declaresPeerDeadIfOnlyItsLogIsStalled() {
+    addPeers(3);
+    assertThat(runRounds(11, _ -> false, peerId -> peerId == 2)).containsExactly(2L);
+  }
+
+  @Test
+  void toleratesSharedStallAndItsUnevenEnd() {
+    addPeers(3);
+    assertThat(runRounds(300, _ -> false, _ -> true)).isEmpty();
+    assertThat(runRounds(5, _ -> false, peerId -> peerId == 2)).isEmpty();
+  }
+
+  @Test
+  void givesJoiningPeerLongerTimeout() {
+    detector.addPeer(9, /* isJoined= */ false);
+    assertThat(runRounds(100, _ -> false, _ -> false)).isEmpty();
+    assertThat(detector.isHealthy(9)).isFalse();
+    assertThat(runRounds(1, _ -> false, _ -> false)).containsExactly(9L);
+  }
+
+  private void addPeers(int count) {
+    peerCount = count;
+    IntStream.range(0, count).forEach(peerId -> detector.addPeer(peerId, /* isJoined= */ true));
+  }
+
+  private List<Long> runRounds(int roundCount, LongPredicate isSilent, LongPredicate isStalled) {
+    var failedIds = new ArrayList<Long>();
+    for (int round = 0; round < roundCount; round++) {
+      for (long peerId = 0; peerId < peerCount; peerId++) {
+        if (!isSilent.test(peerId)) {
+          detector.recordResponse(peerId, Duration.ofSeconds(isStalled.test(peerId) ? 1 : 0));
+        }
+      }
+      nowNanos += INTERVAL.toNanos();
+      detector.detectFailures(nowNanos).forEach(verdict -> failedIds.add(verdict.peerId()));
+    }
+    return failedIds;
+  }
+}

@@ -1,0 +1,72 @@
+package io.regionstore.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.FamilyChange;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.TableSchema;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SchemaRulesTest {
+  private static final FamilySchema FAMILY = FamilySchema.newBuilder().setName("f").build();
+  private static final TableSchema REQUESTED =
+      TableSchema.newBuilder().setName("t").addFamilies(FAMILY).build();
+
+  @Test
+  void appliesDefaultRegionSizeAndNeverReusesFamilyId() {
+    TableSchema created = SchemaRules.createSchema(REQUESTED, 4);
+    assertThat(created.getMaxRegionSizeBytes()).isEqualTo(10L << 30);
+    TableSchema altered =
+        SchemaRules.alterSchema(
+            created,
+            AlterTableRequest.newBuilder()
+                .addFamilyChanges(FamilyChange.newBuilder().setDrop("f"))
+                .addFamilyChanges(FamilyChange.newBuilder().setAdd(FAMILY))
+                .build());
+    assertThat(altered.getVersion()).isEqualTo(2);
+    assertThat(altered.getFamiliesList()).extracting(FamilySchema::getFamilyId).containsExactly(2);
+  }
+
+  @Test
+  void namesTheCauseOfAnInvalidSchema() {
+    assertInvalid(REQUESTED.toBuilder().setName("a b"), "invalid table name 'a b'");
+    assertInvalid(REQUESTED.toBuilder().setName("regionstore.metadata"), "reserved");
+    assertInvalid(REQUESTED.toBuilder().clearFamilies(), "at least one column family");
+    assertInvalid(REQUESTED.toBuilder().addFamilies(FAMILY), "already has a column family 'f'");
+    assertInvalid(
+        REQUESTED.toBuilder().addFamilies(FAMILY.toBuilder().setName("a:b")),
+        "invalid column family name");
+    assertInvalid(REQUESTED.toBuilder().setMaxRegionSizeBytes(10), "must be at least 1024");
+    assertInvalid(
+        REQUESTED.toBuilder()
+            .setFamilies(
+                0, FAMILY.toBuilder().setRetention(RetentionRule.newBuilder().setMaxVersions(0))),
+        "at least 1 version");
+  }
+
+  @Test
+  void sortsSplitKeysAndRejectsEmptyOrRepeatedOnes() {
+    ByteString low = ByteString.copyFromUtf8("a");
+    ByteString high = ByteString.copyFrom(new byte[] {(byte) 0xff});
+    assertThat(SchemaRules.divideKeySpace(List.of(high, low)))
+        .containsExactly(
+            new KeyRange(ByteString.EMPTY, low),
+            new KeyRange(low, high),
+            new KeyRange(high, ByteString.EMPTY));
+    assertThatThrownBy(() -> SchemaRules.divideKeySpace(List.of(low, low)))
+        .hasMessageContaining("'a' occurs twice");
+    assertThatThrownBy(() -> SchemaRules.divideKeySpace(List.of(ByteString.EMPTY)))
+        .hasMessageContaining("empty");
+  }
+
+  private static void assertInvalid(TableSchema.Builder requested, String expectedText) {
+    assertThatThrownBy(() -> SchemaRules.createSchema(requested.build(), 1))
+        .hasMessageContaining(expectedText);
+  }
+}
