@@ -1,11 +1,13 @@
 package io.regionstore.coordination;
 
+import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -16,12 +18,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.security.sasl.SaslException;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -38,17 +42,20 @@ import org.slf4j.LoggerFactory;
 final class EmbeddedZooKeeper {
   /** ZooKeeper reads these options only from system properties. */
   private static final Map<String, String> SYSTEM_PROPERTIES =
-      Map.of(
-          "zookeeper.db.autocreate", "false",
-          "zookeeper.forceSync", "yes",
-          "zookeeper.admin.enableServer", "false",
-          "zookeeper.preAllocSize", "8192", // KiB
-          "zookeeper.cnxTimeout", "1000",
-          "zookeeper.fastleader.maxNotificationInterval", "400",
-          "zookeeper.leader.maxTimeToWaitForEpoch", "1000",
-          "zookeeper.nio.numSelectorThreads", "1",
-          "zookeeper.nio.numWorkerThreads", "2",
-          "zookeeper.commitProcessor.numWorkerThreads", "2");
+      Map.ofEntries(
+          entry("zookeeper.db.autocreate", "false"),
+          entry("zookeeper.forceSync", "yes"),
+          // A leader's log files can have gaps, so no follower catches up from them
+          // (ZOOKEEPER-2846).
+          entry("zookeeper.snapshotSizeFactor", "-1"),
+          entry("zookeeper.admin.enableServer", "false"),
+          entry("zookeeper.preAllocSize", "8192"), // KiB
+          entry("zookeeper.cnxTimeout", "1000"),
+          entry("zookeeper.fastleader.maxNotificationInterval", "400"),
+          entry("zookeeper.leader.maxTimeToWaitForEpoch", "1000"),
+          entry("zookeeper.nio.numSelectorThreads", "1"),
+          entry("zookeeper.nio.numWorkerThreads", "2"),
+          entry("zookeeper.commitProcessor.numWorkerThreads", "2"));
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
   private static final int TICK_MILLIS = 100;
@@ -107,7 +114,6 @@ final class EmbeddedZooKeeper {
       if (files.findNValidSnapshots(1).isEmpty()) {
         files.save(new DataTree(), new ConcurrentHashMap<>(), /* syncSnap= */ true);
       }
-      DurableFiles.syncDirectory(files.getSnapDir().toPath());
       DurableFiles.syncDirectory(directory);
     } finally {
       files.close();
@@ -166,10 +172,8 @@ final class EmbeddedZooKeeper {
               resolveAddress(ensemble.getQuorumAddress(index)),
               resolveAddress(ensemble.getElectionAddress(index))));
     }
-    var newPeer = new QuorumPeer();
+    var newPeer = new ReloadingPeer(openFiles());
     newPeer.setMyid(ensemble.ownIndex() + 1L);
-    newPeer.setTxnFactory(openFiles());
-    newPeer.setZKDatabase(new ZKDatabase(newPeer.getTxnFactory()));
     newPeer.setQuorumVerifier(new QuorumMaj(serversById), /* writeToDisk= */ false);
     newPeer.initConfigInZKDatabase();
     newPeer.setElectionType(FAST_LEADER_ELECTION);
@@ -187,7 +191,7 @@ final class EmbeddedZooKeeper {
   }
 
   private FileTxnSnapLog openFiles() throws IOException {
-    return new FileTxnSnapLog(directory.toFile(), directory.toFile());
+    return new DurableSnapshotFiles(directory.toFile());
   }
 
   private static InetSocketAddress resolveAddress(Address address) {
@@ -196,5 +200,42 @@ final class EmbeddedZooKeeper {
 
   private static int convertToTicks(Duration duration) {
     return Math.clamp(duration.toMillis() / TICK_MILLIS, 2, Integer.MAX_VALUE / TICK_MILLIS);
+  }
+
+  /** Syncs every snapshot. After a log truncation, one is the only copy of some transactions. */
+  private static final class DurableSnapshotFiles extends FileTxnSnapLog {
+    DurableSnapshotFiles(File directory) throws IOException {
+      super(directory, directory);
+    }
+
+    @Override
+    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean syncSnap)
+        throws IOException {
+      File snapshot = super.save(tree, sessions, /* syncSnap= */ true);
+      DurableFiles.syncDirectory(getSnapDir().toPath());
+      return snapshot;
+    }
+  }
+
+  /**
+   * Reloads after an interrupted log truncation, which leaves memory ahead of disk
+   * (ZOOKEEPER-5094).
+   */
+  private static final class ReloadingPeer extends QuorumPeer {
+    private final ZKDatabase database;
+
+    ReloadingPeer(FileTxnSnapLog files) throws SaslException {
+      database = new ZKDatabase(files);
+      setTxnFactory(files);
+      setZKDatabase(database);
+    }
+
+    @Override
+    protected synchronized void setFollower(@Nullable Follower newFollower) {
+      if (newFollower == null && getSyncMode() == SyncMode.TRUNC) {
+        database.clear();
+      }
+      super.setFollower(newFollower);
+    }
   }
 }

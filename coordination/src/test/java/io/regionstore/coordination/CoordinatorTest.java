@@ -81,6 +81,15 @@ class CoordinatorTest {
   }
 
   @Test
+  void neverMistakesTwoWipedMembersForANewEnsemble() throws IOException {
+    formEnsemble();
+    ensemble.stopMembers(0, 2);
+    ensemble.wipeDisk(0);
+    ensemble.wipeDisk(2);
+    assertMembersZeroAndTwoStartWithoutServing();
+  }
+
+  @Test
   void keepsARolledBackMemberFromVoting() throws IOException {
     formEnsemble();
     ensemble.stopMembers(1, 2);
@@ -174,16 +183,20 @@ class CoordinatorTest {
 
   private void assertMemberTwoSynchronizesBeforeVoting() {
     // A quorum of these two would lose the record.
-    ensemble.startMembers(0, 2);
-    await()
-        .during(OBSERVATION_PERIOD)
-        .atMost(OBSERVATION_PERIOD.multipliedBy(10))
-        .until(() -> !ensemble.isServing(0) && !ensemble.isServing(2));
+    assertMembersZeroAndTwoStartWithoutServing();
     ensemble.startMembers(1);
     ensemble.waitUntilAllServe();
     // Member 2 is now needed for a quorum.
     ensemble.stopMembers(1);
     assertRecordExists("/record");
+  }
+
+  private void assertMembersZeroAndTwoStartWithoutServing() {
+    ensemble.startMembers(0, 2);
+    await()
+        .during(OBSERVATION_PERIOD)
+        .atMost(OBSERVATION_PERIOD.multipliedBy(10))
+        .until(() -> !ensemble.isServing(0) && !ensemble.isServing(2));
   }
 
   private void createRecord(String path) {

@@ -124,6 +124,11 @@ final class TestEnsemble implements AutoCloseable {
     return queryStatus(index).contains("Mode: ");
   }
 
+  /** Returns the id of the leader's last transaction. */
+  long getLeaderZxid() {
+    return Long.decode(queryStatus(findLeader()).replaceAll("(?s).*Zxid: (\\w+).*", "$1"));
+  }
+
   int findLeader() {
     return await()
         .atMost(TIMEOUT)

@@ -2,6 +2,7 @@ package io.regionstore.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.rpc.Address;
@@ -106,6 +107,16 @@ class ZooKeeperStoreTest {
           .containsOnly(version + 1);
     }
     readers.forEach(ZooKeeperStore::close);
+  }
+
+  @Test
+  void commitsABarrierThroughTheQuorumBeforeEachRead() {
+    long initialZxid = ensemble.getLeaderZxid();
+    for (int round = 0; round < 10; round++) {
+      assertResult(store -> store.read("/absent"), Optional.empty());
+      assertResult(store -> store.listChildren("/absent"), List.of());
+    }
+    await().until(() -> ensemble.getLeaderZxid() >= initialZxid + 20);
   }
 
   @Test

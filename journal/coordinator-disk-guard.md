@@ -1,0 +1,47 @@
+# A coordinator with an empty or old disk
+
+## Problem
+
+ZooKeeper trusts its disk. Write while member 1 is down, stop all, wipe or roll back member 3, and start
+1 and 3: they elect a leader, and the acknowledged write is gone.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| `zookeeper.db.autocreate=false` alone | Covers an empty disk. It misses a rollback, and a new ensemble never forms |
+| An operator creates ZooKeeper's `initialize` file | A manual step, and unsafe if a script repeats it. The file is also deleted before the first snapshot is durable |
+| Never vote after a restart until a leader is found | Safe, but the ensemble never returns after a power loss |
+| Generations that peers store | Chosen, together with the first option |
+
+A member raises a durable counter before ZooKeeper starts and every second afterwards, and its peers
+store it. A disk id proved unnecessary: an empty disk is generation 0, which is behind every known one.
+
+| disk | rule |
+| --- | --- |
+| Empty, and all peers answer that they do not know it | New: write an empty snapshot, and vote |
+| Not behind, according to a majority that excludes it | Current: vote |
+| Not behind, but only a majority that includes it has answered for 15 s | Taken as current |
+| Behind, or ZooKeeper cannot load it | Wait for a quorum of the others, rename the data to `zookeeper.old`, and copy the leader's |
+
+## The case that cannot be decided
+
+B and C restart, and A is absent. Either all three stopped together, or C stopped first, A and B went
+on, and B was rolled back to the moment of C's stop. The disks of B and C are the same in both cases, so
+no rule is both safe and available. As for file replicas, A counts as the one lost disk after
+`coordinator.absent-member-timeout`. A very long timeout chooses safety.
+
+Other limits: a rollback within the last published generation goes unnoticed, as does corruption that
+makes ZooKeeper's log look shorter; and a new ensemble needs all its members once.
+
+## Evidence
+
+| rule removed | test that fails |
+| --- | --- |
+| Comparing generations | `keepsARolledBackMemberFromVoting`, `neverMistakesTwoWipedMembersForANewEnsemble` |
+| Waiting for the absent member | `waitsForTheOnlyMemberThatKnowsOfARollback` |
+
+The test with one wiped member passed without the comparison, because an empty disk also waits for
+every peer. The test with two was added for that reason.
+
+Three new processes formed an ensemble in 2.2 s and, on a loaded machine, 3.2 s, JVM start included.
