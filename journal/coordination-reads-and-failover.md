@@ -43,3 +43,6 @@ Reading the synchronization code and its bug reports did find three risks. None 
 | A leader serves a follower from log files that have a gap (ZOOKEEPER-2846) | A follower beyond the in-memory log gets a snapshot |
 | An interrupted truncation leaves memory ahead of the disk (ZOOKEEPER-5094) | The member reloads from disk |
 | The snapshot after a truncation is the only copy of some transactions, and is not synced | Every snapshot is synced |
+
+With these precautions, the same trials gave 1.30, 0.66 and 0.65 s for a killed leader and 1.98, 1.93 and
+1.87 s for a paused one, and no stale read in 16,498.
