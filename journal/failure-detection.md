@@ -19,6 +19,10 @@ includes the test client's 100 ms timeout and its backoff of up to 200 ms, and n
 With 200 simulated servers and 13,000 regions, killing the master and 10 servers together took 141 ms of
 simulated time until every region was online (one run).
 
+One run of real processes on a busy machine, under `bench fleet --rate 10000`: a killed server was
+declared dead after 74 ms and its regions were reassigned after 135 ms. After a kill of the master, the
+standby claimed the term in 105 ms and was active after 700 ms. That activation has not been profiled.
+
 **Options that were rejected on argument.**
 
 - *The standby probes through a read barrier.* While the file service is down, every master would fail
