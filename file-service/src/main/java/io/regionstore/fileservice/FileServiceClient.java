@@ -37,6 +37,7 @@ public final class FileServiceClient implements FileService {
   private final SealedFileCache cache;
   private final ServerDirectory directory;
   private final HedgedReader reader;
+  private final DeferredDeletions deferredDeletions;
   private final Map<Long, ReplicatedFileWriter> openWriters = new TreeMap<>();
 
   /** What this client's closed writers had acknowledged, oldest first, until the file is sealed. */
@@ -52,12 +53,14 @@ public final class FileServiceClient implements FileService {
     this.cache = new SealedFileCache(catalog);
     this.directory = new ServerDirectory(context, catalog);
     this.reader = new HedgedReader(context, directory);
+    this.deferredDeletions = new DeferredDeletions(environment.getEventLoop(), this::deleteFile);
     environment.getEventLoop().execute(directory::start);
   }
 
   /** Stops polling the file servers, and abandons the open writers. */
   public void close() {
     directory.stop();
+    deferredDeletions.stop();
     List.copyOf(openWriters.values()).forEach(FileWriter::abandon);
   }
 
@@ -107,15 +110,21 @@ public final class FileServiceClient implements FileService {
     fenceOwnWriter(fileId);
     finalLengthsByFileId.remove(fileId);
     return retryBriefly(
-        () ->
-            catalog
-                .readFile(fileId)
-                .thenCompose(
-                    file ->
-                        file.isEmpty()
-                            ? Futures.completedVoid()
-                            : deleteRecordAndReplicas(fileId, file.get().value()))
-                .thenRun(() -> cache.removeFile(fileId)));
+            () ->
+                catalog
+                    .readFile(fileId)
+                    .thenCompose(
+                        file ->
+                            file.isEmpty()
+                                ? Futures.completedVoid()
+                                : deleteRecordAndReplicas(fileId, file.get().value()))
+                    .thenRun(() -> cache.removeFile(fileId)))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && Futures.isTransient(failure)) {
+                deferredDeletions.addFile(fileId);
+              }
+            });
   }
 
   @Override
@@ -164,6 +173,12 @@ public final class FileServiceClient implements FileService {
     // The record comes first, so a replica without a record belongs to a deleted file.
     return catalog
         .createFile(fileId, file)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && StoreException.getCode(failure) == ErrorCode.OUTCOME_UNKNOWN) {
+                deferredDeletions.addFile(fileId);
+              }
+            })
         .thenCompose(
             isCreated ->
                 isCreated

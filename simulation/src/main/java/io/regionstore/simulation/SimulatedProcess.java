@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  * #resume}. No other process can tell that from a halt at the failpoint itself.
  */
 public final class SimulatedProcess {
+  /** The least delay of a disk or background task, unless a test sets another. */
+  public static final Duration DEFAULT_POOL_LATENCY = Duration.ofNanos(100_000);
+
   /** The wall clock at the start of a run: 2026-01-01T00:00:00Z. */
   private static final long START_TIME_MICROS = 1_767_225_600_000_000L;
 
   private static final long LOOP_TURN_NANOS = 1_000;
-  private static final long POOL_LATENCY_NANOS = 100_000;
 
   private enum State {
     RUNNING,
@@ -42,8 +44,8 @@ public final class SimulatedProcess {
   private State state = State.RUNNING;
   private boolean isTurnScheduled;
   private Duration clockOffset = Duration.ZERO;
-  private long diskLatencyNanos = POOL_LATENCY_NANOS;
-  private long backgroundLatencyNanos = POOL_LATENCY_NANOS;
+  private long diskLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
+  private long backgroundLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
 
   SimulatedProcess(
       Simulation simulation,
@@ -117,12 +119,12 @@ public final class SimulatedProcess {
     clockOffset = offset;
   }
 
-  /** Sets the least delay of a task on the disk executor. The default is 0.1 ms. */
+  /** Sets the least delay of a task on the disk executor. */
   public void setDiskLatency(Duration latency) {
     diskLatencyNanos = latency.toNanos();
   }
 
-  /** Sets the least delay of a task on the background executor. The default is 0.1 ms. */
+  /** Sets the least delay of a task on the background executor. */
   public void setBackgroundLatency(Duration latency) {
     backgroundLatencyNanos = latency.toNanos();
   }
@@ -148,7 +150,7 @@ public final class SimulatedProcess {
   /** Hands {@code task} to the process. Only a simulation event may call this. */
   void deliverTask(Runnable task) {
     if (state == State.RUNNING && readyTasks.isEmpty()) {
-      task.run();
+      simulation.runTaskOf(this, task);
     } else {
       enqueueTask(task);
     }
@@ -170,7 +172,7 @@ public final class SimulatedProcess {
 
   private void runTurn() {
     for (int count = readyTasks.size(); count > 0 && state == State.RUNNING; count--) {
-      readyTasks.remove().run();
+      simulation.runTaskOf(this, readyTasks.remove());
     }
     isTurnScheduled = false;
     scheduleTurn();

@@ -28,6 +28,7 @@ public final class Simulation {
   private final SimulatedCoordination coordination = new SimulatedCoordination(this);
   private BiConsumer<SimulatedProcess, Failpoint> failpointListener = (process, failpoint) -> {};
   private @Nullable AssertionError failure;
+  private String activeProcessName = "";
   private long nowNanos;
   private long nextSequence;
   private long traceHash;
@@ -69,6 +70,11 @@ public final class Simulation {
   /** Returns a hash of the time and order of every event so far, and of every message's bytes. */
   public long getTraceHash() {
     return traceHash;
+  }
+
+  /** Returns the name of the process whose task is running, or an empty string. */
+  public String getActiveProcessName() {
+    return activeProcessName;
   }
 
   /** Sets the listener that runs at every failpoint. It may kill or pause any process. */
@@ -126,6 +132,12 @@ public final class Simulation {
   /** Returns {@code minNanos} to twice that, or for 1 call in 50, up to 20 times that. */
   long drawLatencyNanos(long minNanos) {
     return minNanos + random.nextLong(1 + minNanos * (random.nextInt(50) == 0 ? 19 : 1));
+  }
+
+  void runTaskOf(SimulatedProcess process, Runnable task) {
+    activeProcessName = process.getName();
+    task.run();
+    activeProcessName = "";
   }
 
   void addToTrace(long value) {
