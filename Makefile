@@ -1,7 +1,38 @@
-.PHONY: test format
+RATE ?= 80000
+DURATION ?= 60s
+# CPU lists such as 0-7.
+SERVER_CPUS ?=
+CLIENT_CPUS ?=
+# Further options of `regionstore bench fleet` and of `regionstore cluster start`.
+BENCH_ARGS ?=
+CLUSTER_ARGS ?=
+# Options of compare/run.
+COMPARE_ARGS ?=
+
+.PHONY: build demo test bench compare format docs clean
+
+build:
+	@scripts/build-distribution
+
+demo:
+	@bin/regionstore demo $(CLUSTER_ARGS)
 
 test:
 	@scripts/run-tests
 
+bench: build
+	@$(if $(CLIENT_CPUS),taskset --cpu-list $(CLIENT_CPUS)) bin/regionstore bench local \
+		$(if $(SERVER_CPUS),--cpus $(SERVER_CPUS)) $(CLUSTER_ARGS) \
+		-- --rate $(RATE) --duration $(DURATION) $(BENCH_ARGS)
+
+compare: build
+	@compare/run $(COMPARE_ARGS)
+
 format:
 	@scripts/maven --quiet spotless:apply
+
+docs: build
+	bin/regionstore settings >docs/configuration.md
+
+clean:
+	rm -rf .build target */target

@@ -42,7 +42,7 @@ public final class Report {
   }
 
   /** A {@code count} of NaN was not measured. */
-  void addOptionalCount(String name, double count) {
+  public void addOptionalCount(String name, double count) {
     fields.put(name, Double.isNaN(count) ? null : Math.round(count));
   }
 

@@ -1,0 +1,38 @@
+package io.regionstore.cli;
+
+import io.regionstore.client.CheckResult;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "check",
+    description = "Verify the cluster's invariants. The exit status is 1 if one is violated.",
+    footer = "  regionstore check --format json")
+final class CheckCommand extends ClientCommand {
+  record Report(
+      boolean ok,
+      List<String> violations,
+      int splitsInTransition,
+      int underReplicatedFiles,
+      int garbageFiles) {}
+
+  @Override
+  void execute(RegionStoreClient client) {
+    CheckResult result = client.getAdmin().checkCluster();
+    output.printResult(
+        new Report(
+            result.isOk(),
+            result.violations(),
+            result.splitsInTransition(),
+            result.underReplicatedFiles(),
+            result.garbageFiles()));
+    if (!result.isOk()) {
+      throw new StoreException(
+          ErrorCode.CORRUPTED,
+          "the check found %d violations".formatted(result.violations().size()));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.regionstore.cli;
+
+import io.regionstore.client.ClientOptions;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.commandsupport.ClientArguments;
+import io.regionstore.commandsupport.OutputArguments;
+import io.regionstore.protocol.ByteText;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** A command that talks to a running cluster. */
+@Command(footerHeading = "%nExample:%n")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+abstract class ClientCommand implements Callable<Integer> {
+  @Spec CommandSpec command;
+  @Mixin OutputArguments output;
+  @Mixin private ClientArguments connection;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      converter = Converters.ToDuration.class,
+      description = "How long to retry an operation, up to 2m. Default: 30s.")
+  private @Nullable Duration timeout;
+
+  /** Does the command's work. An exception makes the exit status 1. */
+  abstract void execute(RegionStoreClient client);
+
+  @Override
+  public final Integer call() {
+    ClientOptions options = ClientOptions.forSeeds(connection.getSeeds());
+    if (timeout != null) {
+      options = options.withOperationTimeout(timeout).withConnectTimeout(timeout);
+    }
+    try (var client = RegionStoreClient.connect(options)) {
+      execute(client);
+    }
+    return ExitCode.OK;
+  }
+
+  /** A command whose first parameter is a table. */
+  abstract static class ForTable extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
+    String tableName;
+  }
+
+  /** A command whose first parameters are a table and a row key. */
+  abstract static class ForRow extends ForTable {
+    @Parameters(
+        index = "1",
+        paramLabel = "ROW",
+        description = "The row key: UTF-8 text, with \\xNN for other bytes.")
+    private String rowKey;
+
+    byte[] getRowKey() {
+      return ByteText.parse(rowKey);
+    }
+  }
+}

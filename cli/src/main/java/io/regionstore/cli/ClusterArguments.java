@@ -1,0 +1,74 @@
+package io.regionstore.cli;
+
+import io.regionstore.launcher.ClusterOptions;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that shape a local cluster. */
+final class ClusterArguments {
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      converter = Converters.ToCount.class,
+      description =
+          "The first of the cluster's consecutive ports, of which the default cluster uses 21.")
+  private @Nullable Integer basePort;
+
+  @Option(
+      names = "--region-servers",
+      paramLabel = "N",
+      converter = Converters.ToCount.class,
+      description = "The number of region servers. Default: 3.")
+  private @Nullable Integer regionServerCount;
+
+  @Option(
+      names = "--file-servers",
+      paramLabel = "N",
+      converter = Converters.ToCount.class,
+      description = "The number of file servers, at least 3. Default: 4.")
+  private @Nullable Integer fileServerCount;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description =
+          "A setting for every process; see 'regionstore settings'. An empty value restores the"
+              + " default. Repeatable.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      description = "Confine all processes to these CPUs, such as 0-7. Requires taskset.")
+  private @Nullable String cpuList;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "An extra JVM option for every process. Repeatable.")
+  private @Nullable List<String> jvmOptions;
+
+  @Option(
+      names = "--start-timeout",
+      paramLabel = "DURATION",
+      converter = Converters.ToDuration.class,
+      description = "How long to wait for the cluster to serve. Default: 2m.")
+  private @Nullable Duration startTimeout;
+
+  /** Overrides {@code options} with those on the command line, and returns them. */
+  ClusterOptions applyTo(ClusterOptions options) {
+    Optional.ofNullable(basePort).ifPresent(options::setBasePort);
+    Optional.ofNullable(regionServerCount).ifPresent(options::setRegionServerCount);
+    Optional.ofNullable(fileServerCount).ifPresent(options::setFileServerCount);
+    Optional.ofNullable(cpuList).ifPresent(options::setCpuList);
+    Optional.ofNullable(jvmOptions).ifPresent(options::setJvmOptions);
+    Optional.ofNullable(startTimeout).ifPresent(options::setStartTimeout);
+    settings.forEach(options::putSetting);
+    return options;
+  }
+}

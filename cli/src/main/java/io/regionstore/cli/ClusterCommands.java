@@ -1,0 +1,133 @@
+package io.regionstore.cli;
+
+import io.regionstore.commandsupport.OutputArguments;
+import io.regionstore.commandsupport.ResultFormats;
+import io.regionstore.launcher.ClusterOptions;
+import io.regionstore.launcher.LocalCluster;
+import io.regionstore.launcher.ProcessStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "cluster",
+    description = "Start, inspect and stop a whole cluster on this machine.",
+    footerHeading = "%nExample:%n",
+    footer = "  regionstore cluster start",
+    subcommands = {
+      ClusterCommands.Start.class,
+      ClusterCommands.Status.class,
+      ClusterCommands.Stop.class
+    })
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class ClusterCommands {
+  private ClusterCommands() {}
+
+  @Command(footerHeading = "%nExample:%n")
+  abstract static class DirectoryCommand implements Callable<Integer> {
+    @Mixin OutputArguments output;
+
+    @Option(
+        names = "--directory",
+        paramLabel = "DIRECTORY",
+        description = "Holds the cluster's data, settings and logs. Default: ./regionstore-data.")
+    Path directory = Path.of("regionstore-data");
+  }
+
+  @Command(
+      name = "start",
+      description = {
+        "Start every process of the local cluster that is not running, and wait until it serves.",
+        "The options are stored in the directory, and a later start reuses those that it does not"
+            + " give. The default base port is 7400."
+      },
+      footer = "  regionstore cluster start --region-servers 4 --set storage.block-cache-size=1GiB")
+  static final class Start extends DirectoryCommand {
+    @Mixin private ClusterArguments clusterArguments;
+
+    @Override
+    public Integer call() throws IOException {
+      long startNanos = System.nanoTime();
+      LocalCluster cluster = LocalCluster.openOrCreate(directory);
+      int launchedCount = cluster.start(clusterArguments.applyTo(new ClusterOptions()));
+      int runningCount = cluster.listProcesses().size() - launchedCount;
+      output.printProgress(
+          "Started %d processes in %d ms. The cluster in %s serves."
+              .formatted(
+                  launchedCount,
+                  TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                  cluster.getDirectory()));
+      if (runningCount > 0) {
+        output.printProgress(
+            "%d processes were running already, and keep their settings until they restart."
+                .formatted(runningCount));
+      }
+      output.printResult(
+          ClusterResult.fromCluster(cluster),
+          () -> "export REGIONSTORE_SEEDS=" + cluster.formatSeeds());
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Print the seeds and the processes of the local cluster.",
+      footer = "  regionstore cluster status --format json")
+  static final class Status extends DirectoryCommand {
+    @Override
+    public Integer call() throws IOException {
+      ClusterResult result = ClusterResult.fromCluster(LocalCluster.open(directory));
+      output.printResult(
+          result,
+          () -> "seeds: " + result.seeds() + "\n" + ResultFormats.formatTable(result.processes()));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "stop",
+      description = "Stop every process of the local cluster. The data stays.",
+      footer = "  regionstore cluster stop --directory /tmp/my-cluster")
+  static final class Stop extends DirectoryCommand {
+    @Override
+    public Integer call() throws IOException {
+      output.printProgress("Stopped %d processes.".formatted(LocalCluster.open(directory).stop()));
+      return ExitCode.OK;
+    }
+  }
+
+  /** {@code gateway} is null because a local cluster has no gateway. */
+  record ClusterResult(String seeds, @Nullable String gateway, List<ProcessResult> processes) {
+    static ClusterResult fromCluster(LocalCluster cluster) {
+      return new ClusterResult(
+          cluster.formatSeeds(),
+          null,
+          cluster.listProcesses().stream().map(ProcessResult::fromStatus).toList());
+    }
+  }
+
+  record ProcessResult(
+      String name,
+      String role,
+      @Nullable Long pid,
+      boolean running,
+      String address,
+      String dataDirectory) {
+    static ProcessResult fromStatus(ProcessStatus process) {
+      return new ProcessResult(
+          process.name(),
+          process.role().toString(),
+          process.isRunning() ? process.pid().orElseThrow() : null,
+          process.isRunning(),
+          process.address().toString(),
+          process.dataDirectory().toString());
+    }
+  }
+}

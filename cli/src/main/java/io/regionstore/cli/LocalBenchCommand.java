@@ -1,0 +1,92 @@
+package io.regionstore.cli;
+
+import io.regionstore.commandsupport.OutputArguments;
+import io.regionstore.launcher.LocalCluster;
+import io.regionstore.launcher.ProcessStatus;
+import io.regionstore.launcher.Role;
+import io.regionstore.workload.FleetOptions;
+import io.regionstore.workload.Report;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "local",
+    description =
+        "Start a cluster in a temporary directory, run 'bench fleet' on it, and delete it. The"
+            + " figures include the servers' CPU time per row and their peak resident memory.",
+    footerHeading = "%nExample:%n",
+    footer = "  regionstore bench local --cpus 0-7 -- --rate 80000 --duration 3m")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class LocalBenchCommand implements Callable<Integer> {
+  private static final Pattern PEAK_RESIDENT_KIB = Pattern.compile("VmHWM:\\s*(\\d+) kB");
+
+  @Spec private CommandSpec command;
+  @Mixin private ClusterArguments clusterArguments;
+  @Mixin private OutputArguments output;
+
+  @Parameters(paramLabel = "FLEET_OPTION", description = "Options of 'bench fleet', after --.")
+  private List<String> fleetArguments = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkFleetArguments();
+    try (var temporaryCluster = new TemporaryCluster(output)) {
+      LocalCluster cluster = temporaryCluster.start(clusterArguments);
+      List<ProcessStatus> processes = cluster.listProcesses();
+      var arguments = new ArrayList<>(fleetArguments);
+      processes.forEach(process -> arguments.add("--server-pids=" + process.pid().orElseThrow()));
+      Report report = temporaryCluster.runFleetBenchmark(arguments, output::printProgress);
+      addMemoryFigures(report, processes);
+      output.printResult(report.getFields(), report::formatTable);
+      return report.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+
+  private void checkFleetArguments() {
+    try {
+      FleetOptions.parseArguments(fleetArguments.toArray(String[]::new));
+    } catch (ParameterException invalid) {
+      throw new ParameterException(command.commandLine(), invalid.getMessage(), invalid);
+    }
+  }
+
+  private void addMemoryFigures(Report report, List<ProcessStatus> processes) {
+    double totalMib = 0;
+    for (Role role : Role.values()) {
+      double roleMib =
+          processes.stream()
+              .filter(process -> process.role() == role)
+              .mapToDouble(this::readPeakResidentMib)
+              .sum();
+      report.addOptionalCount(role.toString().replace('-', '_') + "_resident_mib", roleMib);
+      totalMib += roleMib;
+    }
+    report.addOptionalCount("server_resident_mib", totalMib);
+  }
+
+  /** Returns NaN if the process has exited, or the system is not Linux. */
+  private double readPeakResidentMib(ProcessStatus process) {
+    try {
+      Matcher matcher =
+          PEAK_RESIDENT_KIB.matcher(
+              Files.readString(Path.of("/proc/" + process.pid().orElseThrow(), "status")));
+      return matcher.find() ? Long.parseLong(matcher.group(1)) / 1024.0 : Double.NaN;
+    } catch (IOException exception) {
+      output.printProgress("cannot read the memory use of " + process.name() + ": " + exception);
+      return Double.NaN;
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package io.regionstore.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.regionstore.rpc.Address;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every client command against one cluster of real processes. Each test has its own table. */
+class ClientCommandsTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.stop();
+  }
+
+  @Test
+  void statusListsEveryProcess() {
+    Collection<JsonNode> processes = cluster.getProcesses().values();
+    assertThat(
+            processes.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        process -> process.get("role").asText(), Collectors.counting())))
+        .isEqualTo(Map.of("coordinator", 3L, "file-server", 4L, "master", 2L, "region-server", 3L));
+    assertThat(processes)
+        .allSatisfy(
+            process -> {
+              assertThat(process.get("running").asBoolean()).isTrue();
+              assertThat(process.get("address").asText()).startsWith("127.0.0.1:");
+              assertThat(Path.of(process.get("data_directory").asText())).isDirectory();
+            });
+    assertThat(cluster.executeClusterCommand("status").expectSuccess())
+        .contains(cluster.getSeeds(), "DATA_DIRECTORY", "file-server-4");
+  }
+
+  @Test
+  void secondStartLaunchesNothing() {
+    Map<String, JsonNode> expectedProcesses = cluster.getProcesses();
+    cluster.executeClusterCommand("start").expectSuccess();
+    assertThat(cluster.getProcesses()).isEqualTo(expectedProcesses);
+  }
+
+  @Test
+  void createsAltersAndDropsTable() {
+    run("table create schema --family a b:max-versions=3:max-age=100d --max-region-size 1GiB");
+    cluster.execute("table create schema --family a").expectError(1, "schema", "exists");
+    assertThat(run("table list").lines()).contains("schema");
+    assertThat(run("table describe schema"))
+        .contains("a:max-versions=1 b:max-versions=3:max-age=100d", "1073741824");
+
+    run("put schema row a:q=dropped b:q=kept");
+    run(
+        "table alter schema --drop-family a --add-family c:max-versions=all"
+            + " --update-family b:max-age=90m --max-region-size 2GiB");
+    assertThat(run("table describe schema --format json"))
+        .isEqualToIgnoringNewLines(
+            """
+            {"name":"schema","families":[{"name":"b","retention":"max-age=90m"},
+            {"name":"c","retention":"max-versions=all"}],
+            "max_region_size_bytes":2147483648,"series_prefix_length":0}
+            """);
+    assertThat(getValues("schema row")).containsExactly("kept");
+    cluster.execute("table alter schema").expectError(2, "--add-family");
+
+    run("table drop schema --yes");
+    assertThat(cluster.queryField("table list", "name")).doesNotContain("schema");
+    cluster.execute("get schema row").expectError(1, "schema");
+  }
+
+  @Test
+  void printsCellsAsTextAndJson() {
+    run("table create cells --family f");
+    run("put cells @grüße\\xff f:a:b=x=y f:=\\x00\\x09€ --timestamp 1000");
+    assertThat(run("get cells @grüße\\xff"))
+        .isEqualTo("@grüße\\xff\tf:\t1000\t\\x00\\x09€\n@grüße\\xff\tf:a:b\t1000\tx=y\n");
+    assertThat(run("get cells @grüße\\xff --column f:a:b --format json"))
+        .isEqualToIgnoringNewLines(
+            """
+            {"key":"@grüße\\\\xff","cells":
+            [{"family":"f","qualifier":"a:b","timestamp":1000,"value":"x=y"}]}
+            """);
+    assertThat(run("get cells absent --format json")).isEmpty();
+  }
+
+  @Test
+  void readsVersionsAndDeletes() {
+    run("table create versions --family f:max-versions=2 g");
+    for (int version = 1; version <= 3; version++) {
+      run("put versions row f:q=v" + version + " f:r=r g:q=g --timestamp " + version);
+    }
+    assertThat(getValues("versions row --column f:q --versions 9")).containsExactly("v3", "v2");
+    run("delete versions row f:q");
+    assertThat(getValues("versions row")).containsExactly("r", "g");
+    run("delete versions row f");
+    assertThat(getValues("versions row")).containsExactly("g");
+    run("delete versions row");
+    assertThat(run("get versions row")).isEmpty();
+  }
+
+  @Test
+  void incrementPrintsNewValue() {
+    run("table create counters --family f");
+    assertThat(run("increment counters row f:n")).isEqualTo("1\n");
+    assertThat(cluster.queryField("increment counters row f:n --by -5", "value"))
+        .containsExactly("-4");
+    run("put counters row f:text=abc");
+    cluster.execute("increment counters row f:text").expectError(1, "8");
+  }
+
+  @Test
+  void scansAndCountsAcrossRegions() {
+    run("table create ranges --family f --split-key b --split-key b2");
+    List.of("a1", "b1", "b2", "b3", "c1").forEach(key -> run("put ranges " + key + " f:q=v"));
+    assertThat(scanKeys("ranges")).containsExactly("a1", "b1", "b2", "b3", "c1");
+    assertThat(scanKeys("ranges --prefix b --reverse")).containsExactly("b3", "b2", "b1");
+    assertThat(scanKeys("ranges --start b1 --end c1 --limit 2")).containsExactly("b1", "b2");
+    assertThat(scanKeys("ranges --prefix b --start c")).isEmpty();
+    assertThat(run("count ranges")).isEqualTo("5\n");
+    assertThat(cluster.queryField("count ranges --prefix b", "count")).containsExactly("3");
+    cluster.execute("scan ranges --start z --end a").expectError(1, "start key");
+    cluster.execute("scan ranges --limit -1").expectError(2, "--limit");
+  }
+
+  @Test
+  void splitsMovesAndCompactsRegions() {
+    run("table create regions --family f");
+    List.of("a", "n", "z").forEach(key -> run("put regions " + key + " f:q=v"));
+    run("table flush regions");
+    run("region split regions --key m");
+    assertThat(cluster.queryField("region list regions", "start_key")).containsExactly("", "m");
+    assertThat(cluster.queryField("region list regions", "end_key")).containsExactly("m", "");
+
+    JsonNode upperRegion = cluster.executeForJson("region list regions").getLast();
+    String targetServer =
+        upperRegion.get("server").asText().endsWith("1") ? "region-server-2" : "region-server-1";
+    run("region move " + upperRegion.get("id") + " --to " + targetServer);
+    assertThat(cluster.queryField("region list regions", "server")).endsWith(targetServer);
+    cluster.execute("region move " + upperRegion.get("id") + " --to x9").expectError(1, "x9");
+    cluster.execute("region move 987654 --to region-server-1").expectError(1, "987654");
+
+    run("table compact regions");
+    assertThat(cluster.queryField("region list regions", "reference_count")).containsOnly("0");
+    assertThat(cluster.queryField("region list regions", "state")).containsOnly("online");
+    assertThat(scanKeys("regions")).containsExactly("a", "n", "z");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(run("check --format json"))
+                    .isEqualToIgnoringNewLines(
+                        """
+                        {"ok":true,"violations":[],"splits_in_transition":0,
+                        "under_replicated_files":0,"garbage_files":0}
+                        """));
+  }
+
+  @Test
+  void invalidRequestsNameTheirCauseAndChangeNothing() {
+    run("table create limits --family f");
+    cluster.execute("put nonexistent row f:q=v").expectError(1, "nonexistent");
+    cluster.execute("put limits row f:q=v unknown:q=v").expectError(1, "family", "unknown");
+    cluster.execute("put limits " + "k".repeat(4097) + " f:q=v").expectError(1, "4097", "4096");
+    cluster.execute("put limits row f:q=" + "v".repeat((16 << 20) + 1)).expectError(1, "16777216");
+    cluster.execute("get limits", "").expectError(1, "empty");
+    assertThat(run("count limits")).isEqualTo("0\n");
+  }
+
+  @Test
+  void malformedFrameClosesOnlyItsConnection() throws IOException {
+    run("table create frames --family f");
+    for (Address seed : Address.parseList(cluster.getSeeds())) {
+      try (var socket = new Socket(seed.host(), seed.port())) {
+        socket.setSoTimeout(60_000);
+        socket
+            .getOutputStream()
+            .write("GET / HTTP/1.1\r\n\r\n".repeat(4).getBytes(StandardCharsets.UTF_8));
+        socket.getInputStream().readAllBytes();
+      }
+    }
+    run("put frames row f:q=v");
+    assertThat(getValues("frames row")).containsExactly("v");
+  }
+
+  private static String run(String commandLine) {
+    return cluster.execute(commandLine).expectSuccess();
+  }
+
+  private static List<String> scanKeys(String arguments) {
+    return cluster.queryField("scan " + arguments, "key");
+  }
+
+  private static List<String> getValues(String arguments) {
+    return cluster.executeForJson("get " + arguments).getFirst().findValuesAsText("value");
+  }
+}

@@ -1,0 +1,87 @@
+package io.regionstore.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.launcher.LocalPorts;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+
+/** Help and errors that need no cluster. */
+class UsageTest {
+  @TempDir Path directory;
+
+  static Stream<String> listCommandNames() {
+    return streamCommands(Main.createCommandLine())
+        .map(command -> command.getCommandSpec().qualifiedName());
+  }
+
+  private static Stream<CommandLine> streamCommands(CommandLine parent) {
+    return parent.getSubcommands().values().stream()
+        .flatMap(command -> Stream.concat(Stream.of(command), streamCommands(command)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommandNames")
+  void everyCommandHasHelpWithExampleAndIsDocumented(String qualifiedName) {
+    String name = qualifiedName.substring("regionstore ".length());
+    assertThat(CommandResult.execute(name, "--help").expectSuccess())
+        .containsPattern("Examples?:")
+        .containsPattern("\n +" + qualifiedName);
+    assertThat(Path.of("../docs/cli.md")).content().contains("`" + name);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          tabel list                                    | Unmatched arguments
+          table                                         | Missing required subcommand
+          table create t                                | --family
+          table create t --family f:versions=2          | expected max-versions=N or max-age
+          table create t --family f --max-region-size 1x | a positive size
+          table alter t --update-family f               | expected NAME:RULE
+          put t row value                               | expected FAMILY:QUALIFIER=VALUE
+          put t row q=value                             | expected FAMILY:QUALIFIER
+          increment t row f:q --by one                  | --by
+          get t row --format xml                        | --format
+          get t row --seeds nowhere                     | expected HOST:PORT
+          get t \uFFFD                                  | not valid UTF-8
+          cluster start --region-servers 0              | a positive integer
+          server janitor --config file                  | expected one of
+          """)
+  void wrongUsageExitsWithStatus2(String commandLine, String expectedText) {
+    CommandResult.execute(commandLine).expectError(2, expectedText);
+  }
+
+  @Test
+  void unreachableClusterIsNamed() {
+    String seed = "127.0.0.1:" + LocalPorts.findFreeBasePort();
+    CommandResult.execute("table list --timeout 200ms --seeds " + seed).expectError(1, seed);
+  }
+
+  @Test
+  void statusWithoutClusterFails() {
+    CommandResult.execute("cluster status --directory", directory.toString())
+        .expectError(1, "there is no cluster in " + directory);
+  }
+
+  @Test
+  void startRefusesUnknownSetting() {
+    CommandResult.execute(
+            "cluster start --set region.flushsize=1MiB --directory", directory.toString())
+        .expectError(1, "region.flushsize=1MiB", "region.flush-size");
+  }
+
+  @Test
+  void serverRefusesMissingConfigurationFile() {
+    CommandResult.execute("server master --config", directory.resolve("absent").toString())
+        .expectError(1, "cannot read", "absent");
+  }
+}

@@ -1,0 +1,46 @@
+package io.regionstore.launcher;
+
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * The CPUs that a process may run on.
+ *
+ * @param text a list such as {@code 0-3,8}, or empty for all CPUs
+ */
+record CpuList(String text) {
+  private static final Pattern LIST =
+      Pattern.compile("|\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*");
+  private static final Pattern RANGE = Pattern.compile("(\\d+)(?:-(\\d+))?");
+
+  CpuList {
+    if (!LIST.matcher(text).matches()) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "expected a CPU list such as 0-3,8, got '" + text + "'");
+    }
+  }
+
+  int countCpus() {
+    if (text.isEmpty()) {
+      return Runtime.getRuntime().availableProcessors();
+    }
+    var cpus = new HashSet<Integer>();
+    for (Matcher range = RANGE.matcher(text); range.find(); ) {
+      String lastCpu = Objects.requireNonNullElse(range.group(2), range.group(1));
+      IntStream.rangeClosed(Integer.parseInt(range.group(1)), Integer.parseInt(lastCpu))
+          .forEach(cpus::add);
+    }
+    return cpus.size();
+  }
+
+  /** Returns the words that confine the command after them to these CPUs. */
+  List<String> getCommandPrefix() {
+    return text.isEmpty() ? List.of() : List.of("taskset", "--cpu-list", text);
+  }
+}

@@ -1,0 +1,34 @@
+package io.regionstore.launcher;
+
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.Environment;
+
+/**
+ * Lets a test's own main class wrap everything that a role does I/O through. No setting or option
+ * installs hooks, so a normal deployment cannot reach them.
+ *
+ * <p>Each method is called at most once, in the order below, before the role starts.
+ */
+public interface ProcessHooks {
+  ProcessHooks NONE = new ProcessHooks() {};
+
+  default Environment wrapEnvironment(Environment environment) {
+    return environment;
+  }
+
+  default Transport wrapTransport(Transport transport) {
+    return transport;
+  }
+
+  /** Not called for a coordinator. */
+  default CoordinationStore wrapCoordinationStore(CoordinationStore store) {
+    return store;
+  }
+
+  /** Called only for a file server. */
+  default Disk wrapDisk(Disk disk) {
+    return disk;
+  }
+}

@@ -1,0 +1,96 @@
+package io.regionstore.launcher;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.regionstore.region.RegionSettings;
+import io.regionstore.runtime.Settings;
+import io.regionstore.storage.StorageSettings;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Divides one machine among the processes of a local cluster: memory, threads and JVM options.
+ * journal/process-sizing.md has the measurements behind the choices.
+ */
+record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
+  private static final long MIB = 1 << 20;
+
+  /** The memtables and block caches of all region servers get one fifth of the machine's memory. */
+  private static final int MEMORY_DIVISOR = 5;
+
+  private static final long MIN_REGION_MEMORY_BYTES = 48 * MIB;
+  private static final long MASTER_REGION_MEMORY_BYTES = 96 * MIB;
+  private static final long BASE_HEAP_BYTES = 256 * MIB;
+
+  private static final List<String> COMMON_JVM_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+ExitOnOutOfMemoryError",
+          // A write to the memory-mapped counters file can block a safepoint behind disk writeback.
+          "-XX:+PerfDisableSharedMem",
+          "-Djava.net.preferIPv4Stack=true");
+
+  static ResourcePlan createForMachine(ClusterDefinition cluster) {
+    return new ResourcePlan(
+        cluster.cpuList().countCpus(),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+        cluster.getProcesses(Role.REGION_SERVER).size());
+  }
+
+  /** Returns the heap that the memtables and the block cache of one process may fill. */
+  static long getRegionMemoryBytes(Settings settings) {
+    return settings.get(RegionSettings.MEMTABLE_MEMORY)
+        + settings.get(StorageSettings.BLOCK_CACHE_SIZE);
+  }
+
+  /** Returns the values that replace the defaults for {@code role} on this machine. */
+  Settings getDefaultSettings(Role role) {
+    int backgroundThreadCount =
+        role == Role.REGION_SERVER ? Math.clamp(cpuCount / regionServerCount, 2, 4) : 2;
+    var settings =
+        new Settings(Map.of())
+            .withValue(ServerSettings.BACKGROUND_THREADS, Integer.toString(backgroundThreadCount));
+    long regionMemoryBytes =
+        role == Role.MASTER
+            ? MASTER_REGION_MEMORY_BYTES
+            : Math.max(MIN_REGION_MEMORY_BYTES, memoryBytes / MEMORY_DIVISOR / regionServerCount);
+    if (!role.hostsRegions() || regionMemoryBytes >= getRegionMemoryBytes(settings)) {
+      return settings;
+    }
+    long thirdMib = regionMemoryBytes / 3 / MIB;
+    return settings
+        .withValue(RegionSettings.MEMTABLE_MEMORY, 2 * thirdMib + "MiB")
+        .withValue(StorageSettings.BLOCK_CACHE_SIZE, thirdMib + "MiB");
+  }
+
+  /** Returns the JVM options for a process of {@code role} that runs with {@code settings}. */
+  List<String> getJvmOptions(Role role, Settings settings) {
+    long heapBytes =
+        role.hostsRegions()
+            ? getRegionMemoryBytes(settings) * 5 / 4 + BASE_HEAP_BYTES
+            : 3 * BASE_HEAP_BYTES;
+    var options = new ArrayList<>(COMMON_JVM_OPTIONS);
+    options.add("-Xmx" + heapBytes / MIB + "m");
+    options.add(
+        "-XX:ActiveProcessorCount=" + Math.min(cpuCount, role == Role.REGION_SERVER ? 4 : 2));
+    options.addAll(
+        switch (role) {
+          case REGION_SERVER -> List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xms128m");
+          case FILE_SERVER -> List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn48m");
+          case MASTER, COORDINATOR ->
+              List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
+        });
+    if (role != Role.MASTER && role != Role.COORDINATOR && hasTransparentHugePages()) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
+  }
+
+  private static boolean hasTransparentHugePages() {
+    return Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"));
+  }
+}

@@ -1,0 +1,76 @@
+package io.regionstore.launcher;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * The validated configuration of one server process.
+ *
+ * @param dataDirectory meaningful only if the role has a data directory
+ */
+public record ServerConfiguration(
+    Role role, String name, Address address, Path dataDirectory, Settings settings) {
+
+  /** Reads {@code file}, or throws {@code INVALID_ARGUMENT} with the setting that is wrong. */
+  public static ServerConfiguration load(Role role, Path file) {
+    var settings = new Settings(PropertiesFiles.readFile(file));
+    SettingCatalog.validateSettings(settings);
+    Address address = settings.get(ServerSettings.ADDRESS);
+    checkAddress(address, settings.get(ServerSettings.SECURITY_MODE));
+    String dataDirectory = settings.get(ServerSettings.DATA_DIRECTORY);
+    if (role.hasDataDirectory() && dataDirectory.isEmpty()) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a %s requires the setting %s".formatted(role, ServerSettings.DATA_DIRECTORY.key()));
+    }
+    String name = settings.get(ServerSettings.NAME);
+    return new ServerConfiguration(
+        role,
+        name.isEmpty() ? address.toString() : name,
+        address,
+        file.toAbsolutePath().resolveSibling(dataDirectory),
+        settings);
+  }
+
+  /** Parses {@code ROLE CONFIGURATION_FILE}, which a local cluster passes to its main class. */
+  public static ServerConfiguration parseArguments(String[] arguments) {
+    if (arguments.length != 2) {
+      throw new IllegalArgumentException(
+          "expected the arguments ROLE CONFIGURATION_FILE, got " + Arrays.toString(arguments));
+    }
+    return load(Role.parse(arguments[0]), Path.of(arguments[1]));
+  }
+
+  private static void checkAddress(Address address, String securityMode) {
+    InetAddress[] hostAddresses;
+    try {
+      hostAddresses = InetAddress.getAllByName(address.host());
+    } catch (UnknownHostException exception) {
+      throw createAddressError(
+          address, "the host name does not resolve: " + exception.getMessage());
+    }
+    if (securityMode.equals(ServerSettings.LOOPBACK_SECURITY_MODE)
+        && !Arrays.stream(hostAddresses).allMatch(InetAddress::isLoopbackAddress)) {
+      throw createAddressError(
+          address,
+          "it is not a loopback address. Connections are neither authenticated nor encrypted;"
+              + " set security.mode=none to accept that on a trusted network");
+    }
+    if (Arrays.stream(hostAddresses).anyMatch(InetAddress::isAnyLocalAddress)) {
+      throw createAddressError(
+          address, "other processes connect to this address, so it cannot be a wildcard");
+    }
+  }
+
+  private static StoreException createAddressError(Address address, String reason) {
+    return new StoreException(
+        ErrorCode.INVALID_ARGUMENT,
+        "invalid setting %s=%s: %s".formatted(ServerSettings.ADDRESS.key(), address, reason));
+  }
+}

@@ -1,0 +1,159 @@
+package io.regionstore.launcher;
+
+import io.regionstore.coordination.Coordinator;
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.ZooKeeperStore;
+import io.regionstore.fileservice.FileServer;
+import io.regionstore.fileservice.LocalDisk;
+import io.regionstore.master.Master;
+import io.regionstore.regionserver.RegionServer;
+import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one role in this JVM until the JVM exits. */
+public final class ServerProcess {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerProcess.class);
+  private static final int FAILURE_STATUS = 1;
+
+  private ServerProcess() {}
+
+  /** Takes {@code ROLE CONFIGURATION_FILE}. */
+  public static void main(String[] arguments) {
+    runUntilExit(() -> ServerConfiguration.parseArguments(arguments), ProcessHooks.NONE);
+  }
+
+  /**
+   * Starts the role and never returns. SIGTERM stops the role within its stop timeout. If the role
+   * cannot start, or a thread dies of an exception, the JVM exits with status 1.
+   */
+  public static void runUntilExit(
+      Supplier<ServerConfiguration> configurationLoader, ProcessHooks hooks) {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltWithError(failure));
+    try {
+      startRole(configurationLoader.get(), hooks);
+      Thread.currentThread().join();
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      haltWithError(Futures.unwrap(failure));
+    }
+  }
+
+  private static void startRole(ServerConfiguration configuration, ProcessHooks hooks)
+      throws IOException {
+    Settings settings = configuration.settings();
+    LoggingConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
+    checkHeapSize(configuration);
+    NettyRuntime runtime =
+        NettyRuntime.create(
+            configuration.name(),
+            settings.get(ServerSettings.BACKGROUND_THREADS),
+            settings.get(ServerSettings.DISK_THREADS));
+    Environment environment = hooks.wrapEnvironment(runtime.getEnvironment());
+    Transport transport = hooks.wrapTransport(runtime.getTransport());
+    // Binding comes first, so that a second process with this configuration touches no data.
+    runtime.listen(configuration.role().getRpcAddress(configuration.address()));
+
+    EventLoop loop = environment.getEventLoop();
+    Service service = createService(configuration, environment, transport, hooks);
+    Duration stopTimeout = settings.get(ServerSettings.STOP_TIMEOUT);
+    CompletableFuture<Void> startup = callOnLoop(loop, service::start);
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
+    startup.join();
+    LOGGER.info(
+        "started {} with name={} address={}",
+        configuration.role(),
+        configuration.name(),
+        configuration.address());
+  }
+
+  private static Service createService(
+      ServerConfiguration configuration,
+      Environment environment,
+      Transport transport,
+      ProcessHooks hooks)
+      throws IOException {
+    Settings settings = configuration.settings();
+    Supplier<ProcessContext> contextFactory =
+        () ->
+            new ProcessContext(
+                configuration.name(),
+                configuration.address(),
+                settings,
+                environment,
+                transport,
+                hooks.wrapCoordinationStore(
+                    ZooKeeperStore.connect(
+                        environment, settings.get(CoordinatorSettings.COORDINATORS))));
+    return switch (configuration.role()) {
+      case MASTER -> new Master(contextFactory.get());
+      case REGION_SERVER -> new RegionServer(contextFactory.get());
+      case FILE_SERVER ->
+          new FileServer(
+              contextFactory.get(), hooks.wrapDisk(LocalDisk.open(configuration.dataDirectory())));
+      case COORDINATOR ->
+          new Coordinator(
+              settings,
+              configuration.address(),
+              configuration.dataDirectory(),
+              environment,
+              transport);
+    };
+  }
+
+  private static void checkHeapSize(ServerConfiguration configuration) {
+    long requiredBytes = ResourcePlan.getRegionMemoryBytes(configuration.settings());
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (configuration.role() == Role.REGION_SERVER && requiredBytes >= heapBytes) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          ("region.memtable-memory and storage.block-cache-size add up to %d MiB, but the maximum"
+                  + " heap size is %d MiB: lower them, or raise -Xmx")
+              .formatted(requiredBytes >> 20, heapBytes >> 20));
+    }
+  }
+
+  private static void stopService(Service service, EventLoop loop, Duration timeout) {
+    LOGGER.info("stopping");
+    try {
+      callOnLoop(loop, service::stop).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      LOGGER.info("stopped");
+    } catch (ExecutionException | InterruptedException | TimeoutException failure) {
+      LOGGER.warn("exiting without a complete handover: {}", failure.toString());
+    }
+  }
+
+  private static CompletableFuture<Void> callOnLoop(
+      EventLoop loop, Supplier<CompletableFuture<Void>> action) {
+    return Futures.completedVoid().thenComposeAsync(_ -> action.get(), loop);
+  }
+
+  /** Skips the shutdown hook, because a role that has failed cannot hand over its work. */
+  private static void haltWithError(Throwable failure) {
+    try {
+      if (!(failure instanceof StoreException || failure instanceof IOException)) {
+        LOGGER.error("unexpected failure", failure);
+      }
+      System.err.println(
+          "error: " + (failure instanceof StoreException ? failure.getMessage() : failure));
+    } finally {
+      Runtime.getRuntime().halt(FAILURE_STATUS);
+    }
+  }
+}

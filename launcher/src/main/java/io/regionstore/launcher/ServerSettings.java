@@ -1,0 +1,83 @@
+package io.regionstore.launcher;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings that every server process has. */
+public final class ServerSettings {
+  static final String LOOPBACK_SECURITY_MODE = "loopback";
+
+  public static final Setting<Address> ADDRESS =
+      new Setting<>(
+          "server.address",
+          "127.0.0.1:7400",
+          "Where the process listens, and where other processes and clients reach it. A"
+              + " coordinator also uses the next three ports.",
+          Address::parse);
+  public static final Setting<String> NAME =
+      Setting.ofText(
+          "server.name",
+          "",
+          "The name by which commands refer to the process. It must be unique in the cluster. If"
+              + " empty, it is the address.");
+  public static final Setting<String> DATA_DIRECTORY =
+      Setting.ofText(
+          "server.data-directory",
+          "",
+          "Where a coordinator or file server keeps its data. These two roles require it. A"
+              + " relative path starts at the directory of the configuration file.");
+  public static final Setting<Integer> BACKGROUND_THREADS =
+      Setting.ofCount(
+          "server.background-threads", "4", "The threads for flushes, compactions and log replay.");
+  public static final Setting<Integer> DISK_THREADS =
+      Setting.ofCount("server.disk-threads", "16", "The threads for blocking disk calls.");
+  public static final Setting<Duration> STOP_TIMEOUT =
+      Setting.ofDuration(
+          "server.stop-timeout",
+          "30s",
+          "How long a process may hand over its work after SIGTERM before it exits.");
+  public static final Setting<String> LOG_LEVEL =
+      defineChoice(
+          "server.log-level",
+          "The lowest level of the diagnostic messages on standard error: `info`, `debug`, `warn`"
+              + " or `error`.",
+          List.of("info", "debug", "warn", "error"));
+  public static final Setting<String> SECURITY_MODE =
+      defineChoice(
+          "security.mode",
+          "`loopback` refuses to listen on any other address. `none` allows every address, with"
+              + " no authentication or encryption: whoever reaches a port can read and change all"
+              + " data.",
+          List.of(LOOPBACK_SECURITY_MODE, "none"));
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          ADDRESS,
+          NAME,
+          DATA_DIRECTORY,
+          BACKGROUND_THREADS,
+          DISK_THREADS,
+          STOP_TIMEOUT,
+          LOG_LEVEL,
+          SECURITY_MODE);
+
+  private ServerSettings() {}
+
+  /** Returns a setting whose value is one of {@code choices}. The first is the default. */
+  private static Setting<String> defineChoice(
+      String key, String description, List<String> choices) {
+    return new Setting<>(
+        key,
+        choices.getFirst(),
+        description,
+        text -> {
+          if (!choices.contains(text)) {
+            throw new IllegalArgumentException(
+                "expected one of %s, got '%s'".formatted(choices, text));
+          }
+          return text;
+        });
+  }
+}

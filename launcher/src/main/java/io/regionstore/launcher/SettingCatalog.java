@@ -1,0 +1,99 @@
+package io.regionstore.launcher;
+
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.log.LogSettings;
+import io.regionstore.master.MasterSettings;
+import io.regionstore.region.RegionSettings;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.StorageSettings;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Every setting of every module. All roles accept all keys, so that they can share a template. */
+public final class SettingCatalog {
+  private record Section(String title, List<Setting<?>> settings) {}
+
+  private static final List<Section> SECTIONS =
+      List.of(
+          new Section("Process", ServerSettings.ALL),
+          new Section("Coordination", CoordinatorSettings.ALL),
+          new Section("File service", FileServiceSettings.ALL),
+          new Section("Write-ahead log", LogSettings.ALL),
+          new Section("Storage engine", StorageSettings.ALL),
+          new Section("Regions", RegionSettings.ALL),
+          new Section("Master", MasterSettings.ALL));
+
+  private static final String REFERENCE_INTRODUCTION =
+      """
+      # Configuration
+
+      `make docs` generates this page from the definitions in the code, and `regionstore settings`
+      prints it.
+
+      `regionstore server ROLE --config FILE` reads a UTF-8 properties file of `KEY=VALUE` lines.
+      `regionstore cluster start --set KEY=VALUE` sets a key for every process of a local cluster. A
+      process reads its settings once, when it starts, and refuses an unknown key or an invalid value.
+
+      Sizes are written as `512KiB`, `64MiB` or `10GiB`, and durations as `250ms`, `60s`, `10m`, `12h`
+      or `100d`. A local cluster derives its default memory sizes and thread counts from the machine.
+      """;
+
+  private SettingCatalog() {}
+
+  /** Throws {@code INVALID_ARGUMENT} for the first unknown key or invalid value. */
+  public static void validateSettings(Settings settings) {
+    settings.values().forEach((key, value) -> settings.get(findSetting(key, value)));
+  }
+
+  /** Returns the reference page for all settings, in Markdown. */
+  public static String formatReference() {
+    var page = new StringBuilder(REFERENCE_INTRODUCTION);
+    for (Section section : SECTIONS) {
+      page.append("\n## ").append(section.title());
+      page.append("\n\n| key | default | description |\n| --- | --- | --- |\n");
+      for (Setting<?> setting : section.settings()) {
+        String defaultText =
+            setting.defaultText().isEmpty() ? "empty" : "`" + setting.defaultText() + "`";
+        page.append(
+            "| `%s` | %s | %s |\n".formatted(setting.key(), defaultText, setting.description()));
+      }
+    }
+    return page.toString();
+  }
+
+  private static Setting<?> findSetting(String key, String value) {
+    Setting<?> nearestSetting =
+        SECTIONS.stream()
+            .flatMap(section -> section.settings().stream())
+            .min(Comparator.comparingInt(setting -> computeEditDistance(key, setting.key())))
+            .orElseThrow();
+    if (!nearestSetting.key().equals(key)) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "unknown setting %s=%s: the nearest known key is %s"
+              .formatted(key, value, nearestSetting.key()));
+    }
+    return nearestSetting;
+  }
+
+  /** Returns the Levenshtein distance. */
+  private static int computeEditDistance(String source, String target) {
+    int[] distances = IntStream.rangeClosed(0, target.length()).toArray();
+    for (int sourceIndex = 0; sourceIndex < source.length(); sourceIndex++) {
+      int diagonal = distances[0]++;
+      for (int targetIndex = 0; targetIndex < target.length(); targetIndex++) {
+        int substitution =
+            diagonal + (source.charAt(sourceIndex) == target.charAt(targetIndex) ? 0 : 1);
+        diagonal = distances[targetIndex + 1];
+        distances[targetIndex + 1] =
+            Math.min(substitution, 1 + Math.min(diagonal, distances[targetIndex]));
+      }
+    }
+    return distances[target.length()];
+  }
+}

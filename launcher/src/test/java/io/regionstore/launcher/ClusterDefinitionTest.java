@@ -1,0 +1,83 @@
+package io.regionstore.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.runtime.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterDefinitionTest {
+  private static final long GIB = 1L << 30;
+
+  private final ClusterDefinition definition =
+      ClusterDefinition.EMPTY.applyOptions(
+          new ClusterOptions()
+              .setBasePort(1000)
+              .putSetting("server.log-level", "debug")
+              .setCpuList("0-3,2,8")
+              .setJvmOptions(List.of("-Dname=a b\\:ü", "-XX:+AlwaysPreTouch")));
+
+  @Test
+  void survivesStorage(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("cluster.properties");
+    definition.writeFile(file);
+    assertThat(ClusterDefinition.readFile(file).applyOptions(new ClusterOptions()))
+        .isEqualTo(definition);
+  }
+
+  @Test
+  void growthKeepsExistingAddresses() {
+    ClusterDefinition grown = definition.applyOptions(new ClusterOptions().setRegionServerCount(4));
+    assertThat(grown.processes()).containsAll(definition.processes());
+    assertThat(grown.getProcesses(Role.REGION_SERVER))
+        .extracting(ProcessDefinition::port)
+        .containsExactly(1002, 1003, 1004, 1021);
+  }
+
+  @Test
+  void emptyValueRestoresDefault() {
+    var options = new ClusterOptions().putSetting("server.log-level", "");
+    assertThat(definition.applyOptions(options).settings().values()).isEmpty();
+  }
+
+  @Test
+  void refusesChangesThatWouldStrandData() {
+    assertThatThrownBy(() -> definition.applyOptions(new ClusterOptions().setFileServerCount(3)))
+        .hasMessageContaining("can only grow");
+    assertThatThrownBy(() -> definition.applyOptions(new ClusterOptions().setBasePort(2000)))
+        .hasMessageContaining("created with base port 1000");
+    assertThatThrownBy(
+            () ->
+                definition.applyOptions(
+                    new ClusterOptions().putSetting("server.data-directory", "other")))
+        .hasMessageContaining("assigns the setting server.data-directory itself");
+  }
+
+  @Test
+  void refusesPortsBeyondRange() {
+    assertThatThrownBy(
+            () -> ClusterDefinition.EMPTY.applyOptions(new ClusterOptions().setBasePort(65_530)))
+        .hasMessageContaining("ports range from 1 to 65535");
+  }
+
+  @Test
+  void countsEachCpuOnce() {
+    assertThat(definition.cpuList().countCpus()).isEqualTo(5);
+  }
+
+  @Test
+  void regionMemoryShrinksOnlyOnSmallMachine() {
+    assertThat(getRegionMemoryBytes(new ResourcePlan(2, 8 * GIB, 3))).isEqualTo(546L << 20);
+    assertThat(getRegionMemoryBytes(new ResourcePlan(32, 128 * GIB, 3)))
+        .isEqualTo(ResourcePlan.getRegionMemoryBytes(new Settings(Map.of())));
+  }
+
+  private static long getRegionMemoryBytes(ResourcePlan plan) {
+    return ResourcePlan.getRegionMemoryBytes(plan.getDefaultSettings(Role.REGION_SERVER));
+  }
+}

@@ -1,0 +1,68 @@
+package io.regionstore.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerConfigurationTest {
+  @TempDir Path directory;
+
+  @Test
+  void resolvesDataDirectoryAgainstConfigurationFile() throws IOException {
+    ServerConfiguration configuration =
+        load(Role.FILE_SERVER, "server.address = 127.0.0.1:9 \nserver.data-directory=data");
+    assertThat(configuration.dataDirectory().getParent()).isEqualTo(directory);
+    assertThat(configuration.name()).isEqualTo("127.0.0.1:9");
+  }
+
+  @Test
+  void refusesUnknownKeyAndNamesNearestKey() {
+    assertThatThrownBy(() -> load(Role.MASTER, "storage.blockcache_size=1GiB"))
+        .hasMessage(
+            "unknown setting storage.blockcache_size=1GiB: the nearest known key is"
+                + " storage.block-cache-size");
+  }
+
+  @Test
+  void refusesInvalidValueOfAnotherRole() {
+    assertThatThrownBy(() -> load(Role.MASTER, "server.disk-threads=many"))
+        .hasMessageContainingAll("server.disk-threads=many", "a positive integer");
+  }
+
+  @Test
+  void refusesNonLoopbackAddressByDefault() {
+    assertThatThrownBy(() -> load(Role.MASTER, "server.address=0.0.0.0:9"))
+        .hasMessageContainingAll("not a loopback address", "security.mode=none");
+  }
+
+  @Test
+  void refusesWildcardAddressWithoutSecurity() {
+    assertThatThrownBy(() -> load(Role.MASTER, "server.address=0.0.0.0:9\nsecurity.mode=none"))
+        .hasMessageContaining("cannot be a wildcard");
+  }
+
+  @Test
+  void requiresDataDirectoryForCoordinator() {
+    assertThatThrownBy(() -> load(Role.COORDINATOR, ""))
+        .hasMessage("a coordinator requires the setting server.data-directory");
+  }
+
+  @Test
+  void configurationReferenceIsCurrent() {
+    assertThat(Path.of("../docs/configuration.md"))
+        .as("docs/configuration.md, which 'make docs' rewrites")
+        .content(StandardCharsets.UTF_8)
+        .isEqualTo(SettingCatalog.formatReference());
+  }
+
+  private ServerConfiguration load(Role role, String text) throws IOException {
+    return ServerConfiguration.load(
+        role, Files.writeString(directory.resolve("server.properties"), text));
+  }
+}
