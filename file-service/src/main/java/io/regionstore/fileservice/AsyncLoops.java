@@ -7,11 +7,15 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Repetition and quorums of asynchronous calls. */
@@ -24,6 +28,29 @@ final class AsyncLoops {
     var result = new CompletableFuture<Void>();
     runStep(loop, condition, step, result);
     return result;
+  }
+
+  /**
+   * Applies {@code task} to {@code items} in order, at most {@code maxRunningCount} at a time.
+   * Other work runs on the loop between tasks, however many items there are.
+   */
+  static <T> CompletableFuture<Void> forEach(
+      EventLoop loop,
+      Collection<T> items,
+      int maxRunningCount,
+      Function<T, CompletableFuture<?>> task) {
+    Iterator<T> iterator = items.iterator();
+    return Futures.awaitAll(
+        IntStream.range(0, Math.min(maxRunningCount, items.size()))
+            .mapToObj(_ -> repeatWhile(loop, iterator::hasNext, () -> task.apply(iterator.next())))
+            .toList());
+  }
+
+  /** Runs {@code computation} on the background executor, and completes on the event loop. */
+  static <T> CompletableFuture<T> computeInBackground(
+      Environment environment, Supplier<T> computation) {
+    return CompletableFuture.supplyAsync(computation, environment.getBackgroundExecutor())
+        .whenCompleteAsync((_, _) -> {}, environment.getEventLoop());
   }
 
   /** Repeats {@code attempt} after transient failures, and starts none after {@code timeout}. */

@@ -31,8 +31,6 @@ final class Catalog {
   /** A listing of one bucket stays below ZooKeeper's 1 MB limit up to 12 million files. */
   private static final int BUCKET_COUNT = 256;
 
-  private static final int MAX_CONCURRENT_LISTINGS = 16;
-
   private final CoordinationStore store;
 
   Catalog(CoordinationStore store) {
@@ -102,21 +100,14 @@ final class Catalog {
     return store.delete(getFilePath(fileId), CoordinationStore.ANY_VERSION);
   }
 
-  CompletableFuture<List<Long>> listFileIds() {
+  CompletableFuture<List<String>> listBuckets() {
+    return store.listChildren(FILES_PATH);
+  }
+
+  CompletableFuture<List<Long>> listFileIds(String bucket) {
     return store
-        .listChildren(FILES_PATH)
-        .thenCompose(
-            buckets ->
-                TaskLimiter.mapAll(
-                    buckets,
-                    MAX_CONCURRENT_LISTINGS,
-                    bucket ->
-                        store
-                            .listChildren(FILES_PATH + "/" + bucket)
-                            .thenApply(
-                                names ->
-                                    names.stream().map(name -> Long.valueOf(name, 16)).toList())))
-        .thenApply(idsByBucket -> idsByBucket.stream().flatMap(List::stream).toList());
+        .listChildren(FILES_PATH + "/" + bucket)
+        .thenApply(names -> names.stream().map(name -> Long.valueOf(name, 16)).toList());
   }
 
   private static String getFilePath(long fileId) {

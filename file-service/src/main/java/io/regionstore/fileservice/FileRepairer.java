@@ -8,7 +8,7 @@ import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.ReplicaLocation;
-import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +16,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +36,7 @@ public final class FileRepairer {
   private static final int MAX_CONCURRENT_REPAIRS = 8;
   private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(10);
 
-  private final EventLoop loop;
+  private final Environment environment;
   private final FileServiceClient client;
   private final Catalog catalog;
   private final ServerDirectory directory;
@@ -45,7 +47,7 @@ public final class FileRepairer {
   private boolean isClosed;
 
   public FileRepairer(ProcessContext context, FileServiceClient client) {
-    this.loop = context.environment().getEventLoop();
+    this.environment = context.environment();
     this.client = client;
     this.catalog = client.getCatalog();
     this.directory = client.getDirectory();
@@ -53,7 +55,7 @@ public final class FileRepairer {
     this.repairBytesPerSecond = context.settings().get(FileServiceSettings.REPAIR_RATE);
     this.passTask =
         new PeriodicTask(
-            loop,
+            environment.getEventLoop(),
             "repairing files",
             () -> MIN_PASS_INTERVAL.plus(PASS_INTERVAL_PER_FILE.multipliedBy(fileCount)),
             this::runPass);
@@ -71,22 +73,38 @@ public final class FileRepairer {
 
   /** Surveys the catalog and the file servers now. Fails if the catalog cannot be read. */
   public CompletableFuture<FileHealthReport> checkHealth() {
-    return ReplicaSurvey.collect(loop, client).thenApply(ReplicaSurvey::createReport);
+    return ReplicaSurvey.collect(environment, client)
+        .thenCompose(survey -> AsyncLoops.computeInBackground(environment, survey::createReport));
   }
 
   private CompletableFuture<?> runPass() {
-    return ReplicaSurvey.collect(loop, client)
+    return ReplicaSurvey.collect(environment, client)
         .thenCompose(
             survey -> {
               fileCount = survey.getFileCount();
               return CompletableFuture.allOf(
-                  TaskLimiter.mapAll(
-                      survey.findStrays(), MAX_CONCURRENT_REPAIRS, this::removeStray),
-                  TaskLimiter.mapAll(
-                      survey.findFilesToRepair(),
-                      MAX_CONCURRENT_REPAIRS,
+                  processAll(survey::findStrays, this::removeStray),
+                  processAll(
+                      survey::findFilesToRepair,
                       entry -> repairFile(survey, entry.getKey(), entry.getValue())));
             });
+  }
+
+  /** Applies {@code action} to all results of {@code query}. The next pass retries a failed one. */
+  private <T> CompletableFuture<Void> processAll(
+      Supplier<List<T>> query, Function<T, CompletableFuture<?>> action) {
+    return AsyncLoops.computeInBackground(environment, query)
+        .thenCompose(
+            items ->
+                AsyncLoops.forEach(
+                    environment.getEventLoop(),
+                    items,
+                    MAX_CONCURRENT_REPAIRS,
+                    item -> {
+                      CompletableFuture<?> result = action.apply(item);
+                      Futures.logFailure(result, "a repair step");
+                      return result.handle((_, _) -> item);
+                    }));
   }
 
   private CompletableFuture<?> removeStray(ReplicaSurvey.Stray stray) {
@@ -155,6 +173,8 @@ public final class FileRepairer {
       newLocations.stream()
           .filter(location -> !FileRecords.getServerNames(file).contains(location.getServerName()))
           .forEach(extended::addReplicas);
+      // If this repair fails halfway, the next pass must see the servers that it may have added.
+      client.getCache().putFile(fileId, extended.build());
       return replaceRecord(new Versioned<>(file, version), extended.build())
           .thenCompose(
               listed -> copyToTargets().thenCompose(isComplete -> trimRecord(listed, isComplete)));

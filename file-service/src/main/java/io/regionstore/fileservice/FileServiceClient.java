@@ -50,7 +50,7 @@ public final class FileServiceClient implements FileService {
     this.context = context;
     this.environment = context.environment();
     this.catalog = new Catalog(context.coordinationStore());
-    this.cache = new SealedFileCache(catalog);
+    this.cache = new SealedFileCache(environment.getEventLoop(), catalog);
     this.directory = new ServerDirectory(context, catalog);
     this.reader = new HedgedReader(context, directory);
     this.deferredDeletions = new DeferredDeletions(environment.getEventLoop(), this::deleteFile);
@@ -130,11 +130,14 @@ public final class FileServiceClient implements FileService {
   @Override
   public CompletableFuture<List<FileSummary>> listFiles() {
     return retryBriefly(cache::listFiles)
-        .thenApply(
+        .thenCompose(
             files ->
-                files.entrySet().stream()
-                    .map(entry -> summarizeFile(entry.getKey(), entry.getValue()))
-                    .toList());
+                AsyncLoops.computeInBackground(
+                    environment,
+                    () ->
+                        files.entrySet().stream()
+                            .map(entry -> summarizeFile(entry.getKey(), entry.getValue()))
+                            .toList()));
   }
 
   Catalog getCatalog() {

@@ -97,13 +97,14 @@ final class HedgedReader {
           loop.schedule(
               readClass.getHedgeDelay(),
               () -> {
-                server.reportSlowRead();
+                server.reportReadFailure();
                 callNextServer();
               });
       AsyncLoops.observe(
           server.call(readClass.method, range, READ_TIMEOUT),
           (bytes, failure) -> {
             if (failure != null) {
+              server.reportReadFailure();
               addFailure(failure);
             } else if (!result.isDone()) {
               hedgeTimer.cancel();

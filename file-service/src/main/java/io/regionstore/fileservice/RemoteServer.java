@@ -92,7 +92,7 @@ final class RemoteServer {
   }
 
   /** Makes reads prefer other servers for a while. */
-  void reportSlowRead() {
+  void reportReadFailure() {
     readPenaltyEndNanos = loop.getMonotonicNanos() + READ_PENALTY.toNanos();
   }
 

@@ -39,6 +39,7 @@ final class ReplicaService {
   private final ReplicaStore store;
   private final ReplicaCopier copier;
   private final Tombstones tombstones = new Tombstones();
+  private final TaskLimiter inventoryLoads = new TaskLimiter(1);
   private final boolean isDecommissioning;
   private final long maxQueuedBytes;
   private long queuedBytes;
@@ -145,15 +146,19 @@ final class ReplicaService {
   }
 
   private CompletableFuture<InventoryResponse> listReplicas(InventoryRequest request) {
-    return TaskLimiter.mapAll(
-            store.listReplicasAfter(request.getAfterFileId(), INVENTORY_PAGE_SIZE),
-            2,
-            replica ->
-                replica
-                    .loadExtent(Priority.BULK_READ)
-                    .exceptionally(failure -> Extent.EMPTY.withDamage())
-                    .thenApply(extent -> summarizeReplica(replica.getFileId(), extent)))
-        .thenApply(summaries -> InventoryResponse.newBuilder().addAllReplicas(summaries).build());
+    List<CompletableFuture<ReplicaSummary>> summaries =
+        store.listReplicasAfter(request.getAfterFileId(), INVENTORY_PAGE_SIZE).stream()
+            .map(replica -> inventoryLoads.submit(() -> loadSummary(replica)))
+            .toList();
+    return Futures.collectAll(summaries)
+        .thenApply(replicas -> InventoryResponse.newBuilder().addAllReplicas(replicas).build());
+  }
+
+  private static CompletableFuture<ReplicaSummary> loadSummary(Replica replica) {
+    return replica
+        .loadExtent(Priority.BULK_READ)
+        .exceptionally(_ -> Extent.EMPTY.withDamage())
+        .thenApply(extent -> summarizeReplica(replica.getFileId(), extent));
   }
 
   private void deleteReplica(long fileId) {

@@ -6,6 +6,7 @@ import io.regionstore.fileservice.wire.InventoryRequest;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ReplicaSummary;
 import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
@@ -21,7 +22,10 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** The catalog, compared with the replicas that the responsive file servers hold. */
+/**
+ * The catalog, compared with the replicas that the responsive file servers hold. Once collected it
+ * is immutable, and the queries that visit every file run on the background executor.
+ */
 final class ReplicaSurvey {
   private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_CONCURRENT_CALLS = 32;
@@ -39,26 +43,32 @@ final class ReplicaSurvey {
     this.files = files;
   }
 
-  static CompletableFuture<ReplicaSurvey> collect(EventLoop loop, FileServiceClient client) {
-    ServerDirectory directory = client.getDirectory();
-    SealedFileCache cache = client.getCache();
-    return directory
+  static CompletableFuture<ReplicaSurvey> collect(
+      Environment environment, FileServiceClient client) {
+    return client
+        .getDirectory()
         .discoverServers()
-        .thenCompose(_ -> cache.listFiles())
-        .thenApply(ReplicaSurvey::new)
+        .thenCompose(_ -> client.getCache().listFiles())
+        .thenCompose(files -> new ReplicaSurvey(files).addInventories(environment, client));
+  }
+
+  private CompletableFuture<ReplicaSurvey> addInventories(
+      Environment environment, FileServiceClient client) {
+    EventLoop loop = environment.getEventLoop();
+    return AsyncLoops.forEach(
+            loop,
+            client.getDirectory().getServers(),
+            MAX_CONCURRENT_CALLS,
+            server -> addInventory(loop, server))
+        .thenCompose(_ -> AsyncLoops.computeInBackground(environment, this::findDoubtfulFileIds))
         .thenCompose(
-            survey ->
-                TaskLimiter.mapAll(
-                        directory.getServers(),
-                        MAX_CONCURRENT_CALLS,
-                        server -> survey.addInventory(loop, server))
-                    .thenCompose(
-                        _ ->
-                            TaskLimiter.mapAll(
-                                survey.findDoubtfulFileIds(),
-                                MAX_CONCURRENT_CALLS,
-                                fileId -> cache.reloadInto(survey.files, fileId)))
-                    .thenApply(_ -> survey));
+            fileIds ->
+                AsyncLoops.forEach(
+                    loop,
+                    fileIds,
+                    MAX_CONCURRENT_CALLS,
+                    fileId -> client.getCache().reloadInto(files, fileId)))
+        .thenApply(_ -> this);
   }
 
   int getFileCount() {

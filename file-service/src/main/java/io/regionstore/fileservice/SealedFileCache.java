@@ -4,11 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,11 +19,13 @@ import java.util.concurrent.CompletableFuture;
  * be stale, so a user that finds it wrong calls {@link #reloadFile}.
  */
 final class SealedFileCache {
-  private static final int MAX_CONCURRENT_READS = 64;
+  private static final int MAX_CONCURRENT_BUCKETS = 8;
+  private static final int MAX_CONCURRENT_READS_PER_BUCKET = 8;
 
   /** The bound in a client that never lists the catalog. One that does keeps every record. */
   private static final int MIN_CAPACITY = 100_000;
 
+  private final EventLoop loop;
   private final Catalog catalog;
 
   /** Least recently used first. */
@@ -30,7 +34,8 @@ final class SealedFileCache {
   private final Map<Long, CompletableFuture<FileRecord>> loadsByFileId = new HashMap<>();
   private int capacity = MIN_CAPACITY;
 
-  SealedFileCache(Catalog catalog) {
+  SealedFileCache(EventLoop loop, Catalog catalog) {
+    this.loop = loop;
     this.catalog = catalog;
   }
 
@@ -83,23 +88,33 @@ final class SealedFileCache {
   CompletableFuture<Map<Long, FileRecord>> listFiles() {
     var files = new LinkedHashMap<Long, FileRecord>();
     return catalog
-        .listFileIds()
+        .listBuckets()
         .thenCompose(
-            fileIds -> {
-              capacity = MIN_CAPACITY + fileIds.size();
-              var uncachedIds = new ArrayList<Long>();
-              for (long fileId : fileIds) {
-                FileRecord file = sealedFiles.get(fileId);
-                if (file == null) {
-                  uncachedIds.add(fileId);
-                } else {
-                  files.put(fileId, file);
-                }
-              }
-              return TaskLimiter.mapAll(
-                  uncachedIds, MAX_CONCURRENT_READS, fileId -> reloadInto(files, fileId));
-            })
+            buckets ->
+                AsyncLoops.forEach(
+                    loop,
+                    buckets,
+                    MAX_CONCURRENT_BUCKETS,
+                    bucket ->
+                        catalog
+                            .listFileIds(bucket)
+                            .thenCompose(fileIds -> loadInto(files, fileIds))))
         .thenApply(_ -> files);
+  }
+
+  private CompletableFuture<Void> loadInto(Map<Long, FileRecord> files, List<Long> fileIds) {
+    capacity = Math.max(capacity, MIN_CAPACITY + files.size());
+    var uncachedIds = new ArrayList<Long>();
+    for (long fileId : fileIds) {
+      FileRecord file = sealedFiles.get(fileId);
+      if (file == null) {
+        uncachedIds.add(fileId);
+      } else {
+        files.put(fileId, file);
+      }
+    }
+    return AsyncLoops.forEach(
+        loop, uncachedIds, MAX_CONCURRENT_READS_PER_BUCKET, fileId -> reloadInto(files, fileId));
   }
 
   /** Replaces or removes the entry of {@code fileId} in {@code files}, as the catalog has it. */

@@ -2,11 +2,8 @@ package io.regionstore.fileservice;
 
 import io.regionstore.runtime.Futures;
 import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Starts asynchronous tasks in order, and runs a bounded number of them at a time. */
@@ -18,14 +15,6 @@ final class TaskLimiter {
 
   TaskLimiter(int maxRunningCount) {
     this.maxRunningCount = maxRunningCount;
-  }
-
-  /** Applies {@code task} to all {@code items}, and fails at the end if any of the tasks failed. */
-  static <T, R> CompletableFuture<List<R>> mapAll(
-      Collection<T> items, int maxRunningCount, Function<T, CompletableFuture<R>> task) {
-    var limiter = new TaskLimiter(maxRunningCount);
-    return Futures.collectAll(
-        items.stream().map(item -> limiter.submit(() -> task.apply(item))).toList());
   }
 
   int getWaitingCount() {

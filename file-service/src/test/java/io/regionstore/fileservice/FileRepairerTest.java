@@ -87,6 +87,20 @@ class FileRepairerTest {
   }
 
   @Test
+  void keepsDeadServerListedWhileNoOtherCanReplaceIt() {
+    victim.process.kill();
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(30);
+    Node wiped = cluster.nodes.getLast();
+    wiped.restartAfter(wiped.disk::wipe);
+    cluster.runForSeconds(15);
+
+    cluster.assertReplica(client, wiped, fileId, CONTENT);
+    assertThat(cluster.getReplicaNodes(client, fileId)).contains(victim);
+    assertThat(cluster.await(repairer.checkHealth()).underReplicatedFileCount()).isEqualTo(1);
+  }
+
+  @Test
   void followsFileWhoseReplicasHaveAllMoved() {
     for (Node node : List.copyOf(cluster.nodes)) {
       cluster.addNode();

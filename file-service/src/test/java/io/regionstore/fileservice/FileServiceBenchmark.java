@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,8 @@ import java.util.random.RandomGenerator;
  * Measures four file servers and three clients on the real disk, in one JVM. Load is open loop, and
  * latency counts from the scheduled time. CPU time is that of the whole process.
  *
- * <p>Run it on the test class path, with an empty directory as its argument.
+ * <p>Run it on the test class path, with an empty directory and then any of the phases {@code
+ * appends}, {@code store-files}, {@code reads}, {@code recovery} and {@code mixed} as arguments.
  */
 final class FileServiceBenchmark {
   private static final int SEGMENT_BYTES = 32 << 20;
@@ -39,23 +41,35 @@ final class FileServiceBenchmark {
       for (int index = 0; index < 3; index++) {
         benchmark.clients.add(cluster.startClient());
       }
-      benchmark.runPhases();
+      Arrays.stream(arguments).skip(1).forEach(benchmark::runPhase);
     }
   }
 
-  private void runPhases() {
-    measureAppends("warm-up", 40_000, 1000);
-    measureAppends("appends of 600 B", 600, 500);
-    measureAppends("appends of 12.5 KB", 12_500, 1000);
-    measureAppends("appends of 78 KB", 78_000, 1000);
+  private void runPhase(String phase) {
     Client client = clients.getFirst();
-    long fileId = writeStoreFile(client);
-    measureReads("first reads", fileId);
-    measureReads("repeated reads", fileId);
-    measureReads("repeated reads", fileId);
-    var bulkWrites = CompletableFuture.runAsync(() -> writeStoreFiles(client));
-    measureAppends("appends of 12.5 KB beside store files", 12_500, 1000);
-    bulkWrites.join();
+    switch (phase) {
+      case "appends" -> {
+        measureAppends("warm-up", 40_000, 1000);
+        measureAppends("appends of 600 B", 600, 500);
+        measureAppends("appends of 12.5 KB", 12_500, 1000);
+        measureAppends("appends of 78 KB", 78_000, 1000);
+        measureAppends("appends of 312 KB", 312_000, 250);
+      }
+      case "store-files" -> writeStoreFiles(client);
+      case "reads" -> {
+        long fileId = writeStoreFile(client);
+        measureReads("first reads", fileId);
+        measureReads("repeated reads", fileId);
+        measureReads("repeated reads", fileId);
+      }
+      case "recovery" -> measureRecovery(client, clients.getLast());
+      case "mixed" -> {
+        var bulkWrites = CompletableFuture.runAsync(() -> writeStoreFiles(client));
+        measureAppends("appends of 12.5 KB beside store files", 12_500, 1000);
+        bulkWrites.join();
+      }
+      default -> throw new IllegalArgumentException("unknown phase=" + phase);
+    }
   }
 
   private void measureAppends(String name, int appendBytes, int ratePerClient) {
@@ -73,6 +87,30 @@ final class FileServiceBenchmark {
             return client.files().read(fileId, random.nextInt(STORE_FILE_BYTES - length), length);
           };
         });
+  }
+
+  /** Fences segments while their writer has an append in flight. */
+  private static void measureRecovery(Client owner, Client recoverer) {
+    var latencies = new ArrayList<Long>();
+    for (int index = 0; index < 200; index++) {
+      FileWriter writer = owner.run(() -> owner.files().createFile(FileKind.LOG_SEGMENT, 1));
+      owner.run(() -> writer.append(CONTENT, 0, CONTENT.length));
+      var _ = owner.submit(() -> writer.append(CONTENT, 0, 78_000));
+      long startNanos = System.nanoTime();
+      recoverer.run(() -> recoverer.files().fenceAndSeal(writer.getFileId()));
+      latencies.add(System.nanoTime() - startNanos);
+      recoverer.run(() -> recoverer.files().deleteFile(writer.getFileId()));
+    }
+    System.out.println("fence and seal: " + formatLatencies(latencies));
+  }
+
+  private static String formatLatencies(List<Long> latenciesNanos) {
+    List<Long> sorted = latenciesNanos.stream().sorted().toList();
+    return "p50 %.2f, p99 %.2f, max %.1f ms"
+        .formatted(
+            sorted.get(sorted.size() / 2) / 1e6,
+            sorted.get(sorted.size() * 99 / 100) / 1e6,
+            sorted.getLast() / 1e6);
   }
 
   private void writeStoreFiles(Client client) {
@@ -108,16 +146,13 @@ final class FileServiceBenchmark {
       var load = new OpenLoop(clients.get(index), ratePerClient, operations.get(index));
       runs.add(clients.get(index).submit(load::run));
     }
-    List<Long> latencies = runs.stream().flatMap(run -> run.join().stream()).sorted().toList();
-    int count = latencies.size();
+    List<Long> latencies = runs.stream().flatMap(run -> run.join().stream()).toList();
     System.out.printf(
-        "%s, %d/s: p50 %.2f, p99 %.2f, max %.1f ms; CPU %.0f us each%n",
+        "%s, %d/s: %s; CPU %.0f us each%n",
         name,
         ratePerClient * clients.size(),
-        latencies.get(count / 2) / 1e6,
-        latencies.get(count * 99 / 100) / 1e6,
-        latencies.getLast() / 1e6,
-        getCpuTime().minus(startCpuTime).toNanos() / 1e3 / count);
+        formatLatencies(latencies),
+        getCpuTime().minus(startCpuTime).toNanos() / 1e3 / latencies.size());
   }
 
   private static Duration getCpuTime() {
