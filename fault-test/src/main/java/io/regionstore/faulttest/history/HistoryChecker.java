@@ -1,0 +1,197 @@
+package io.regionstore.faulttest.history;
+
+import io.regionstore.faulttest.history.Event.ListedRegion;
+import io.regionstore.faulttest.history.Event.Listing;
+import io.regionstore.faulttest.history.Event.Outcome;
+import io.regionstore.faulttest.history.Event.RangeScan;
+import io.regionstore.faulttest.history.Event.RowOperation;
+import io.regionstore.faulttest.history.Event.ScannedRow;
+import io.regionstore.faulttest.history.SplitAnalysis.Split;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Checks a history against the store's guarantees. It needs no cluster.
+ *
+ * <p>Linearizability of each row implies durability, a single owner, atomic rows, that a refused
+ * write never applies and that no write applies twice. A scan counts as a read of every key that it
+ * covered, so a missing or stale row violates linearizability too.
+ */
+public final class HistoryChecker {
+  static final Duration MAX_SETTLING_TIME = Duration.ofSeconds(30);
+  private static final double MAX_SPLIT_P99_MILLIS = 2000;
+  private static final int MIN_SPLITS_FOR_P99 = 300;
+  private static final int MAX_REPORTED_VIOLATIONS = 100;
+
+  private final Set<String> violations = new LinkedHashSet<>();
+  private final Map<Integer, List<RowOperation>> operationsByKey = new TreeMap<>();
+  // By the time at which a client learned them: region boundaries, which never disappear.
+  private final NavigableMap<Long, List<String>> newBoundaries = new TreeMap<>();
+  private final Set<String> knownBoundaries = new HashSet<>();
+
+  private HistoryChecker() {}
+
+  /** {@code events} are in the order in which they ended. */
+  public static Verdict checkHistory(List<Event> events) {
+    var checker = new HistoryChecker();
+    events.forEach(checker::checkEvent);
+    checker.operationsByKey.values().stream()
+        .map(RowLinearizer::findViolation)
+        .flatMap(Optional::stream)
+        .forEach(description -> checker.addViolation("LINEARIZABLE: " + description));
+    return checker.createVerdict(events);
+  }
+
+  private void checkEvent(Event event) {
+    switch (event) {
+      case RowOperation operation -> addOperation(operation);
+      case RangeScan scan -> checkScan(scan);
+      case Listing listing -> checkListing(listing);
+      case Event.SplitRequest(var time, int key, boolean isAcknowledged) -> {
+        if (isAcknowledged) {
+          addBoundary(time, RowFormat.formatKey(key));
+        }
+      }
+      case Event.ClusterCheck check -> check.violations().forEach(this::addViolation);
+      case Event.Settling(var time, boolean isSettled) -> {
+        if (!isSettled || time.getDurationNanos() > MAX_SETTLING_TIME.toNanos()) {
+          addViolation(
+              "ATOMIC_SPLIT: not settled within %s: %s".formatted(MAX_SETTLING_TIME, event));
+        }
+      }
+      case Event.Anomaly(var time, String description) ->
+          addViolation("ANOMALY: at %d ms, %s".formatted(time.endNanos() / 1_000_000, description));
+      case Event.Move _, Event.Fault _ -> {}
+    }
+  }
+
+  private void addOperation(RowOperation operation) {
+    operationsByKey.computeIfAbsent(operation.key(), _ -> new ArrayList<>()).add(operation);
+  }
+
+  private void checkScan(RangeScan scan) {
+    int step = scan.isReverse() ? -1 : 1;
+    int nextKey = scan.isReverse() ? scan.endKey() - 1 : scan.startKey();
+    int stopKey = scan.isReverse() ? scan.startKey() - 1 : scan.endKey();
+    if (scan.rows().size() > scan.limit()) {
+      addViolation("SCAN_ORDER: more rows than the limit in %s".formatted(scan));
+    }
+    for (ScannedRow row : scan.rows()) {
+      if ((row.key() - nextKey) * step < 0 || (stopKey - row.key()) * step <= 0) {
+        addViolation(
+            "SCAN_ORDER: key %d is out of order or range in %s".formatted(row.key(), scan));
+        return;
+      }
+      for (; nextKey != row.key(); nextKey += step) {
+        addScanRead(scan, nextKey, RowState.ABSENT);
+      }
+      addScanRead(scan, nextKey, row.state());
+      nextKey += step;
+    }
+    for (; scan.rows().size() < scan.limit() && nextKey != stopKey; nextKey += step) {
+      addScanRead(scan, nextKey, RowState.ABSENT);
+    }
+  }
+
+  private void addScanRead(RangeScan scan, int key, RowState state) {
+    addOperation(
+        new RowOperation(scan.time(), key, new Action.Read(state), Outcome.ACKNOWLEDGED, true));
+  }
+
+  private void checkListing(Listing listing) {
+    if (!isTiling(listing.regions())) {
+      addViolation("TILING: the regions do not cover each key once in %s".formatted(listing));
+    }
+    List<String> startKeys = listing.regions().stream().map(ListedRegion::startKey).toList();
+    var listedKeys = new HashSet<>(startKeys);
+    newBoundaries.headMap(listing.time().startNanos()).values().stream()
+        .flatMap(List::stream)
+        .filter(key -> !listedKeys.contains(key))
+        .findFirst()
+        .ifPresent(
+            key ->
+                addViolation(
+                    "ATOMIC_SPLIT: the completed split at '%s' is missing from the listing at %s"
+                        .formatted(key, listing.time())));
+    startKeys.forEach(key -> addBoundary(listing.time(), key));
+  }
+
+  private static boolean isTiling(List<ListedRegion> regions) {
+    String expectedStartKey = "";
+    for (int index = 0; index < regions.size(); index++) {
+      ListedRegion region = regions.get(index);
+      boolean isEndValid =
+          index == regions.size() - 1
+              ? region.endKey().isEmpty()
+              : region.endKey().compareTo(region.startKey()) > 0;
+      if (!isEndValid || !region.startKey().equals(expectedStartKey)) {
+        return false;
+      }
+      expectedStartKey = region.endKey();
+    }
+    return !regions.isEmpty();
+  }
+
+  private void addBoundary(Event.Interval time, String key) {
+    if (knownBoundaries.add(key)) {
+      newBoundaries.computeIfAbsent(time.endNanos(), _ -> new ArrayList<>()).add(key);
+    }
+  }
+
+  private Verdict createVerdict(List<Event> events) {
+    List<Split> splits = SplitAnalysis.findSplits(events);
+    Distribution unavailability = summarizeSplits(splits.stream());
+    if (unavailability.count() >= MIN_SPLITS_FOR_P99
+        && unavailability.p99Ms() >= MAX_SPLIT_P99_MILLIS) {
+      addViolation(
+          "SPLIT_AVAILABILITY: expected a p99 under %.0f ms, got %s"
+              .formatted(MAX_SPLIT_P99_MILLIS, unavailability));
+    }
+    Map<Outcome, Long> outcomeCounts =
+        History.selectEvents(events, RowOperation.class).stream()
+            .collect(Collectors.groupingBy(RowOperation::outcome, Collectors.counting()));
+    if (!outcomeCounts.containsKey(Outcome.ACKNOWLEDGED)) {
+      addViolation(
+          "ANOMALY: none of %d events is an acknowledged row operation".formatted(events.size()));
+    }
+    List<Event.Fault> faults = History.selectEvents(events, Event.Fault.class);
+    return new Verdict(
+        List.copyOf(violations),
+        outcomeCounts.getOrDefault(Outcome.ACKNOWLEDGED, 0L),
+        outcomeCounts.getOrDefault(Outcome.REFUSED, 0L),
+        outcomeCounts.getOrDefault(Outcome.UNKNOWN, 0L),
+        History.selectEvents(events, RangeScan.class).size(),
+        History.selectEvents(events, Listing.class).size(),
+        History.selectEvents(events, Event.Move.class).size(),
+        splits.size(),
+        faults.size(),
+        faults.stream()
+            .collect(Collectors.groupingBy(Event.Fault::kind, TreeMap::new, Collectors.counting())),
+        unavailability,
+        summarizeSplits(splits.stream().filter(Split::isHitByFault)),
+        Distribution.summarizeNanos(
+            History.selectEvents(events, Event.Settling.class).stream()
+                .mapToLong(settling -> settling.time().getDurationNanos())));
+  }
+
+  private static Distribution summarizeSplits(Stream<Split> splits) {
+    return Distribution.summarizeNanos(
+        splits.mapToLong(Split::unavailableNanos).filter(nanos -> nanos > 0));
+  }
+
+  private void addViolation(String description) {
+    if (violations.size() < MAX_REPORTED_VIOLATIONS) {
+      violations.add(description);
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package io.regionstore.faulttest.history;
+
+import io.regionstore.client.AsyncTable;
+import io.regionstore.client.RequestRefusedException;
+import io.regionstore.client.RowMutation;
+import io.regionstore.client.Scan;
+import io.regionstore.faulttest.history.Event.Interval;
+import io.regionstore.faulttest.history.Event.Outcome;
+import io.regionstore.faulttest.history.Event.RowOperation;
+import io.regionstore.faulttest.history.Event.ScannedRow;
+import io.regionstore.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One client's row operations. Each adds its result to the history, or its future fails. */
+final class RecordingTable {
+  private static final int MAX_SCAN_KEYS = 60;
+  private static final int MAX_BATCH_ROWS = 20;
+
+  private final AsyncTable table;
+  private final RandomGenerator random;
+  private final KeySpace keys;
+  private final History history;
+
+  RecordingTable(AsyncTable table, RandomGenerator random, KeySpace keys, History history) {
+    this.table = table;
+    this.random = random;
+    this.keys = keys;
+    this.history = history;
+  }
+
+  CompletableFuture<Void> runRandomOperation() {
+    int key = keys.chooseKey(random);
+    return switch (random.nextInt(20)) {
+      case 0, 1 -> scanRandomRange(key);
+      case 2 -> putBatch(chooseKeys(() -> keys.chooseKey(random)));
+      case 3, 4 -> putBatch(chooseKeys(() -> random.nextInt(keys.getKeyCount())));
+      case 5 -> readRows(chooseKeys(() -> keys.chooseKey(random)));
+      case 6, 7, 8, 9, 10 -> readRows(List.of(key));
+      default -> writeRow(key);
+    };
+  }
+
+  /** Applies a random write, or reads the row if it has too many open writes. */
+  CompletableFuture<Void> writeRow(int key) {
+    if (!keys.tryOpenWrite(key)) {
+      return readRows(List.of(key));
+    }
+    long startNanos = history.getNanos();
+    Action request = chooseWrite(key);
+    return sendWrite(key, request)
+        .handle(
+            (completed, failure) -> {
+              Action action = failure == null ? completed : request;
+              recordWrite(history.measureSince(startNanos), key, action, failure, false);
+              return null;
+            });
+  }
+
+  CompletableFuture<Void> readRows(List<Integer> rowKeys) {
+    long startNanos = history.getNanos();
+    return table
+        .getAll(rowKeys.stream().map(RowFormat::encodeKey).toList(), RowFormat.ALL_VERSIONS)
+        .thenAccept(
+            rows -> {
+              Interval time = history.measureSince(startNanos);
+              for (int index = 0; index < rowKeys.size(); index++) {
+                int key = rowKeys.get(index);
+                RowState state = rows.get(index).map(RowFormat::decodeRow).orElse(RowState.ABSENT);
+                keys.setLastValue(key, state.value());
+                history.add(
+                    new RowOperation(
+                        time, key, new Action.Read(state), Outcome.ACKNOWLEDGED, rows.size() > 1));
+              }
+            });
+  }
+
+  CompletableFuture<Void> scanRange(
+      int startKey, int endKey, boolean isReverse, int limit, int pageSize) {
+    long startNanos = history.getNanos();
+    Scan scan =
+        Scan.forRange(RowFormat.encodeKey(startKey), RowFormat.encodeKey(endKey))
+            .withLimit(limit)
+            .withPageSize(pageSize)
+            .withSelection(RowFormat.ALL_VERSIONS);
+    return table
+        .scanToList(isReverse ? scan.withReverseOrder() : scan)
+        .thenAccept(
+            rows -> {
+              Interval time = history.measureSince(startNanos);
+              List<ScannedRow> scannedRows =
+                  rows.stream()
+                      .map(
+                          row -> new ScannedRow(RowFormat.decodeKey(row), RowFormat.decodeRow(row)))
+                      .toList();
+              history.add(
+                  new Event.RangeScan(time, startKey, endKey, isReverse, limit, scannedRows));
+            });
+  }
+
+  private CompletableFuture<Void> scanRandomRange(int key) {
+    return scanRange(
+        Math.max(0, key - random.nextInt(MAX_SCAN_KEYS / 2)),
+        Math.min(keys.getKeyCount(), key + 1 + random.nextInt(MAX_SCAN_KEYS / 2)),
+        random.nextBoolean(),
+        random.nextInt(1, MAX_SCAN_KEYS),
+        random.nextInt(1, 12));
+  }
+
+  private List<Integer> chooseKeys(Supplier<Integer> keySource) {
+    return Stream.generate(keySource).limit(random.nextInt(2, MAX_BATCH_ROWS)).distinct().toList();
+  }
+
+  private CompletableFuture<Void> putBatch(List<Integer> candidateKeys) {
+    var rowKeys = new ArrayList<Integer>();
+    var puts = new ArrayList<Action.Put>();
+    var mutations = new ArrayList<RowMutation>();
+    for (int key : candidateKeys) {
+      if (keys.tryOpenWrite(key)) {
+        rowKeys.add(key);
+        puts.add(new Action.Put(keys.createUniqueValue()));
+        mutations.add(RowFormat.createPut(key, puts.getLast().value()));
+      }
+    }
+    long startNanos = history.getNanos();
+    return table
+        .mutateBatch(mutations)
+        .thenAccept(
+            result -> {
+              Interval time = history.measureSince(startNanos);
+              var failures = new HashMap<Integer, Throwable>();
+              result.failures().forEach(row -> failures.put((int) row.index(), row.cause()));
+              for (int index = 0; index < rowKeys.size(); index++) {
+                recordWrite(time, rowKeys.get(index), puts.get(index), failures.get(index), true);
+              }
+            });
+  }
+
+  /** Odd keys are never deleted, so a lost or repeated increment stays visible until the audit. */
+  private Action chooseWrite(int key) {
+    long value = keys.createUniqueValue();
+    boolean isDeletable = key % 2 == 0;
+    return switch (random.nextInt(10)) {
+      case 0 -> isDeletable ? new Action.DeleteRow() : new Action.Increment(value, null);
+      case 1 -> new Action.DeleteColumns();
+      case 2, 3 -> new Action.CheckAndPut(keys.getLastValue(key), value, null);
+      case 4, 5 -> new Action.Increment(value, null);
+      case 6 -> new Action.Append(value + ";", null);
+      default -> new Action.Put(value);
+    };
+  }
+
+  /** Returns {@code request} with its result. */
+  private CompletableFuture<Action> sendWrite(int key, Action request) {
+    byte[] rowKey = RowFormat.encodeKey(key);
+    return switch (request) {
+      case Action.Put(long value) ->
+          table.mutate(RowFormat.createPut(key, value)).thenApply(_ -> request);
+      case Action.DeleteRow() -> table.deleteRow(rowKey).thenApply(_ -> request);
+      case Action.DeleteColumns() ->
+          table.mutate(RowFormat.createColumnDelete(key)).thenApply(_ -> request);
+      case Action.CheckAndPut(long expectedValue, long value, _) ->
+          table
+              .checkAndMutate(
+                  RowFormat.createCondition(expectedValue), RowFormat.createPut(key, value))
+              .thenApply(isMatch -> new Action.CheckAndPut(expectedValue, value, isMatch));
+      case Action.Increment(long amount, _) ->
+          table
+              .increment(rowKey, RowFormat.DATA_FAMILY, RowFormat.COUNTER, amount)
+              .thenApply(sum -> new Action.Increment(amount, sum));
+      case Action.Append(String suffix, _) ->
+          table
+              .append(rowKey, RowFormat.DATA_FAMILY, RowFormat.TEXT, RowFormat.encodeText(suffix))
+              .thenApply(text -> new Action.Append(suffix, RowFormat.decodeText(text)));
+      case Action.Read _ -> throw new IllegalArgumentException("not a write: " + request);
+    };
+  }
+
+  private void recordWrite(
+      Interval time, int key, Action action, @Nullable Throwable failure, boolean isBatched) {
+    Outcome outcome = Outcome.ACKNOWLEDGED;
+    if (failure != null) {
+      boolean isRefused = Futures.unwrap(failure) instanceof RequestRefusedException;
+      outcome = isRefused ? Outcome.REFUSED : Outcome.UNKNOWN;
+      if (!Futures.isTransient(failure)) {
+        history.addAnomaly("%s on key %d failed with %s".formatted(action, key, failure));
+      }
+    }
+    if (outcome != Outcome.UNKNOWN) {
+      keys.closeWrite(key);
+    }
+    if (action instanceof Action.Put(long value)) {
+      keys.setLastValue(key, value);
+    }
+    history.add(new RowOperation(time, key, action, outcome, isBatched));
+  }
+}

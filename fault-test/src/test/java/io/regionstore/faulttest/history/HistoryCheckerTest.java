@@ -1,0 +1,246 @@
+package io.regionstore.faulttest.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.faulttest.history.Action.Append;
+import io.regionstore.faulttest.history.Action.CheckAndPut;
+import io.regionstore.faulttest.history.Action.Increment;
+import io.regionstore.faulttest.history.Action.Put;
+import io.regionstore.faulttest.history.Action.Read;
+import io.regionstore.faulttest.history.Event.Interval;
+import io.regionstore.faulttest.history.Event.ListedRegion;
+import io.regionstore.faulttest.history.Event.Outcome;
+import io.regionstore.faulttest.history.Event.RowOperation;
+import io.regionstore.faulttest.history.Event.ScannedRow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryCheckerTest {
+  private static final int KEY = 5;
+  private static final Event FIRST_PUT = createAcknowledged(0, 1, new Put(1));
+
+  @Test
+  void acceptsEitherOrderOfConcurrentWrites() {
+    Event concurrentPut = createAcknowledged(1, 2, new Put(2));
+    assertThat(findInvariants(FIRST_PUT, concurrentPut, readPuts(3, 1, 2))).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, concurrentPut, readPuts(3, 2, 1))).isEmpty();
+  }
+
+  @Test
+  void rejectsLostReorderedAndRepeatedPuts() {
+    Event secondPut = createAcknowledged(2, 3, new Put(2));
+    for (Event read : List.of(readPuts(4, 1), readPuts(4, 2, 1), readPuts(4, 1, 2, 2))) {
+      assertThat(findInvariants(FIRST_PUT, secondPut, read)).containsExactly("LINEARIZABLE");
+    }
+  }
+
+  @Test
+  void rejectsPartlyAppliedRow() {
+    Event read = createAcknowledged(2, 3, new Read(new RowState(1, List.of(), 0, "")));
+    assertThat(findInvariants(FIRST_PUT, read)).containsExactly("LINEARIZABLE");
+  }
+
+  @Test
+  void allowsUnknownWriteToApplyLateOrNeverButNotToBeUndone() {
+    Event unknownPut = createFailed(Outcome.UNKNOWN, new Put(2));
+    assertThat(findInvariants(FIRST_PUT, unknownPut, readPuts(4, 1))).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, unknownPut, readPuts(4, 1), readPuts(9, 1, 2))).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, unknownPut, readPuts(4, 1, 2), readPuts(9, 1)))
+        .containsExactly("LINEARIZABLE");
+  }
+
+  @Test
+  void rejectsRefusedWriteThatApplied() {
+    assertThat(
+            findInvariants(FIRST_PUT, createFailed(Outcome.REFUSED, new Put(2)), readPuts(4, 1, 2)))
+        .containsExactly("LINEARIZABLE");
+  }
+
+  @Test
+  void rejectsIncrementOrAppendThatAppliedTwice() {
+    Event increment = createFailed(Outcome.UNKNOWN, new Increment(10, null));
+    assertThat(findInvariants(increment, createAcknowledged(4, 5, new Increment(1, 11L))))
+        .isEmpty();
+    assertThat(findInvariants(increment, createAcknowledged(4, 5, new Increment(1, 21L))))
+        .containsExactly("LINEARIZABLE");
+    assertThat(findInvariants(createAcknowledged(0, 1, new Append("a", "aa"))))
+        .containsExactly("LINEARIZABLE");
+  }
+
+  @Test
+  void rejectsTwoWinnersOfOneCondition() {
+    Event winner = createAcknowledged(2, 5, new CheckAndPut(1, 2, true));
+    assertThat(
+            findInvariants(
+                FIRST_PUT, winner, createAcknowledged(2, 5, new CheckAndPut(1, 3, false))))
+        .isEmpty();
+    assertThat(
+            findInvariants(
+                FIRST_PUT, winner, createAcknowledged(2, 5, new CheckAndPut(1, 3, true))))
+        .containsExactly("LINEARIZABLE");
+  }
+
+  @Test
+  void rejectsScansThatSkipRepeatOrMisorderRows() {
+    Event otherPut =
+        new RowOperation(createInterval(0, 1), 7, new Put(1), Outcome.ACKNOWLEDGED, false);
+    assertThat(
+            findInvariants(FIRST_PUT, otherPut, createScan(false, 9, 5, 7), createScan(true, 1, 7)))
+        .isEmpty();
+    for (Event scan :
+        List.of(createScan(false, 9, 5), createScan(false, 1, 7), createScan(true, 9, 7))) {
+      assertThat(findInvariants(FIRST_PUT, otherPut, scan)).containsExactly("LINEARIZABLE");
+    }
+    for (Event scan :
+        List.of(
+            createScan(false, 9, 5, 5, 7),
+            createScan(true, 9, 7, 5, 7),
+            createScan(false, 9, 5, 7, 10),
+            createScan(false, 1, 5, 7))) {
+      assertThat(findInvariants(FIRST_PUT, otherPut, scan)).containsExactly("SCAN_ORDER");
+    }
+  }
+
+  @Test
+  void rejectsGapsAndOverlaps() {
+    assertThat(findInvariants(FIRST_PUT, createListing(2, "", "b", "b", ""))).isEmpty();
+    for (Event listing :
+        List.of(
+            createListing(2),
+            createListing(2, "", "b"),
+            createListing(2, "", "a", "b", ""),
+            createListing(2, "", "", "", ""))) {
+      assertThat(findInvariants(FIRST_PUT, listing)).containsExactly("TILING");
+    }
+  }
+
+  @Test
+  void rejectsSplitThatIsUndone() {
+    assertThat(
+            findInvariants(FIRST_PUT, createListing(2, "", "b", "b", ""), createListing(4, "", "")))
+        .containsExactly("ATOMIC_SPLIT");
+    assertThat(
+            findInvariants(
+                FIRST_PUT,
+                new Event.SplitRequest(createInterval(2, 3), KEY, true),
+                createListing(4, "", "")))
+        .containsExactly("ATOMIC_SPLIT");
+  }
+
+  @Test
+  void rejectsSlowSettlingMissingFilesAndEmptyHistories() {
+    assertThat(findInvariants(FIRST_PUT, new Event.Settling(createInterval(0, 30_000), true)))
+        .isEmpty();
+    assertThat(findInvariants(FIRST_PUT, new Event.Settling(createInterval(0, 30_001), true)))
+        .containsExactly("ATOMIC_SPLIT");
+    assertThat(
+            findInvariants(
+                FIRST_PUT, new Event.ClusterCheck(createInterval(2, 3), List.of("LIVE_FILES: 7"))))
+        .containsExactly("LIVE_FILES");
+    assertThat(findInvariants()).containsExactly("ANOMALY");
+  }
+
+  @Test
+  void measuresSplitsAndRejectsSlowOnes() {
+    var events = new ArrayList<Event>();
+    var bounds = new ArrayList<>(List.of(""));
+    for (int key = 0; key < 300; key++) {
+      Interval time = createInterval(3000L * key, 3000L * key + (key < 4 ? 2500 : 10));
+      events.add(new RowOperation(time, key, new Put(1), Outcome.ACKNOWLEDGED, false));
+      events.add(new Event.SplitRequest(time, key, true));
+      bounds.addAll(Collections.nCopies(2, RowFormat.formatKey(key)));
+    }
+    bounds.add("");
+    events.add(createListing(900_000, bounds.toArray(String[]::new)));
+    events.add(new Event.Fault(createInterval(0, 1), "kill", "region-server-1"));
+
+    Verdict verdict = HistoryChecker.checkHistory(events);
+
+    assertThat(verdict.splitUnavailability()).isEqualTo(new Distribution(300, 10, 2500, 2500));
+    assertThat(verdict.faultedSplitUnavailability().count()).isEqualTo(1);
+    assertThat(verdict.violations()).singleElement().asString().startsWith("SPLIT_AVAILABILITY");
+  }
+
+  @Test
+  void checksLongHistoryOfOverlappingWrites() {
+    var events = new ArrayList<Event>();
+    RowState state = RowState.ABSENT;
+    for (int index = 1; index <= 5_000; index++) {
+      state = state.applyPut(index);
+      events.add(createAcknowledged(index - 1, index + 1, new Put(index)));
+      events.add(createAcknowledged(index - 2, index + 2, new Read(state)));
+    }
+    assertThat(HistoryChecker.checkHistory(events).violations()).isEmpty();
+    events.add(readPuts(6_000, 4_990, 4_991, 4_992));
+    assertThat(HistoryChecker.checkHistory(events).violations()).hasSize(1);
+  }
+
+  @Test
+  void readsTheEventsThatItWrote(@TempDir Path directory) throws IOException {
+    List<Event> events =
+        List.of(
+            FIRST_PUT,
+            createFailed(Outcome.UNKNOWN, new CheckAndPut(1, 2, null)),
+            createAcknowledged(2, 3, new Action.DeleteRow()),
+            createScan(true, 9, 5),
+            createListing(2, "", "\u00ff", "\u00ff", ""),
+            new Event.Settling(createInterval(0, 1), true));
+    Path file = directory.resolve("history.jsonl");
+
+    History.writeEvents(events, file);
+
+    assertThat(Files.readAllLines(file)).hasSameSizeAs(events);
+    assertThat(History.readEvents(file)).isEqualTo(events);
+  }
+
+  private static List<String> findInvariants(Event... events) {
+    return HistoryChecker.checkHistory(List.of(events)).violations().stream()
+        .map(violation -> violation.substring(0, violation.indexOf(':')))
+        .toList();
+  }
+
+  private static Interval createInterval(long startMillis, long endMillis) {
+    return new Interval(startMillis * 1_000_000, endMillis * 1_000_000);
+  }
+
+  private static Event createAcknowledged(long startMillis, long endMillis, Action action) {
+    return new RowOperation(
+        createInterval(startMillis, endMillis), KEY, action, Outcome.ACKNOWLEDGED, false);
+  }
+
+  private static Event createFailed(Outcome outcome, Action action) {
+    return new RowOperation(createInterval(2, 3), KEY, action, outcome, false);
+  }
+
+  private static Event readPuts(long startMillis, long... values) {
+    RowState state = RowState.ABSENT;
+    for (long value : values) {
+      state = state.applyPut(value);
+    }
+    return createAcknowledged(startMillis, startMillis + 1, new Read(state));
+  }
+
+  private static Event createScan(boolean isReverse, int limit, int... keys) {
+    List<ScannedRow> rows =
+        Arrays.stream(keys)
+            .mapToObj(key -> new ScannedRow(key, RowState.ABSENT.applyPut(1)))
+            .toList();
+    return new Event.RangeScan(createInterval(2, 3), 0, 10, isReverse, limit, rows);
+  }
+
+  private static Event createListing(long startMillis, String... bounds) {
+    return new Event.Listing(
+        createInterval(startMillis, startMillis + 1),
+        IntStream.range(0, bounds.length / 2)
+            .mapToObj(index -> new ListedRegion(index, bounds[2 * index], bounds[2 * index + 1], 1))
+            .toList());
+  }
+}
