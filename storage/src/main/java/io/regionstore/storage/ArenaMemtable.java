@@ -26,6 +26,9 @@ final class ArenaMemtable implements Memtable {
   private static final int UNMERGED_COUNT_OFFSET = 16;
   private static final int HEADER_BYTES = 20;
   private static final int MAX_UNMERGED_COUNT = 8;
+  private static final int MAX_PREFETCH_COUNT = 12;
+  private static final int PREFETCH_BYTES = 512;
+  private static final int CACHE_LINE_BYTES = 64;
 
   /** Bounds the time that one write spends on merging. */
   private static final int MAX_MERGE_BYTES = 1 << 20;
@@ -225,6 +228,11 @@ final class ArenaMemtable implements Memtable {
     private final KeyBounds bounds;
     private final boolean isReverse;
     private final @Nullable RequestContext context;
+    private int prefetchedCount = 1;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
 
     Cursor(ArenaTree tree, KeyBounds bounds, boolean isReverse, @Nullable RequestContext context) {
       this.position = tree.openPosition(bounds, isReverse);
@@ -238,13 +246,16 @@ final class ArenaMemtable implements Memtable {
       if (!position.advance()) {
         return Step.END;
       }
-      arena.readSlice(position.getKeyAddress(), key);
+      if (--prefetchedCount < 0) {
+        prefetchEntries();
+      }
+      arena.readSlice(position.getKeyAddress(0), key);
       return bounds.isPassed(key, isReverse) ? Step.END : Step.ENTRY;
     }
 
     @Override
     void emitValues(ValueSink sink) {
-      long newestRecord = position.getValue();
+      long newestRecord = position.getValue(0);
       if (context != null) {
         context.observeLsn(arena.getLong(newestRecord + LSN_OFFSET));
       }
@@ -255,6 +266,20 @@ final class ArenaMemtable implements Memtable {
             context != null && isLarge(value)
                 ? cellIndexes.computeIfAbsent(record, _ -> new CellIndex())
                 : null);
+      }
+    }
+
+    /** Touches the next few entries, which lie far apart, so that their cache misses overlap. */
+    private void prefetchEntries() {
+      prefetchedCount = Math.min(position.getRemainingSlotCount(), MAX_PREFETCH_COUNT) - 1;
+      for (int distance = 0; distance <= prefetchedCount; distance++) {
+        long record = position.getValue(distance);
+        byte[] chunk = arena.getChunk(record);
+        int endOffset = Math.min(chunk.length, Arena.getOffset(record) + PREFETCH_BYTES);
+        for (int offset = Arena.getOffset(record); offset < endOffset; offset += CACHE_LINE_BYTES) {
+          prefetchSum += chunk[offset];
+        }
+        prefetchSum += arena.getInt(position.getKeyAddress(distance));
       }
     }
   }

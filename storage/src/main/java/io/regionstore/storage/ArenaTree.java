@@ -251,12 +251,19 @@ final class ArenaTree {
       return leaf != NULL_ADDRESS;
     }
 
-    long getKeyAddress() {
-      return nodes.getKeyAddress(leaf, index);
+    /** Returns the slots of this leaf from the current one on, in scan direction. */
+    int getRemainingSlotCount() {
+      return isReverse ? index + 1 : nodes.getSlotCount(leaf) - index;
     }
 
-    long getValue() {
-      return nodes.getValue(leaf, index);
+    /** Returns the key address of the slot that is {@code distance} ahead in this leaf. */
+    long getKeyAddress(int distance) {
+      return nodes.getKeyAddress(leaf, isReverse ? index - distance : index + distance);
+    }
+
+    /** Returns the value of the slot that is {@code distance} ahead in this leaf. */
+    long getValue(int distance) {
+      return nodes.getValue(leaf, isReverse ? index - distance : index + distance);
     }
   }
 }

@@ -14,10 +14,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Chooses one region's split key from weighted key samples of its memtables and file indexes. */
 final class SplitKeyFinder {
-  private static final int SAMPLES_PER_MEMTABLE = 64;
+  private static final int SAMPLES_PER_SOURCE = 128;
 
   /** A file with more partitions in the range is sampled by partition, and not by block. */
-  private static final int MAX_LOADED_PARTITION_COUNT = 16;
+  private static final int MAX_LOADED_PARTITION_COUNT = 24;
 
   /** The share of the lower daughter when keys ascend, since it will get no more writes. */
   private static final double ASCENDING_QUANTILE = 0.9;
@@ -111,9 +111,9 @@ final class SplitKeyFinder {
   private static List<Sample> sampleMemtable(
       ArenaTree rows, KeyBounds bounds, double storedBytesRatio) {
     long startWeight = rows.estimateWeightBelow(Slice.wrap(bounds.start()));
-    double sampleWeight = (double) rows.estimateWeight(bounds) / SAMPLES_PER_MEMTABLE;
+    double sampleWeight = (double) rows.estimateWeight(bounds) / SAMPLES_PER_SOURCE;
     var samples = new ArrayList<Sample>();
-    for (int index = 0; sampleWeight > 0 && index < SAMPLES_PER_MEMTABLE; index++) {
+    for (int index = 0; sampleWeight > 0 && index < SAMPLES_PER_SOURCE; index++) {
       Slice key = rows.findKeyAtWeight(startWeight + (long) ((index + 0.5) * sampleWeight));
       if (bounds.contains(key)) {
         samples.add(new Sample(key.toByteArray(), sampleWeight * storedBytesRatio));
@@ -132,31 +132,40 @@ final class SplitKeyFinder {
     int firstIndex = partitions.findCeilingIndex(file.bounds().start());
     int lastIndex =
         Math.min(partitions.findEndIndex(file.bounds()), partitions.getEntryCount() - 1);
+    int partitionCount = lastIndex - firstIndex + 1;
+    if (partitionCount > MAX_LOADED_PARTITION_COUNT) {
+      sampleIndex(partitions, file.bounds(), SAMPLES_PER_SOURCE, samples);
+      return samples;
+    }
     for (int index = firstIndex; index <= lastIndex; index++) {
       BlockHandle handle = partitions.getHandle(index, FileSummary.INDEX_HANDLE);
-      if (lastIndex - firstIndex >= MAX_LOADED_PARTITION_COUNT) {
-        long startOffset =
-            index == 0 ? 0 : partitions.getHandle(index - 1, FileSummary.INDEX_HANDLE).offset();
-        addSample(samples, file.bounds(), partitions.getKey(index), handle.offset() - startOffset);
-      } else if (fileSources
-              .loader()
-              .findMetadataBlock(file.reference().getFileId(), handle, context)
+      if (fileSources.loader().findMetadataBlock(file.reference().getFileId(), handle, context)
           instanceof SortedBlock blocks) {
-        for (int blockIndex = 0; blockIndex < blocks.getEntryCount(); blockIndex++) {
-          addSample(
-              samples,
-              file.bounds(),
-              blocks.getKey(blockIndex),
-              blocks.getHandle(blockIndex, 0).length());
-        }
+        sampleIndex(blocks, file.bounds(), SAMPLES_PER_SOURCE / partitionCount, samples);
       }
     }
     return samples;
   }
 
-  private static void addSample(List<Sample> samples, KeyBounds bounds, Slice key, long sizeBytes) {
-    if (bounds.contains(key)) {
-      samples.add(new Sample(key.toByteArray(), (double) sizeBytes));
+  /**
+   * Samples the keys of an index within {@code bounds}, weighted by the file bytes between them.
+   */
+  private static void sampleIndex(
+      SortedBlock index, KeyBounds bounds, int maxSampleCount, List<Sample> samples) {
+    int startIndex = index.findCeilingIndex(bounds.start());
+    int entryCount = index.findEndIndex(bounds) - startIndex;
+    if (entryCount == 0) {
+      return;
+    }
+    int sampleCount = Math.min(entryCount, maxSampleCount);
+    long previousOffset = index.getHandle(startIndex, 0).offset();
+    for (int sampleNumber = 1; sampleNumber <= sampleCount; sampleNumber++) {
+      int entryIndex = startIndex + (int) ((long) sampleNumber * entryCount / sampleCount) - 1;
+      long endOffset = index.getHandle(entryIndex, 0).getEndOffset();
+      samples.add(
+          new Sample(
+              index.getKey(entryIndex).toByteArray(), (double) (endOffset - previousOffset)));
+      previousOffset = endOffset;
     }
   }
 }

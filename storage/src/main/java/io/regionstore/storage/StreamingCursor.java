@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * cache. The event loop refills it and a background thread advances it, never both at once.
  */
 final class StreamingCursor extends SourceCursor {
-  private static final int READ_BYTES = 1 << 20;
+  /** Below half of the smallest G1 region, so that input arrays are ordinary allocations. */
+  private static final int READ_BYTES = 448 << 10;
+
+  private static final int MAX_READ_BYTES = 4 << 20;
 
   private final FileAccess fileAccess;
   private final long fileId;
@@ -84,7 +87,7 @@ final class StreamingCursor extends SourceCursor {
 
   private CompletableFuture<byte[]> readFurtherInput() {
     long offset = blockOffset + getAvailableBytes();
-    int length = Math.clamp(requiredBytes - getAvailableBytes(), READ_BYTES, 4 * READ_BYTES);
+    int length = Math.clamp(requiredBytes - getAvailableBytes(), READ_BYTES, MAX_READ_BYTES);
     return fileAccess.read(fileId, offset, (int) Math.min(length, endOffset - offset));
   }
 

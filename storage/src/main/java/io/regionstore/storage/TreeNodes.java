@@ -97,10 +97,13 @@ final class TreeNodes {
     long lowHead = getHeadWord(key, prefixLength + Long.BYTES);
     byte[] chunk = arena.getChunk(node);
     int slotsOffset = Arena.getOffset(node) + HEADER_BYTES;
+    if (slotCount == 0
+        || compareHead(chunk, slotsOffset + (slotCount - 1) * SLOT_BYTES, highHead, lowHead) < 0) {
+      return ~slotCount;
+    }
     // A linear search lets the processor fetch a cold node's cache lines in parallel.
     int low = 0;
-    while (low < slotCount
-        && compareHead(chunk, slotsOffset + low * SLOT_BYTES, highHead, lowHead) < 0) {
+    while (compareHead(chunk, slotsOffset + low * SLOT_BYTES, highHead, lowHead) < 0) {
       low++;
     }
     int high = low;

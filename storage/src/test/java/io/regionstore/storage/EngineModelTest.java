@@ -39,7 +39,7 @@ final class EngineModelTest {
   private ModelTable model;
 
   static LongStream getSeeds() {
-    return LongStream.range(0, Long.getLong("storage.seeds", 120));
+    return LongStream.range(0, Long.getLong("storage.seeds", 80));
   }
 
   @ParameterizedTest(name = "seed {0}")

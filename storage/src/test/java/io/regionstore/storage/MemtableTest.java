@@ -1,0 +1,149 @@
+package io.regionstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.ColumnSelector;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.storage.TestData.Cell;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Memtables that are much larger, deeper or hotter than those of {@link EngineModelTest}. */
+final class MemtableTest {
+  private static final int WRITE_COUNT = 50_000;
+
+  private final EngineFixture fixture =
+      new EngineFixture(
+          1, TestData.createSchema(0, TestData.KEEP_ALL, TestData.limitVersions(1)), Map.of());
+  private final TestRegion region = new TestRegion(fixture, KeyRange.ALL);
+  private final Memtable memtable = region.memtables.getFirst();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 14, 100})
+  void ordersKeysWithSharedPrefixesOfManyLengths(int partLength) {
+    var random = new Random(partLength);
+    var expectedKeys = new TreeSet<String>();
+    for (int count = 0; count < WRITE_COUNT; count++) {
+      String key =
+          random
+              .ints(random.nextInt(1, 5), 0, 25)
+              .mapToObj(part -> "\0".repeat(partLength) + (char) (10 * part))
+              .collect(Collectors.joining());
+      expectedKeys.add(key);
+      region.writeRow(key, new Cell(1, "", 1, ""));
+    }
+
+    assertThat(region.scanKeys()).isEqualTo(List.copyOf(expectedKeys));
+    assertThat(region.scanKeys(ScanRequest.newBuilder().setIsReverse(true)))
+        .isEqualTo(List.copyOf(expectedKeys.reversed()));
+    assertThat(expectedKeys).allMatch(key -> region.readRow(key).size() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsTheChainOfAHotCounterShort(int familyId) {
+    for (int count = 1; count <= WRITE_COUNT; count++) {
+      String value = Integer.toString(count);
+      region.applyEntry(
+          TestData.createEntry(
+              "key", 7, count, value, List.of(new Cell(familyId, "q", count, value))));
+    }
+
+    assertThat(countDeltas()).isLessThan(25);
+    assertThat(readNewestCell(familyId, "q"))
+        .containsExactly(new Cell(familyId, "q", WRITE_COUNT, "50000"));
+    assertThat(
+            region
+                .openStore()
+                .findReceipt(TestData.toBytes("key"), 7, 123, fixture.engine.createReadContext()))
+        .asString()
+        .isEqualTo("123");
+  }
+
+  @Test
+  void findsEachColumnOfAWideRowInTheMemtableAndInAFile() {
+    List<Cell> cells =
+        new Random(1)
+            .longs(WRITE_COUNT)
+            .mapToObj(number -> new Cell(1, Long.toString(number), 1, "v"))
+            .toList();
+    cells.forEach(cell -> region.writeRow("key", cell));
+
+    assertThat(countDeltas()).isLessThan(25);
+    assertThat(memtable.getSizeBytes()).isLessThan(500L * WRITE_COUNT);
+    assertThat(cells).allMatch(cell -> readNewestCell(1, cell.qualifier()).equals(List.of(cell)));
+    region.flushMemtables();
+    region.compactFiles(0, 1);
+    assertThat(cells).allMatch(cell -> readNewestCell(1, cell.qualifier()).equals(List.of(cell)));
+  }
+
+  @Test
+  void compactsIncompressibleRowsThatSpanSeveralReads() {
+    var random = new Random(1);
+    var cells = new ArrayList<Cell>();
+    for (int length : List.of(700_000, 10, 6_000_000, 700_000, 3_000_000)) {
+      byte[] value = new byte[length];
+      random.nextBytes(value);
+      cells.add(new Cell(1, "q", 1, TestData.toText(ByteString.copyFrom(value))));
+      region.writeRow("key" + cells.size(), cells.getLast());
+    }
+    region.flushMemtables();
+
+    region.compactFiles(0, 1);
+
+    assertThat(
+            region.scanKeys().stream()
+                .flatMap(key -> region.readRow(key).stream())
+                .toList()
+                .equals(cells))
+        .isTrue();
+  }
+
+  @Test
+  void occupiesMemoryFromTheFirstWriteToTheLastRelease() {
+    assertThat(fixture.engine.getMemtableBytes()).isZero();
+    region.writeRow("key", new Cell(1, "q", 1, "v"));
+    memtable.retain();
+    memtable.release();
+    assertThat(fixture.engine.getMemtableBytes())
+        .isEqualTo(memtable.getSizeBytes())
+        .isEqualTo(4096);
+
+    memtable.release();
+
+    assertThat(fixture.engine.getMemtableBytes()).isZero();
+    assertThatThrownBy(memtable::retain).hasMessageContaining("released");
+  }
+
+  private List<Cell> readNewestCell(int familyId, String qualifier) {
+    return region.readRow(
+        "key",
+        CellSelection.newBuilder()
+            .setMaxVersions(1)
+            .addColumns(
+                ColumnSelector.newBuilder()
+                    .setFamilyId(familyId)
+                    .setQualifier(TestData.toByteString(qualifier)))
+            .build());
+  }
+
+  private int countDeltas() {
+    var lengths = new ArrayList<Integer>();
+    SourceCursor cursor =
+        ((ArenaMemtable) memtable).openRows(KeyBounds.ALL, /* isReverse= */ false, null);
+    assertThat(cursor.advance()).isEqualTo(SourceCursor.Step.ENTRY);
+    cursor.emitValues((delta, _) -> lengths.add(delta.getLength()));
+    return lengths.size();
+  }
+}

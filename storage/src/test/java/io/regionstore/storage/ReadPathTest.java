@@ -1,0 +1,193 @@
+package io.regionstore.storage;
+
+import static io.regionstore.storage.TestData.createScan;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.TestData.Cell;
+import io.regionstore.storage.TestData.DeleteRow;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** How much I/O and work reads cause. */
+final class ReadPathTest {
+  private static final int SERIES_COUNT = 20;
+  private static final Cell CELL = new Cell(1, "q", 1, "v".repeat(400));
+
+  private final EngineFixture fixture =
+      new EngineFixture(
+          1,
+          TestData.createSchema(2, TestData.KEEP_ALL),
+          Map.of("storage.block-cache-size", "1MiB"));
+  private final TestRegion region = new TestRegion(fixture, KeyRange.ALL);
+
+  @Test
+  void readsTheLatestRowFromTheMemtableWithoutIo() {
+    writeFiles(5, 10);
+    fixture.restartEngine();
+    region.writeRow(formatKey(7, 50), CELL);
+
+    assertThat(scanLatestKeys(7, 1)).containsExactly(formatKey(7, 50));
+    assertThat(fixture.fileAccess.readCount).isZero();
+  }
+
+  @Test
+  void readsOnlyTheDataBlocksOfTheFilesThatAScanReaches() {
+    writeFiles(5, 10);
+
+    assertThat(scanLatestKeys(7, 12))
+        .hasSize(12)
+        .startsWith(formatKey(7, 49))
+        .endsWith(formatKey(7, 38));
+    assertThat(fixture.fileAccess.readCount).isEqualTo(2);
+  }
+
+  @Test
+  void skipsFilesWhoseFiltersExcludeTheKeyOrSeries() {
+    writeFiles(5, 10);
+
+    assertThat(region.readRow(formatKey(7, 99))).isEmpty();
+    assertThat(region.scanKeys(createScan("0z", "0{", true))).isEmpty();
+    assertThat(fixture.fileAccess.readCount).isZero();
+  }
+
+  @Test
+  void loadsTheBlocksOfOneAttemptInParallelAndOnlyOnce() {
+    for (int count = 0; count < 4; count++) {
+      region.writeRow("key", CELL);
+      region.flushMemtables();
+    }
+
+    List<CompletableFuture<Void>> loads =
+        Stream.generate(
+                () ->
+                    catchThrowableOfType(
+                            BlockMissException.class,
+                            () -> readRow("key", fixture.engine.createReadContext()))
+                        .awaitBlocks())
+            .limit(3)
+            .toList();
+    fixture.await(Futures.awaitAll(loads));
+
+    assertThat(fixture.fileAccess.readCount).isEqualTo(4);
+    assertThat(fixture.fileAccess.maxConcurrentReadCount).isEqualTo(4);
+    assertThat(TestData.unpackCells(readRow("key", fixture.engine.createReadContext())))
+        .containsExactly(CELL);
+  }
+
+  @Test
+  void readsAheadInBothDirectionsAndKeepsUsedBlocksCached() {
+    writeFiles(1, 1000);
+    region.readRow(formatKey(7, 7));
+    region.readRow(formatKey(7, 7));
+
+    assertThat(region.scanKeys(createScan("", "", false))).hasSize(20_000);
+    assertThat(region.scanKeys(createScan("", "", true))).hasSize(20_000);
+    int readCount = fixture.fileAccess.readCount;
+    assertThat(readCount).as("reads of twice 1,000 blocks").isLessThan(70);
+
+    region.readRow(formatKey(7, 7));
+    assertThat(fixture.fileAccess.readCount).isEqualTo(readCount);
+  }
+
+  @Test
+  void endsAPageAfterABoundedNumberOfDeletedRows() {
+    for (int time = 0; time < 5000; time++) {
+      region.writeRow(formatKey(1, time), new DeleteRow());
+    }
+
+    ScanResponse page = region.scanPage(ScanRequest.getDefaultInstance());
+
+    assertThat(TestData.unpackRows(page)).isEmpty();
+    assertThat(TestData.toText(page.getResumeKey()))
+        .isBetween(formatKey(1, 1000), formatKey(1, 3000));
+  }
+
+  @Test
+  void reportsTheLsnsOfTheEntriesThatItConsulted() {
+    RegionStore store = region.openStore();
+    RowEntryCursor entry = TestData.createEntry("a", 7, 1, "", List.of(CELL));
+    store.applyOnce(entry, 10, fixture.schema, fixture.engine.createReadContext());
+    store.applyOnce(
+        TestData.createEntry("b", 7, 2, "", List.of(new DeleteRow())),
+        11,
+        fixture.schema,
+        fixture.engine.createReadContext());
+
+    assertThat(observeLsn(context -> readRow("a", context))).isEqualTo(10);
+    assertThat(observeLsn(context -> readRow("c", context))).isZero();
+    assertThat(observeLsn(context -> store.applyOnce(entry, 12, fixture.schema, context)))
+        .isEqualTo(10);
+    assertThat(
+            observeLsn(
+                context ->
+                    store.scanPage(ScanRequest.getDefaultInstance(), fixture.schema, 0, context)))
+        .isEqualTo(11);
+  }
+
+  @Test
+  void refusesARowAboveTheReadLimitAndReturnsPartOfIt() {
+    String value = "v".repeat(15 << 20);
+    for (int timestamp = 1; timestamp <= 9; timestamp++) {
+      region.writeRow("key", new Cell(1, "q", timestamp, value));
+    }
+
+    assertThatThrownBy(() -> region.readRow("key"))
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
+    assertThat(region.readRow("key", CellSelection.newBuilder().setMaxVersions(1).build()))
+        .extracting(Cell::timestampMicros)
+        .containsExactly(9L);
+  }
+
+  private long observeLsn(Consumer<ReadContext> read) {
+    ReadContext context = fixture.engine.createReadContext();
+    read.accept(context);
+    return context.getNewestLsn();
+  }
+
+  private byte[] readRow(String key, ReadContext context) {
+    return region
+        .openStore()
+        .readRow(
+            TestData.toBytes(key),
+            CellSelection.getDefaultInstance(),
+            fixture.schema,
+            fixture.nowMicros,
+            context);
+  }
+
+  private List<String> scanLatestKeys(int series, int rowCount) {
+    return region.scanKeys(
+        createScan(formatKey(series, 0), formatKey(series, 99_999), true).setMaxRowCount(rowCount));
+  }
+
+  private void writeFiles(int fileCount, int rowsPerSeries) {
+    for (int time = 0; time < fileCount * rowsPerSeries; time++) {
+      for (int series = 0; series < SERIES_COUNT; series++) {
+        region.writeRow(formatKey(series, time), CELL);
+      }
+      if ((time + 1) % rowsPerSeries == 0) {
+        region.flushMemtables();
+      }
+    }
+  }
+
+  private static String formatKey(int series, int time) {
+    return "%02d%05d".formatted(series, time);
+  }
+}

@@ -1,0 +1,165 @@
+package io.regionstore.storage;
+
+import static io.regionstore.storage.TestData.createRange;
+import static io.regionstore.storage.TestData.createScan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.storage.TestData.Cell;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Files that several regions share by key bounds, and the choice of split keys. */
+final class ReferenceTest {
+  private final EngineFixture fixture =
+      new EngineFixture(
+          1, TestData.createSchema(0, TestData.KEEP_ALL), Map.of("storage.block-size", "256B"));
+  private final TestRegion parent = new TestRegion(fixture, KeyRange.ALL);
+
+  @Test
+  void splitsFiveGenerationsDeepWithoutCompaction() {
+    List<String> expectedKeys = writeRows(shuffleIndexes(4000), 20);
+    parent.flushMemtables();
+
+    List<TestRegion> regions = List.of(parent);
+    for (int generation = 0; generation < 5; generation++) {
+      regions =
+          regions.stream()
+              .flatMap(region -> region.splitAt(region.findSplitKey().orElseThrow()).stream())
+              .toList();
+    }
+    fixture.restartEngine();
+
+    assertThat(regions.stream().flatMap(region -> region.scanKeys().stream()))
+        .isEqualTo(expectedKeys);
+    assertThat(regions).allSatisfy(region -> assertThat(region.scanKeys()).hasSizeBetween(90, 160));
+    long fileBytes = parent.files.getFirst().getFileSizeBytes();
+    assertThat(
+            regions.stream()
+                .mapToLong(region -> region.files.getFirst().getSizeEstimateBytes())
+                .sum())
+        .isBetween(fileBytes - 100, fileBytes + 100);
+    for (TestRegion region : regions) {
+      region.drainCompactions();
+      assertThat(region.files).singleElement().matches(file -> !file.getIsPartial());
+    }
+    assertThat(regions.stream().flatMap(region -> region.scanKeys().stream()))
+        .isEqualTo(expectedKeys);
+  }
+
+  @Test
+  void seeksOnAndBesideEachBoundInBothDirections() {
+    List<String> keys =
+        writeRows(IntStream.range(0, 6).map(index -> 2 * index + 1).boxed().toList(), 100);
+    parent.flushMemtables();
+    List<String> bounds =
+        Stream.concat(Stream.of(""), IntStream.range(0, 13).mapToObj(ReferenceTest::formatKey))
+            .toList();
+
+    List<KeyRange> ranges =
+        bounds.stream()
+            .flatMap(start -> bounds.stream().map(end -> createRange(start, end)))
+            .filter(range -> !range.isEmpty())
+            .toList();
+    for (KeyRange referenceRange : ranges) {
+      var region = new TestRegion(fixture, KeyRange.ALL);
+      region.files.addAll(
+          fixture.await(fixture.engine.narrowReferences(parent.files, referenceRange)));
+      for (KeyRange scanRange : ranges) {
+        List<String> expectedKeys =
+            keys.stream()
+                .filter(
+                    key -> referenceRange.intersect(scanRange).contains(TestData.toByteString(key)))
+                .toList();
+        var request =
+            ScanRequest.newBuilder().setStartKey(scanRange.start()).setEndKey(scanRange.end());
+        assertThat(region.scanKeys(request)).isEqualTo(expectedKeys);
+        assertThat(region.scanKeys(request.setIsReverse(true))).isEqualTo(expectedKeys.reversed());
+      }
+    }
+  }
+
+  @Test
+  void declinesToSplitWhenItsFilesHaveNoRowInItsRange() {
+    writeRows(List.of(0, 1, 8, 9), 10);
+    parent.flushMemtables();
+
+    TestRegion middle = parent.splitAt(formatKey(3)).getLast().splitAt(formatKey(6)).getFirst();
+
+    assertThat(middle.files).singleElement().matches(file -> file.getSizeEstimateBytes() == 0);
+    assertThat(middle.findSplitKey()).isEmpty();
+    assertThat(middle.scanKeys(createScan("", "", true))).isEmpty();
+    middle.drainCompactions();
+    assertThat(middle.files).isEmpty();
+  }
+
+  @Test
+  void adoptsAFileThatLiesInsideOneDaughter() {
+    writeRows(List.of(1, 2), 10);
+    parent.flushMemtables();
+
+    List<TestRegion> daughters = parent.splitAt(formatKey(3));
+
+    assertThat(daughters.getFirst().files).isEqualTo(parent.files);
+    assertThat(daughters.getLast().files).isEmpty();
+  }
+
+  @Test
+  void declinesToSplitOneRowAndSplitsTwo() {
+    writeRows(List.of(1), 5000);
+    parent.flushMemtables();
+    writeRows(List.of(1), 5000);
+    assertThat(parent.findSplitKey()).isEmpty();
+
+    writeRows(List.of(2), 1);
+    assertThat(parent.findSplitKey()).contains(formatKey(2));
+  }
+
+  @Test
+  void splitsAMemtableAtItsSizeMedian() {
+    List<Integer> indexes = shuffleIndexes(4000);
+    indexes.forEach(index -> writeRows(List.of(index), index < 1000 ? 880 : 80));
+
+    assertThat(parent.findSplitKey().orElseThrow()).isBetween(formatKey(550), formatKey(800));
+    long totalBytes = fixture.engine.estimateStoredBytes(parent.memtables.getFirst(), KeyRange.ALL);
+    assertThat(
+            fixture.engine.estimateStoredBytes(
+                parent.memtables.getFirst(), createRange(formatKey(1000), "")))
+        .isBetween(totalBytes / 5, totalBytes / 3);
+  }
+
+  @Test
+  void splitsNearTheEndWhenKeysAscend() {
+    writeRows(IntStream.range(0, 1000).boxed().toList(), 20);
+    assertThat(parent.findSplitKey().orElseThrow()).isBetween(formatKey(850), formatKey(950));
+
+    parent.flushMemtables();
+    writeRows(IntStream.range(1000, 2000).boxed().toList(), 20);
+    parent.flushMemtables();
+    assertThat(parent.findSplitKey().orElseThrow()).isBetween(formatKey(1700), formatKey(1900));
+  }
+
+  /** Returns the keys in ascending order. */
+  private List<String> writeRows(List<Integer> indexes, int valueLength) {
+    indexes.forEach(
+        index -> parent.writeRow(formatKey(index), new Cell(1, "q", 1, "v".repeat(valueLength))));
+    return indexes.stream().map(ReferenceTest::formatKey).sorted().toList();
+  }
+
+  private static List<Integer> shuffleIndexes(int count) {
+    var indexes = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+    Collections.shuffle(indexes, new Random(1));
+    return indexes;
+  }
+
+  private static String formatKey(int index) {
+    return "row%05d".formatted(index);
+  }
+}
