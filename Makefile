@@ -35,4 +35,4 @@ docs: build
 	bin/regionstore settings >docs/configuration.md
 
 clean:
-	rm -rf .build target */target
+	rm -rf .build target */target compare/*/target

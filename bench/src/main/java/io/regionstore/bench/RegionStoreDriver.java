@@ -7,6 +7,8 @@ import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Retention;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.workload.StoreDriver;
 import io.regionstore.workload.TableConnection;
 import java.util.List;
@@ -37,7 +39,8 @@ public final class RegionStoreDriver implements StoreDriver, AutoCloseable {
             .map(FamilyDefinition::name)
             .toList()
             .equals(List.of(FAMILY))) {
-          throw new IllegalArgumentException(
+          throw new StoreException(
+              ErrorCode.ALREADY_EXISTS,
               "table %s exists and was not created by a benchmark; choose another name with --table"
                   .formatted(layout.name()));
         }

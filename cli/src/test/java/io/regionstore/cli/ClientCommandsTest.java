@@ -54,6 +54,21 @@ class ClientCommandsTest {
   }
 
   @Test
+  void benchReplacesOnlyItsOwnTable() {
+    String command = "bench workload ycsb-a --records 10 --clients 1 --warmup 0s --duration 200ms";
+    assertThat(cluster.queryField(command + " --keep-table", "audited_row_count"))
+        .containsExactly("10");
+    assertThat(cluster.queryField(command + " --seed 2", "violation_count")).containsExactly("0");
+
+    cluster.execute("table create not_bench --family f").expectSuccess();
+    cluster.execute("put not_bench row f:q=value").expectSuccess();
+    cluster
+        .execute(command + " --table not_bench")
+        .expectError(1, "was not created by a benchmark");
+    assertThat(cluster.queryField("scan not_bench", "key")).containsExactly("row");
+  }
+
+  @Test
   void secondStartLaunchesNothing() {
     Map<String, JsonNode> expectedProcesses = cluster.getProcesses();
     cluster.executeClusterCommand("start").expectSuccess();

@@ -1,6 +1,8 @@
 package io.regionstore.workload;
 
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.workload.LoadGenerator.Pacing;
 import io.regionstore.workload.ReadCheck.Query;
 import java.util.ArrayList;
@@ -71,7 +73,8 @@ final class BenchmarkRun implements AutoCloseable {
   /** Creates the table with a region boundary before each of {@code splitSeries}, ascending. */
   void createTable(IntStream splitSeries, int seriesPrefixLength) {
     if (Double.isNaN(getCpuNanos(options.serverPids))) {
-      throw new IllegalArgumentException(
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
           "--server-pids names a process that is not running: " + options.serverPids);
     }
     List<byte[]> splitKeys =
@@ -265,8 +268,10 @@ final class BenchmarkRun implements AutoCloseable {
     } catch (ExecutionException exception) {
       table.getViolations().getDescriptions().forEach(listener::printProgress);
       Throwable cause = Futures.unwrap(exception);
-      throw new IllegalStateException(
-          "the %s of table %s failed: %s".formatted(phaseName, options.tableName, cause), cause);
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "the %s of table %s failed: %s".formatted(phaseName, options.tableName, cause),
+          cause);
     }
   }
 

@@ -23,14 +23,14 @@ public final class FleetOptions extends RunOptions {
   @Option(
       names = "--batch-size",
       paramLabel = "N",
-      converter = CountConverter.class,
+      converter = InFlightCountConverter.class,
       description = "Rows per write; 1 gives single-row writes. Default: 50.")
   int batchSize = 50;
 
   @Option(
       names = "--closed-loop",
       paramLabel = "N",
-      converter = CountConverter.class,
+      converter = InFlightCountConverter.class,
       description = "Keep N operations in flight instead of holding a rate.")
   int closedLoopConcurrency;
 
@@ -42,7 +42,7 @@ public final class FleetOptions extends RunOptions {
   @Option(
       names = "--probes",
       paramLabel = "N",
-      converter = CountConverter.class,
+      converter = ThreadCountConverter.class,
       description =
           "Most regions that are probed at once because they are about to split by size. Default: 3.")
   int maxPredictiveProbeCount = 3;

@@ -75,10 +75,7 @@ final class LoadGenerator {
     Semaphore permits = new Semaphore(permitCount);
     boolean isOpenLoop = pacing.operationsPerSecond() > 0;
     for (long index = threadIndex; ; index += threadCount) {
-      long dueNanos =
-          isOpenLoop
-              ? schedule.startNanos() + (long) (index * 1e9 / pacing.operationsPerSecond())
-              : System.nanoTime();
+      long dueNanos = getDueNanos(index);
       if (schedule.hasEnded(dueNanos)) {
         break;
       }
@@ -101,6 +98,14 @@ final class LoadGenerator {
           "operations were still in flight %d s after the load ended"
               .formatted(DRAIN_TIMEOUT_SECONDS));
     }
+  }
+
+  /** A closed loop starts with its full concurrency, and then sends as soon as it has a permit. */
+  private long getDueNanos(long operationIndex) {
+    if (pacing.operationsPerSecond() > 0) {
+      return schedule.startNanos() + (long) (operationIndex * 1e9 / pacing.operationsPerSecond());
+    }
+    return operationIndex < pacing.maxInFlightCount() ? schedule.startNanos() : System.nanoTime();
   }
 
   private void finishOperation(

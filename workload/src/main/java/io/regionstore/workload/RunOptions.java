@@ -53,7 +53,7 @@ public class RunOptions {
   @Option(
       names = "--clients",
       paramLabel = "N",
-      converter = CountConverter.class,
+      converter = ThreadCountConverter.class,
       description = "Clients, each with one sending thread. Default: one per 2 cores, at most 8.")
   int clientCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
 
@@ -74,10 +74,33 @@ public class RunOptions {
     }
   }
 
+  private static int convertCount(String text, int maxCount) {
+    int count = convertText(text, Units::parseCount);
+    if (count > maxCount) {
+      throw new TypeConversionException("expected at most %d, got %d".formatted(maxCount, count));
+    }
+    return count;
+  }
+
   static final class CountConverter implements ITypeConverter<Integer> {
     @Override
     public Integer convert(String text) {
-      return convertText(text, Units::parseCount);
+      return convertCount(text, 100_000_000);
+    }
+  }
+
+  /** For counts of what is held in memory at once. */
+  static final class InFlightCountConverter implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return convertCount(text, 20_000);
+    }
+  }
+
+  static final class ThreadCountConverter implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return convertCount(text, 256);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.regionstore.workload;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,9 +57,8 @@ class FleetBenchmarkTest {
     long stallMillis = 300;
     var store =
         new InMemoryStore() {
-          private final AtomicInteger nearLimitPollCount = new AtomicInteger();
           private final AtomicInteger probeWriteCount = new AtomicInteger();
-          private volatile CompletableFuture<?> split = completedFuture(null);
+          private final AtomicInteger probedPollCount = new AtomicInteger();
 
           @Override
           long getRegionSize(int regionId) {
@@ -69,17 +67,8 @@ class FleetBenchmarkTest {
 
           @Override
           public synchronized List<Region> listRegions(String tableName) {
-            List<Region> regions = super.listRegions(tableName);
-            if (probeWriteCount.get() > 1 && nearLimitPollCount.incrementAndGet() == 4) {
-              byte[] splitKey = TelemetryFormat.encodePrefix(2);
-              split =
-                  CompletableFuture.runAsync(
-                      () -> {
-                        var unused = super.splitRegion(tableName, regions.get(0), splitKey);
-                      },
-                      CompletableFuture.delayedExecutor(stallMillis, TimeUnit.MILLISECONDS));
-            }
-            return regions;
+            probedPollCount.addAndGet(probeWriteCount.get() > 1 ? 1 : 0);
+            return super.listRegions(tableName);
           }
 
           @Override
@@ -88,20 +77,29 @@ class FleetBenchmarkTest {
             return failedFuture(new IllegalStateException("requests are refused"));
           }
 
+          // Once two polls have seen the probe running, its next write waits for a split by size.
           @Override
           public CompletableFuture<?> putRows(List<Row> rows) {
-            boolean isFirstRegion =
-                Arrays.compareUnsigned(rows.get(0).key(), TelemetryFormat.encodePrefix(5)) < 0;
-            probeWriteCount.addAndGet(rows.size() == 1 && isFirstRegion ? 1 : 0);
-            return split.thenCompose(result -> super.putRows(rows));
+            Region parent = super.listRegions("bench").get(0);
+            if (rows.size() == 1
+                && parent.id().equals("0")
+                && Arrays.compareUnsigned(rows.get(0).key(), parent.endKey()) < 0) {
+              probeWriteCount.incrementAndGet();
+              if (probedPollCount.get() >= 2) {
+                Schedule.sleepUntil(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(stallMillis));
+                super.splitRegion("bench", parent, TelemetryFormat.encodePrefix(2)).join();
+              }
+            }
+            return super.putRows(rows);
           }
         };
-    Map<String, Object> report = runFleet(store, "--duration 3s --max-region-size 1000");
+    Map<String, Object> report = runFleet(store, "--duration 4s --max-region-size 1000");
     assertThat(report)
         .containsEntry("size_split_count", 1L)
         .containsEntry("probed_size_split_count", 1L);
     // A lower bound only: the injected stall cannot be shorter on a slow machine.
-    assertThat((double) report.get("split_stall_max_ms")).isGreaterThan(stallMillis * 0.9);
+    assertThat((double) report.get("split_stall_max_ms"))
+        .isGreaterThanOrEqualTo((double) stallMillis);
   }
 
   /** Corrupts the answers of dashboard reads only, so the audit cannot be what finds the fault. */

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,8 +26,9 @@ class WorkloadBenchmarkTest {
     Map<String, Object> report = runWorkload(new InMemoryStore(), workload.toString());
     assertThat(report).containsEntry("violations", List.of());
     assertThat((long) report.get("audited_row_count")).isGreaterThanOrEqualTo(50);
-    assertThat(Stream.of("write_max_ms", "read_max_ms").map(report::get))
-        .anyMatch(Objects::nonNull);
+    assertThat(report)
+        .containsEntry("failed_write_count", 0L)
+        .containsEntry("failed_read_count", 0L);
   }
 
   @ParameterizedTest
