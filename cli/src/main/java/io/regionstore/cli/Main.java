@@ -1,6 +1,7 @@
 package io.regionstore.cli;
 
 import io.regionstore.bench.BenchCommand;
+import io.regionstore.faulttest.FaultTestCommand;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.BufferedWriter;
@@ -49,6 +50,7 @@ public final class Main {
           RegionCommands.class,
           CheckCommand.class,
           BenchCommand.class,
+          FaultTestCommand.class,
           DemoCommand.class);
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 

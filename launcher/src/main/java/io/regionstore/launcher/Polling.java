@@ -5,13 +5,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Blocking waits for conditions of other processes. */
-final class Polling {
+public final class Polling {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private Polling() {}
 
   /** Returns true once {@code condition} holds, or false after {@code timeout} or an interrupt. */
-  static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+  public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (!sleepBeforeNextPoll(deadlineNanos)) {

@@ -32,6 +32,7 @@ public final class HistoryChecker {
   private static final double MAX_SPLIT_P99_MILLIS = 2000;
   private static final int MIN_SPLITS_FOR_P99 = 300;
   private static final int MAX_REPORTED_VIOLATIONS = 100;
+  private static final String UNREACHABLE_FILE_TEXT = "has no intact replica";
 
   private final Set<String> violations = new LinkedHashSet<>();
   private final Map<Integer, List<RowOperation>> operationsByKey = new TreeMap<>();
@@ -39,12 +40,16 @@ public final class HistoryChecker {
   private final NavigableMap<Long, List<String>> newBoundaries = new TreeMap<>();
   private final Set<String> knownBoundaries = new HashSet<>();
 
+  // From the latest check. A file whose servers are down returns with them; a lost one never does.
+  private final List<String> unreachableFiles = new ArrayList<>();
+
   private HistoryChecker() {}
 
   /** {@code events} are in the order in which they ended. */
   public static Verdict checkHistory(List<Event> events) {
     var checker = new HistoryChecker();
     events.forEach(checker::checkEvent);
+    checker.unreachableFiles.forEach(checker::addViolation);
     checker.operationsByKey.values().stream()
         .map(RowLinearizer::findViolation)
         .flatMap(Optional::stream)
@@ -62,7 +67,16 @@ public final class HistoryChecker {
           addBoundary(time, RowFormat.formatKey(key));
         }
       }
-      case Event.ClusterCheck check -> check.violations().forEach(this::addViolation);
+      case Event.ClusterCheck check -> {
+        unreachableFiles.clear();
+        for (String violation : check.violations()) {
+          if (violation.contains(UNREACHABLE_FILE_TEXT)) {
+            unreachableFiles.add(violation);
+          } else {
+            addViolation(violation);
+          }
+        }
+      }
       case Event.Settling(var time, boolean isSettled) -> {
         if (!isSettled || time.getDurationNanos() > MAX_SETTLING_TIME.toNanos()) {
           addViolation(

@@ -1,0 +1,99 @@
+package io.regionstore.faulttest;
+
+import io.regionstore.client.Admin;
+import io.regionstore.launcher.Directories;
+import io.regionstore.launcher.ProcessStatus;
+import io.regionstore.launcher.Role;
+import io.regionstore.launcher.Signal;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Wipes, rolls back and corrupts data directories, inside the fault model: no other file server
+ * loses its disk until the last one is repaired. A coordinator is repaired once it serves again.
+ */
+final class DiskFaults {
+  /** Longer than a disk generation, because a shorter rollback is outside the fault model. */
+  private static final Duration ROLLBACK_DISTANCE = Duration.ofSeconds(5);
+
+  private static final int MAX_CORRUPTED_FILE_COUNT = 20;
+
+  private final FaultyCluster cluster;
+  private final Admin admin;
+  private final RandomGenerator random;
+  // Repair replaces a replica with a file of another name.
+  private final List<Path> corruptedReplicas = new ArrayList<>();
+  private @Nullable ProcessStatus lastFileServer;
+
+  DiskFaults(FaultyCluster cluster, Admin admin, RandomGenerator random) {
+    this.cluster = cluster;
+    this.admin = admin;
+    this.random = random;
+  }
+
+  /** Returns {@code candidate}, or else the file server whose disk is still being repaired. */
+  ProcessStatus selectVictim(ProcessStatus candidate) {
+    if (candidate.role() != Role.FILE_SERVER) {
+      return candidate;
+    }
+    corruptedReplicas.removeIf(Files::notExists);
+    if (lastFileServer == null
+        || (corruptedReplicas.isEmpty() && admin.checkCluster().underReplicatedFiles() == 0)) {
+      lastFileServer = candidate;
+    }
+    return lastFileServer;
+  }
+
+  void wipeDisk(ProcessStatus victim) throws IOException {
+    cluster.signalProcess(victim.name(), Signal.KILL);
+    Directories.deleteRecursively(victim.dataDirectory());
+  }
+
+  void rollBackDisk(ProcessStatus victim) throws IOException, InterruptedException {
+    Path snapshot = victim.dataDirectory().resolveSibling("snapshot");
+    cluster.signalProcess(victim.name(), Signal.KILL);
+    try (Stream<Path> paths = Files.walk(victim.dataDirectory())) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, snapshot.resolve(victim.dataDirectory().relativize(path)));
+      }
+    }
+    cluster.undoFaults();
+    Thread.sleep(ROLLBACK_DISTANCE);
+    wipeDisk(victim);
+    Files.move(snapshot, victim.dataDirectory());
+  }
+
+  /** Inverts one byte in each of some files, near the start, where no file is merely reserved. */
+  void corruptDisk(ProcessStatus victim) throws IOException {
+    cluster.signalProcess(victim.name(), Signal.KILL);
+    var files = new ArrayList<Path>();
+    try (Stream<Path> paths = Files.walk(victim.dataDirectory())) {
+      paths
+          .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+          .forEach(files::add);
+    }
+    Collections.shuffle(files, random);
+    int count = Math.min(files.size(), random.nextInt(1, MAX_CORRUPTED_FILE_COUNT));
+    for (Path path : files.subList(0, count)) {
+      try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+        long offset = random.nextLong(Math.min(file.length(), 1L << random.nextInt(8, 18)));
+        file.seek(offset);
+        int oldByte = file.read();
+        file.seek(offset);
+        file.write(~oldByte);
+      }
+      if (path.toString().endsWith(".replica")) {
+        corruptedReplicas.add(path);
+      }
+    }
+  }
+}

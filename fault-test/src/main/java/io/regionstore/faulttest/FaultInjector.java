@@ -1,0 +1,213 @@
+package io.regionstore.faulttest;
+
+import io.regionstore.client.Admin;
+import io.regionstore.faulttest.injection.FaultPlan;
+import io.regionstore.faulttest.injection.FaultPlan.Effect;
+import io.regionstore.faulttest.injection.FaultPlan.Link;
+import io.regionstore.launcher.ProcessStatus;
+import io.regionstore.launcher.Role;
+import io.regionstore.launcher.Signal;
+import io.regionstore.runtime.Failpoint;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Injects one fault at a time, with seeded victims. {@link FaultyCluster#undoFaults} ends them. */
+final class FaultInjector {
+  private static final Duration FAILPOINT_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_LINK_DELAY_MILLIS = 400;
+  private static final int MAX_SYNC_DELAY_MILLIS = 1500;
+
+  private final FaultyCluster cluster;
+  private final RandomGenerator random;
+  private final DiskFaults diskFaults;
+
+  FaultInjector(FaultyCluster cluster, Admin admin, RandomGenerator random) {
+    this.cluster = cluster;
+    this.random = random;
+    this.diskFaults = new DiskFaults(cluster, admin, random);
+  }
+
+  /** Returns a description of the victim, or empty if no process reached the failpoint. */
+  Optional<String> injectFault(FaultKind kind, String masterName)
+      throws IOException, InterruptedException {
+    ProcessStatus victim = chooseVictim(kind, masterName);
+    String name = victim.name();
+    switch (kind) {
+      case KILL -> cluster.signalProcess(name, Signal.KILL);
+      case PAUSE -> cluster.signalProcess(name, Signal.STOP);
+      case TERMINATE -> cluster.signalProcess(name, Signal.TERM);
+      case ROLLING_RESTART -> {
+        for (ProcessStatus process : cluster.listProcesses(victim.role())) {
+          cluster.undoFaults();
+          cluster.signalProcess(process.name(), Signal.TERM);
+        }
+        return Optional.of(victim.role().toString());
+      }
+      case KILL_AT_FAILPOINT -> {
+        return signalAtFailpoint(Signal.KILL, masterName);
+      }
+      case PAUSE_AT_FAILPOINT -> {
+        return signalAtFailpoint(Signal.STOP, masterName);
+      }
+      case FULL_PARTITION, PARTIAL_PARTITION, ONE_WAY_PARTITION, SLOW_LINKS -> {
+        return Optional.of(name + " " + degradeLinks(kind, victim));
+      }
+      case CLOCK_JUMP ->
+          // From a second to about 35 years, in either direction.
+          addProcessFault(
+              name,
+              Effect.CLOCK_OFFSET,
+              (random.nextBoolean() ? 1L : -1L) << random.nextInt(20, 51));
+      case SLOW_DISK ->
+          addProcessFault(name, Effect.DISK_DELAY, random.nextInt(MAX_SYNC_DELAY_MILLIS));
+      case FULL_DISK -> {
+        List<ProcessStatus> victims = addOtherFileServers(victim);
+        for (ProcessStatus process : victims) {
+          addProcessFault(process.name(), Effect.DISK_FULL, 0);
+        }
+        return Optional.of(formatNames(victims));
+      }
+      case LOST_WRITES, POWER_LOSS -> {
+        List<ProcessStatus> victims =
+            kind == FaultKind.POWER_LOSS ? cluster.listProcesses() : addOtherFileServers(victim);
+        cluster.cutPower(victims, random.nextLong());
+        return Optional.of(kind == FaultKind.POWER_LOSS ? "all" : formatNames(victims));
+      }
+      case WIPED_DISK -> diskFaults.wipeDisk(victim);
+      case ROLLED_BACK_DISK -> diskFaults.rollBackDisk(victim);
+      case CORRUPTED_DISK -> diskFaults.corruptDisk(victim);
+    }
+    return Optional.of(name);
+  }
+
+  /** Returns the links that cut {@code victim} off from {@code peers} in both directions. */
+  static List<Link> createPartition(ProcessStatus victim, List<String> peers) {
+    return createLinks(victim, peers, FaultPlan.PARTITION_DELAY_MILLIS);
+  }
+
+  /** Returns every node that {@code victim} can have a link to. */
+  static List<String> listPeers(FaultyCluster cluster, ProcessStatus victim) {
+    return Stream.concat(
+            Stream.of(FaultPlan.CLIENTS, FaultPlan.COORDINATION),
+            cluster.listProcesses().stream()
+                .filter(
+                    peer -> peer.role() != Role.COORDINATOR && !peer.name().equals(victim.name()))
+                .map(peer -> peer.address().toString()))
+        .toList();
+  }
+
+  private ProcessStatus chooseVictim(FaultKind kind, String masterName) {
+    return switch (kind) {
+      case SLOW_DISK, FULL_DISK, LOST_WRITES -> chooseProcess(Role.FILE_SERVER);
+      case WIPED_DISK, ROLLED_BACK_DISK, CORRUPTED_DISK ->
+          diskFaults.selectVictim(
+              chooseProcess(random.nextInt(3) == 0 ? Role.COORDINATOR : Role.FILE_SERVER));
+      case FULL_PARTITION, PARTIAL_PARTITION, ONE_WAY_PARTITION, SLOW_LINKS, CLOCK_JUMP ->
+          chooseAmongRoles(masterName, Role.REGION_SERVER, Role.MASTER, Role.FILE_SERVER);
+      default -> chooseAmongRoles(masterName, Role.values());
+    };
+  }
+
+  private ProcessStatus chooseAmongRoles(String masterName, Role... roles) {
+    Role role = chooseElement(List.of(roles));
+    return role == Role.MASTER && random.nextInt(4) > 0
+        ? cluster.getProcess(masterName)
+        : chooseProcess(role);
+  }
+
+  /** A step of a recovery is reached by killing another process first. */
+  private Optional<String> signalAtFailpoint(Signal signal, String masterName) throws IOException {
+    List<Failpoint> failpoints =
+        Arrays.stream(Failpoint.values()).filter(step -> step.name().startsWith("SPLIT_")).toList();
+    Failpoint failpoint =
+        chooseElement(random.nextInt(3) == 0 ? failpoints : List.of(Failpoint.values()));
+    Optional<String> firstVictim =
+        switch (failpoint) {
+          case MASTER_ELECTED, MASTER_PREDECESSOR_FENCED -> Optional.of(masterName);
+          case LOG_RECORD_FENCED,
+              SEAL_REPLICAS_FENCED,
+              SEAL_PREFIX_COPIED,
+              SEAL_COMMITTED,
+              TAKEOVER_LOG_FENCED,
+              TAKEOVER_COMMITTED ->
+              Optional.of(chooseProcess(Role.REGION_SERVER).name());
+          default -> Optional.empty();
+        };
+    cluster.enableFailpoint(failpoint);
+    if (firstVictim.isPresent()) {
+      cluster.signalProcess(firstVictim.get(), Signal.KILL);
+    }
+    Optional<String> victim = cluster.awaitFailpoint(FAILPOINT_TIMEOUT);
+    if (victim.isPresent()) {
+      cluster.signalProcess(victim.get(), signal);
+    }
+    cluster.disableFailpoint();
+    String prefix = firstVictim.map(name -> name + " killed, then ").orElse("");
+    return victim.map(name -> prefix + name + " at " + failpoint).or(() -> firstVictim);
+  }
+
+  /** Returns a description of the links. */
+  private String degradeLinks(FaultKind kind, ProcessStatus victim) throws IOException {
+    List<String> peers =
+        listPeers(cluster, victim).stream()
+            .filter(
+                peer ->
+                    (kind != FaultKind.PARTIAL_PARTITION && !peer.equals(FaultPlan.CLIENTS))
+                        || random.nextBoolean())
+            .toList();
+    boolean isOutbound = random.nextBoolean();
+    int delayMillis = random.nextInt(1, MAX_LINK_DELAY_MILLIS);
+    List<Link> links =
+        switch (kind) {
+          case SLOW_LINKS -> createLinks(victim, peers, delayMillis);
+          case ONE_WAY_PARTITION ->
+              createPartition(victim, peers).stream()
+                  .filter(link -> peers.contains(link.target()) == isOutbound)
+                  .toList();
+          default -> createPartition(victim, peers);
+        };
+    cluster.updatePlan(plan -> plan.withLinks(links));
+    return switch (kind) {
+      case SLOW_LINKS -> "by %d ms".formatted(delayMillis);
+      case ONE_WAY_PARTITION -> isOutbound ? "outbound" : "inbound";
+      default -> "from " + String.join(",", peers);
+    };
+  }
+
+  private static List<Link> createLinks(ProcessStatus victim, List<String> peers, int delayMillis) {
+    String node = victim.address().toString();
+    return peers.stream()
+        .flatMap(
+            peer -> Stream.of(new Link(node, peer, delayMillis), new Link(peer, node, delayMillis)))
+        .toList();
+  }
+
+  private List<ProcessStatus> addOtherFileServers(ProcessStatus victim) {
+    double probability = chooseElement(List.of(0.0, 0.0, 0.5, 1.0));
+    return cluster.listProcesses(Role.FILE_SERVER).stream()
+        .filter(server -> server.name().equals(victim.name()) || random.nextDouble() < probability)
+        .toList();
+  }
+
+  private void addProcessFault(String name, Effect effect, long amount) throws IOException {
+    cluster.updatePlan(plan -> plan.withProcessFault(name, effect, amount));
+  }
+
+  private static String formatNames(List<ProcessStatus> processes) {
+    return processes.stream().map(ProcessStatus::name).collect(Collectors.joining(","));
+  }
+
+  private ProcessStatus chooseProcess(Role role) {
+    return chooseElement(cluster.listProcesses(role));
+  }
+
+  private <T> T chooseElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

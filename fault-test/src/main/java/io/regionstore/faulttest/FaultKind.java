@@ -1,0 +1,58 @@
+package io.regionstore.faulttest;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+
+/** The faults that a run draws from. */
+enum FaultKind {
+  KILL(6),
+  PAUSE(6),
+  TERMINATE(2),
+  /** SIGTERM and a restart for each process of one role in turn. */
+  ROLLING_RESTART(1),
+  KILL_AT_FAILPOINT(8),
+  PAUSE_AT_FAILPOINT(8),
+  /** One process is cut off from all others, and from the clients half of the time. */
+  FULL_PARTITION(4),
+  /** One process is cut off from a random half of the others. */
+  PARTIAL_PARTITION(4),
+  ONE_WAY_PARTITION(4),
+  SLOW_LINKS(2),
+  CLOCK_JUMP(3),
+  SLOW_DISK(2),
+  FULL_DISK(2),
+  /** Some or all file servers lose power, and with it their unsynced writes. */
+  LOST_WRITES(3),
+  /** All processes lose power. */
+  POWER_LOSS(1),
+  WIPED_DISK(2),
+  ROLLED_BACK_DISK(2),
+  CORRUPTED_DISK(2);
+
+  private final int weight;
+
+  FaultKind(int weight) {
+    this.weight = weight;
+  }
+
+  static FaultKind drawKind(List<FaultKind> kinds, RandomGenerator random) {
+    List<FaultKind> weightedKinds =
+        kinds.stream().flatMap(kind -> Collections.nCopies(kind.weight, kind).stream()).toList();
+    return weightedKinds.get(random.nextInt(weightedKinds.size()));
+  }
+
+  /** Returns whether this fault needs a healthy cluster, so that it cannot follow another one. */
+  boolean mustBeFirst() {
+    return switch (this) {
+      case TERMINATE, ROLLING_RESTART, WIPED_DISK, ROLLED_BACK_DISK, CORRUPTED_DISK -> true;
+      default -> false;
+    };
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

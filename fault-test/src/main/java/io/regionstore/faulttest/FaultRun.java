@@ -1,0 +1,144 @@
+package io.regionstore.faulttest;
+
+import io.regionstore.faulttest.history.Event;
+import io.regionstore.faulttest.history.History;
+import io.regionstore.launcher.ClusterOptions;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Rounds of overlapping faults on a cluster under a recording workload. After each round all faults
+ * are undone, and the cluster must settle with no manual step.
+ */
+final class FaultRun {
+  private static final int MAX_FAULTS_PER_ROUND = 3;
+  private static final int MAX_FAULT_GAP_MILLIS = 1500;
+  private static final int MAX_HOLD_MILLIS = 2500;
+  private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
+
+  /** One round in 30 lasts this long, which exceeds sessions and the delay before repair. */
+  private static final Duration LONG_HOLD_TIME = Duration.ofSeconds(18);
+
+  private final FaultyCluster cluster;
+  private final ClientRuntime runtime;
+  private final History history;
+  private final RandomGenerator random;
+  private final Consumer<String> progressListener;
+  private final WorkloadRun workload;
+  private final FaultInjector injector;
+
+  FaultRun(
+      FaultyCluster cluster,
+      ClientRuntime runtime,
+      History history,
+      long seed,
+      Consumer<String> progressListener) {
+    this.cluster = cluster;
+    this.runtime = runtime;
+    this.history = history;
+    this.random = new SplittableRandom(seed);
+    this.progressListener = progressListener;
+    this.workload = new WorkloadRun(runtime, history, "fault-test");
+    this.injector = new FaultInjector(cluster, runtime.getAdmin(), random);
+  }
+
+  /** Returns options under which flushes, log rolls and deletions happen every second or so. */
+  static ClusterOptions createClusterOptions() {
+    return new ClusterOptions()
+        .setJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:-UseTransparentHugePages"))
+        .putSetting("region.memtable-memory", "128MiB")
+        .putSetting("region.flush-size", "128KiB")
+        .putSetting("region.log-max-size", "16MiB")
+        .putSetting("storage.block-cache-size", "8MiB")
+        .putSetting("log.segment-size", "512KiB")
+        .putSetting("master.garbage-delay", "200ms")
+        .putSetting("file-server.scrub-rate", "32MiB");
+  }
+
+  /** Starts rounds for {@code duration}. A cluster that does not recover ends the run early. */
+  void runRounds(Duration duration, List<FaultKind> kinds)
+      throws IOException, InterruptedException {
+    workload.start();
+    long endNanos = history.getNanos() + duration.toNanos();
+    try {
+      do {
+        Thread.sleep(ROUND_INTERVAL);
+        runRound(kinds);
+      } while (history.getNanos() < endNanos);
+      workload.stop();
+      workload.awaitCleanup();
+      // The audit then reads from the disks alone, after all deletions.
+      checkForCrashes();
+      cluster.cutPower(cluster.listProcesses(), random.nextLong());
+      cluster.undoFaults();
+      workload.auditTable();
+    } catch (StoreException failure) {
+      history.addAnomaly("the cluster did not recover: " + failure.getMessage());
+      workload.stop();
+    }
+  }
+
+  private void runRound(List<FaultKind> kinds) throws IOException, InterruptedException {
+    String masterName = runtime.getAdmin().getClusterStatus().masterName();
+    checkForCrashes();
+    var faults = new ArrayList<Event.Fault>();
+    try {
+      int faultCount = random.nextInt(MAX_FAULTS_PER_ROUND) + 1;
+      for (int index = 0; index < faultCount; index++) {
+        FaultKind kind = FaultKind.drawKind(kinds, random);
+        if (index == 0 || !kind.mustBeFirst()) {
+          Thread.sleep(index == 0 ? 0 : random.nextInt(MAX_FAULT_GAP_MILLIS));
+          injectFault(kind, masterName).ifPresent(faults::add);
+        }
+      }
+      Thread.sleep(
+          random.nextInt(30) == 0 ? LONG_HOLD_TIME.toMillis() : random.nextInt(MAX_HOLD_MILLIS));
+      checkForCrashes();
+      long startNanos = history.getNanos();
+      reportProgress("undoing all faults");
+      CompletableFuture<Boolean> settling = workload.measureSettling();
+      cluster.undoFaults();
+      settling.join();
+      reportProgress(
+          "healthy after %d ms".formatted((history.getNanos() - startNanos) / 1_000_000));
+    } finally {
+      for (Event.Fault fault : faults) {
+        history.add(
+            new Event.Fault(
+                history.measureSince(fault.time().startNanos()), fault.kind(), fault.target()));
+      }
+    }
+  }
+
+  private Optional<Event.Fault> injectFault(FaultKind kind, String masterName)
+      throws IOException, InterruptedException {
+    long startNanos = history.getNanos();
+    Optional<String> target = injector.injectFault(kind, masterName);
+    target.ifPresent(description -> reportProgress(kind + " " + description));
+    return target.map(
+        description ->
+            new Event.Fault(history.measureSince(startNanos), kind.toString(), description));
+  }
+
+  private void checkForCrashes() {
+    cluster.findCrashedProcesses().forEach(name -> history.addAnomaly(name + " exited by itself"));
+  }
+
+  private void reportProgress(String message) {
+    progressListener.accept(
+        "%s %7.1f s  %s"
+            .formatted(
+                Instant.ofEpochMilli(System.currentTimeMillis()),
+                history.getNanos() / 1e9,
+                message));
+  }
+}

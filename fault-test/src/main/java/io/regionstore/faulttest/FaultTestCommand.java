@@ -1,0 +1,131 @@
+package io.regionstore.faulttest;
+
+import io.regionstore.commandsupport.OutputArguments;
+import io.regionstore.commandsupport.ResultFormats;
+import io.regionstore.faulttest.history.Event;
+import io.regionstore.faulttest.history.History;
+import io.regionstore.faulttest.history.HistoryChecker;
+import io.regionstore.faulttest.history.Verdict;
+import io.regionstore.faulttest.injection.FaultPlan;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Units;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code regionstore fault-test}. A violation gives exit status 1. */
+@Command(
+    name = "fault-test",
+    description = {
+      "Start a cluster, inject faults while clients work and regions split, and check the history.",
+      "Writes history.jsonl, verdict.json and timeline.svg to the output directory."
+    },
+    subcommands = RecoveryCommand.class,
+    footer = "%nExample:%n  regionstore fault-test --duration 2m --seed 7")
+public final class FaultTestCommand implements Callable<Integer> {
+  @Mixin private HarnessArguments harness = new HarnessArguments();
+  @Mixin private OutputArguments output = new OutputArguments();
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "How long faults are injected. Default: 60s.")
+  private Duration duration = Duration.ofSeconds(60);
+
+  @Option(
+      names = "--faults",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Default: all of ${COMPLETION-CANDIDATES}.")
+  private List<FaultKind> kinds = List.of(FaultKind.values());
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      converter = AddressConverter.class,
+      description =
+          "Start no cluster and inject nothing: run the workload and the checker on a new table of"
+              + " this cluster. End your own faults before the duration ends.")
+  private List<Address> seeds = List.of();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path directory = harness.createOutputDirectory();
+    output.printProgress("Writing to " + directory);
+    var history = new History(System::nanoTime);
+    if (!seeds.isEmpty()) {
+      runOnExistingCluster(history);
+      return writeResults(history.getEvents(), directory);
+    }
+    try (FaultyCluster cluster = harness.startCluster(directory, FaultRun.createClusterOptions())) {
+      try (var runtime = new ClientRuntime(cluster.getSeeds(), cluster::getPlan)) {
+        new FaultRun(cluster, runtime, history, harness.seed, output::printProgress)
+            .runRounds(duration, kinds);
+      }
+      int exitStatus = writeResults(history.getEvents(), directory);
+      if (exitStatus == ExitCode.OK) {
+        cluster.deleteData();
+      }
+      return exitStatus;
+    }
+  }
+
+  @Command(
+      name = "verify",
+      description = "Check a recorded history again.",
+      footer = "%nExample:%n  regionstore fault-test verify results/history.jsonl")
+  int verifyHistory(@Parameters(paramLabel = "FILE") Path file, @Mixin OutputArguments verifyOutput)
+      throws IOException {
+    return printVerdict(HistoryChecker.checkHistory(History.readEvents(file)), verifyOutput);
+  }
+
+  private void runOnExistingCluster(History history) throws InterruptedException {
+    try (var runtime = new ClientRuntime(seeds, () -> FaultPlan.NONE)) {
+      String tableName = "fault-test-" + System.currentTimeMillis();
+      var workload = new WorkloadRun(runtime, history, tableName);
+      workload.start();
+      output.printProgress("Running on table " + tableName + ", which is kept afterwards");
+      Thread.sleep(duration);
+      workload.stop();
+      workload.auditTable();
+    }
+  }
+
+  private int writeResults(List<Event> events, Path directory) throws IOException {
+    History.writeEvents(events, directory.resolve("history.jsonl"));
+    Files.writeString(directory.resolve("timeline.svg"), Timeline.renderSvg(events));
+    Verdict verdict = HistoryChecker.checkHistory(events);
+    Files.writeString(directory.resolve("verdict.json"), ResultFormats.formatJson(verdict) + "\n");
+    return printVerdict(verdict, output);
+  }
+
+  private static int printVerdict(Verdict verdict, OutputArguments output) {
+    output.printResult(verdict);
+    return verdict.isOk() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  static final class DurationConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      return Units.parseDuration(text);
+    }
+  }
+
+  static final class AddressConverter implements ITypeConverter<Address> {
+    @Override
+    public Address convert(String text) {
+      return Address.parse(text);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.regionstore.faulttest;
+
+import io.regionstore.client.CheckResult;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.faulttest.history.History;
+import io.regionstore.faulttest.history.Workload;
+import io.regionstore.runtime.Environment;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** A recording workload on a new table of a real cluster. Methods block. */
+final class WorkloadRun {
+  private static final int CLIENT_COUNT = 4;
+  private static final int KEY_COUNT = 20_000;
+  private static final long MAX_REGION_SIZE_BYTES = 256 << 10;
+  private static final Duration OPERATION_INTERVAL = Duration.ofMillis(15);
+  private static final Duration SPLIT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
+
+  /** One client has this timeout, so that faults produce refusals and unknown outcomes. */
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(700);
+
+  private final ClientRuntime runtime;
+  private final Workload workload;
+  private final RegionStoreClient observer;
+
+  WorkloadRun(ClientRuntime runtime, History history, String tableName) {
+    this.runtime = runtime;
+    this.observer = runtime.createClient();
+    this.workload =
+        new Workload(
+            new Workload.Options(tableName, KEY_COUNT, OPERATION_INTERVAL, SPLIT_INTERVAL),
+            history);
+  }
+
+  void start() {
+    runtime.getAdmin().createTable(workload.defineTable().withMaxRegionSize(MAX_REGION_SIZE_BYTES));
+    Environment environment = runtime.getEnvironment();
+    environment
+        .getEventLoop()
+        .execute(
+            () -> {
+              workload.startClient(environment, runtime.createClient(SHORT_TIMEOUT));
+              for (int index = 1; index < CLIENT_COUNT; index++) {
+                workload.startClient(environment, runtime.createClient());
+              }
+              workload.startAdmin(environment, runtime.createClient());
+            });
+  }
+
+  /** Starts to measure the time until the cluster has settled, and returns at once. */
+  CompletableFuture<Boolean> measureSettling() {
+    return runtime.callOnLoop(() -> workload.awaitSettled(runtime.getEnvironment(), observer));
+  }
+
+  void stop() {
+    runtime.callOnLoop(workload::stop).join();
+  }
+
+  /** Waits until repair and garbage collection have no work left, or throws. */
+  void awaitCleanup() {
+    FaultyCluster.waitUntil(
+        CLEANUP_TIMEOUT,
+        "under_replicated_files and garbage_files to reach 0",
+        () -> {
+          CheckResult result = runtime.getAdmin().checkCluster();
+          return result.underReplicatedFiles() == 0 && result.garbageFiles() == 0;
+        });
+  }
+
+  void auditTable() {
+    measureSettling().join();
+    runtime.callOnLoop(() -> workload.auditTable(runtime.getEnvironment(), observer)).join();
+  }
+}
