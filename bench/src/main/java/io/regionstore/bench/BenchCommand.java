@@ -51,7 +51,9 @@ public final class BenchCommand {
       OutputArguments output,
       Function<StoreDriver, Benchmark> benchmarkFactory)
       throws InterruptedException {
-    try (var driver = new RegionStoreDriver(ClientOptions.forSeeds(cluster.getSeeds()))) {
+    try (var driver =
+        new RegionStoreDriver(
+            ClientOptions.forSeeds(cluster.getSeeds()).withCredential(cluster.loadCredential()))) {
       Report report = benchmarkFactory.apply(driver).run();
       output.printResult(report.getFields(), report::formatTable);
       return report.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;

@@ -36,7 +36,8 @@ abstract class ClientCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() {
-    ClientOptions options = ClientOptions.forSeeds(connection.getSeeds());
+    ClientOptions options =
+        ClientOptions.forSeeds(connection.getSeeds()).withCredential(connection.loadCredential());
     if (timeout != null) {
       options = options.withOperationTimeout(timeout).withConnectTimeout(timeout);
     }

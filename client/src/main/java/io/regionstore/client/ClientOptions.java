@@ -2,8 +2,10 @@ package io.regionstore.client;
 
 import io.regionstore.protocol.Limits;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Credential;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable configuration of a {@link RegionStoreClient}.
@@ -16,13 +18,15 @@ import java.util.List;
  * @param connectTimeout how long the first operation waits for any seed to answer: 5 s by default
  * @param maxPendingBytes the heap that outstanding operations may hold before new ones are refused:
  *     256 MiB by default. A bulk writer has its own bound
+ * @param credential the identity for a cluster that uses TLS, or null for plaintext connections
  */
 public record ClientOptions(
     List<Address> seeds,
     Duration operationTimeout,
     Duration adminTimeout,
     Duration connectTimeout,
-    long maxPendingBytes) {
+    long maxPendingBytes,
+    @Nullable Credential credential) {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
   public ClientOptions {
@@ -47,23 +51,33 @@ public record ClientOptions(
 
   public static ClientOptions forSeeds(List<Address> seeds) {
     return new ClientOptions(
-        seeds, Duration.ofSeconds(30), Duration.ofHours(1), Duration.ofSeconds(5), 256 << 20);
+        seeds, Duration.ofSeconds(30), Duration.ofHours(1), Duration.ofSeconds(5), 256 << 20, null);
   }
 
   public ClientOptions withOperationTimeout(Duration timeout) {
-    return new ClientOptions(seeds, timeout, adminTimeout, connectTimeout, maxPendingBytes);
+    return new ClientOptions(
+        seeds, timeout, adminTimeout, connectTimeout, maxPendingBytes, credential);
   }
 
   public ClientOptions withAdminTimeout(Duration timeout) {
-    return new ClientOptions(seeds, operationTimeout, timeout, connectTimeout, maxPendingBytes);
+    return new ClientOptions(
+        seeds, operationTimeout, timeout, connectTimeout, maxPendingBytes, credential);
   }
 
   public ClientOptions withConnectTimeout(Duration timeout) {
-    return new ClientOptions(seeds, operationTimeout, adminTimeout, timeout, maxPendingBytes);
+    return new ClientOptions(
+        seeds, operationTimeout, adminTimeout, timeout, maxPendingBytes, credential);
   }
 
   public ClientOptions withMaxPendingBytes(long sizeBytes) {
-    return new ClientOptions(seeds, operationTimeout, adminTimeout, connectTimeout, sizeBytes);
+    return new ClientOptions(
+        seeds, operationTimeout, adminTimeout, connectTimeout, sizeBytes, credential);
+  }
+
+  /** Returns these options with a credential from {@link Credential#load}, or with none. */
+  public ClientOptions withCredential(@Nullable Credential newCredential) {
+    return new ClientOptions(
+        seeds, operationTimeout, adminTimeout, connectTimeout, maxPendingBytes, newCredential);
   }
 
   private static void checkTimeout(String parameter, Duration timeout, Duration maximum) {

@@ -66,7 +66,12 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   @Override
   public CompletableFuture<Void> dropTable(String tableName) {
     return callForTable(Kind.READ, AdminMethods.DESCRIBE_TABLE, tableName)
-        .thenApply(schema -> DropTableRequest.newBuilder().setTableId(schema.getTableId()).build())
+        .thenApply(
+            schema ->
+                DropTableRequest.newBuilder()
+                    .setTableId(schema.getTableId())
+                    .setTableName(tableName)
+                    .build())
         .thenCompose(request -> submitCall(Kind.WRITE, AdminMethods.DROP_TABLE, () -> request))
         .thenAccept(unused -> {});
   }

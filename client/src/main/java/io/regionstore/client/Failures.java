@@ -11,7 +11,14 @@ final class Failures {
   /** Returns whether an attempt that failed with {@code code} may have taken effect. */
   static boolean isAmbiguous(ErrorCode code) {
     return switch (code) {
-      case INVALID_ARGUMENT, NOT_FOUND, ALREADY_EXISTS, UNAVAILABLE, CONNECTION_REFUSED -> false;
+      case INVALID_ARGUMENT,
+          NOT_FOUND,
+          ALREADY_EXISTS,
+          UNAVAILABLE,
+          CONNECTION_REFUSED,
+          PERMISSION_DENIED,
+          UNAUTHENTICATED ->
+          false;
       case OUTCOME_UNKNOWN, FENCED, CORRUPTED, INTERNAL -> true;
     };
   }
@@ -19,6 +26,11 @@ final class Failures {
   /** Returns whether another attempt, perhaps at another server, may succeed. */
   static boolean isRetryable(Throwable failure) {
     return Futures.isTransient(failure) || StoreException.getCode(failure) == ErrorCode.FENCED;
+  }
+
+  /** Returns whether the cluster rejects the client's credential or its rights. */
+  static boolean isDenial(ErrorCode code) {
+    return code == ErrorCode.PERMISSION_DENIED || code == ErrorCode.UNAUTHENTICATED;
   }
 
   static String getMessage(Throwable failure) {
@@ -37,7 +49,7 @@ final class Failures {
       return new OutcomeUnknownException("the outcome is unknown: " + message, null);
     }
     return switch (code) {
-      case INVALID_ARGUMENT, NOT_FOUND, ALREADY_EXISTS ->
+      case INVALID_ARGUMENT, NOT_FOUND, ALREADY_EXISTS, PERMISSION_DENIED, UNAUTHENTICATED ->
           new InvalidRequestException(code, message, null);
       case CORRUPTED, INTERNAL -> new RequestRefusedException(code, message, null);
       case UNAVAILABLE, CONNECTION_REFUSED, OUTCOME_UNKNOWN, FENCED ->

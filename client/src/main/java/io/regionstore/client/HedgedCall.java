@@ -77,7 +77,9 @@ final class HedgedCall<R> {
       return;
     }
     ErrorCode code = StoreException.getCode(failure);
-    if (code == ErrorCode.NOT_FOUND || code == ErrorCode.INVALID_ARGUMENT) {
+    if (code == ErrorCode.NOT_FOUND
+        || code == ErrorCode.INVALID_ARGUMENT
+        || Failures.isDenial(code)) {
       result.completeExceptionally(failure);
       return;
     }

@@ -5,8 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The request is wrong, had no effect, and would fail again. {@link #getCode} is {@code NOT_FOUND}
- * for an unknown table, region or server, {@code ALREADY_EXISTS} for a name conflict, and {@code
- * INVALID_ARGUMENT} otherwise.
+ * for an unknown table, region or server, {@code ALREADY_EXISTS} for a name conflict, {@code
+ * PERMISSION_DENIED} for a missing right, {@code UNAUTHENTICATED} for a rejected certificate, and
+ * {@code INVALID_ARGUMENT} otherwise.
  */
 public final class InvalidRequestException extends RegionStoreException {
   InvalidRequestException(String message) {

@@ -122,7 +122,10 @@ final class MasterCall<Q, R> {
 
   private void handlePollFailure(Throwable failure) {
     retryCause = Failures.getMessage(failure);
-    if (context.directory.hasReachedCluster()) {
+    ErrorCode code = StoreException.getCode(failure);
+    if (Failures.isDenial(code)) {
+      fail(code, retryCause);
+    } else if (context.directory.hasReachedCluster()) {
       schedulePoll();
     } else {
       fail(ErrorCode.UNAVAILABLE, retryCause);

@@ -28,6 +28,9 @@ public interface RegionStoreClient extends AutoCloseable {
   /** Returns a client with its own thread. */
   static RegionStoreClient connect(ClientOptions options) {
     NettyRuntime runtime = NettyRuntime.create("regionstore-client", 1, 1);
+    if (options.credential() != null) {
+      runtime.callWithTls(options.credential());
+    }
     return new DefaultClient(
         runtime.getEnvironment(), runtime.getTransport(), options, runtime::close);
   }

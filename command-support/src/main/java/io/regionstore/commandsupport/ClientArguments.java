@@ -1,6 +1,8 @@
 package io.regionstore.commandsupport;
 
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Credential;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,6 +27,20 @@ public final class ClientArguments {
           "Addresses of masters or region servers. Default: REGIONSTORE_SEEDS, or else the local"
               + " cluster on the default port.")
   private @Nullable String seeds;
+
+  @Option(
+      names = "--credential",
+      paramLabel = "DIRECTORY",
+      defaultValue = "${env:REGIONSTORE_CREDENTIAL}",
+      description = "The credential for a cluster that uses TLS. Default: REGIONSTORE_CREDENTIAL.")
+  private @Nullable String credentialDirectory;
+
+  /** Loads the credential. Returns null if none is given. */
+  public @Nullable Credential loadCredential() {
+    return credentialDirectory == null || credentialDirectory.isBlank()
+        ? null
+        : Credential.load(Path.of(credentialDirectory));
+  }
 
   /** Returns the seed addresses, or throws a usage error if they are malformed. */
   public List<Address> getSeeds() {

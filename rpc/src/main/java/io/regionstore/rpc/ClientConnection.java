@@ -54,6 +54,7 @@ final class ClientConnection extends Connection {
 
   private final RpcClient client;
   private final RpcClient.Route route;
+  private final @Nullable ClientTls tls;
   private final Map<Long, PendingCall<?>> callsById = new LinkedHashMap<>();
   private final long connectDeadlineNanos;
   private State state = State.CONNECTING;
@@ -65,8 +66,15 @@ final class ClientConnection extends Connection {
   /** When the first call after the last read was made. */
   private long silentSinceNanos = NEVER;
 
-  ClientConnection(Channel channel, RpcClient client, RpcClient.Route route, long nowNanos) {
+  ClientConnection(
+      Channel channel,
+      RpcClient client,
+      RpcClient.Route route,
+      @Nullable ClientTls tls,
+      long nowNanos) {
     super(channel);
+    this.tls = tls;
+    writer.setSuspended(tls != null);
     this.client = client;
     this.route = route;
     this.connectDeadlineNanos = nowNanos + CONNECT_TIMEOUT.toNanos();
@@ -162,6 +170,9 @@ final class ClientConnection extends Connection {
   public void channelRead(ChannelHandlerContext context, Object message) {
     silentSinceNanos = NEVER;
     super.channelRead(context, message);
+    if (state == State.CONNECTING && decoder.hasPreamble()) {
+      markOpen();
+    }
     closeIfDrained();
   }
 
@@ -178,7 +189,8 @@ final class ClientConnection extends Connection {
       if (call != null) {
         call.result().completeExceptionally(new RpcException(code, message));
       } else if (callId == WireFormat.CONNECTION_CALL_ID) {
-        close(code == ErrorCode.UNAVAILABLE ? code : ErrorCode.OUTCOME_UNKNOWN, message);
+        boolean isUnhandled = code == ErrorCode.UNAVAILABLE || code == ErrorCode.UNAUTHENTICATED;
+        close(isUnhandled ? code : ErrorCode.OUTCOME_UNKNOWN, message);
       }
     } else if (call != null) {
       completeCall(call, body);
@@ -197,7 +209,12 @@ final class ClientConnection extends Connection {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    if (!(failure instanceof IOException)) {
+    if (tls != null && state == State.CONNECTING) {
+      tls.describeHandshakeFailure(failure)
+          .ifPresent(
+              reason -> close(ErrorCode.UNAUTHENTICATED, "the TLS handshake failed: " + reason));
+    }
+    if (state != State.CLOSED && !(failure instanceof IOException)) {
       LOGGER.error("The connection to {} failed", route.address(), failure);
     }
     close("the connection was lost: " + failure.getMessage());
@@ -216,10 +233,15 @@ final class ClientConnection extends Connection {
       // TCP connects a socket to itself if its ephemeral port is the unbound destination port.
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
       failConnect(ErrorCode.CONNECTION_REFUSED, "no process listens there");
-    } else {
-      state = State.OPEN;
-      writer.flush();
+    } else if (tls == null) {
+      markOpen();
     }
+  }
+
+  private void markOpen() {
+    state = State.OPEN;
+    writer.setSuspended(false);
+    writer.flush();
   }
 
   private void failConnect(ErrorCode code, String reason) {

@@ -2,9 +2,11 @@ package io.regionstore.rpc;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.ProtocolException;
+import org.jspecify.annotations.Nullable;
 
 /** What both ends of a connection share. All state is confined to the event loop. */
 abstract class Connection extends ChannelInboundHandlerAdapter
@@ -30,10 +32,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter
   /** Called at most once, when the peer has violated the {@link WireFormat}. */
   abstract void handleProtocolError(String description);
 
-  /**
-   * Builds the channel's pipeline. TLS would be one {@code SslHandler} in front of this handler.
-   */
-  final void installHandlers() {
+  /** Builds the channel's pipeline. {@code tlsHandler} is null for a plaintext connection. */
+  final void installHandlers(@Nullable ChannelHandler tlsHandler) {
+    if (tlsHandler != null) {
+      channel.pipeline().addLast(tlsHandler);
+    }
     channel.pipeline().addLast(this);
   }
 
@@ -51,7 +54,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter
     discardInput();
     decoder.release();
     writer.release();
-    channel.close();
+    // Bypasses TLS's close_notify, which waits for the peer. Frames reveal a truncation themselves.
+    ChannelHandlerContext firstContext = channel.pipeline().firstContext();
+    (firstContext == null ? channel : firstContext).close();
   }
 
   @Override

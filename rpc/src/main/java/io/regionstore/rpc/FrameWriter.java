@@ -29,6 +29,7 @@ final class FrameWriter {
   private long queuedBytes;
   private boolean hasPreamble;
   private boolean isFlushScheduled;
+  private boolean isSuspended;
 
   FrameWriter(Channel channel) {
     this.channel = channel;
@@ -63,10 +64,21 @@ final class FrameWriter {
     }
   }
 
+  /** Sends the preamble now, instead of with the first frame. */
+  void sendPreamble() {
+    getOpenBuffer();
+    flush();
+  }
+
+  /** While {@code isSuspended}, frames are queued and {@link #flush} does nothing. */
+  void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
+  }
+
   /** Writes the queued frames to the channel, unless it is not connected. */
   void flush() {
     isFlushScheduled = false;
-    if (!channel.isActive() || buffers.isEmpty()) {
+    if (isSuspended || !channel.isActive() || buffers.isEmpty()) {
       return;
     }
     for (ByteBuf buffer = buffers.poll(); buffer != null; buffer = buffers.poll()) {

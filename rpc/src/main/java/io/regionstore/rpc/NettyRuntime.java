@@ -7,6 +7,7 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Environment} and {@link Transport} of a real process. One Netty event loop runs the
@@ -79,12 +81,35 @@ public final class NettyRuntime implements AutoCloseable {
    * @throws StoreException if the host is unknown or the port cannot be bound
    */
   public void listen(Address address) {
+    bindPort(address, null);
+  }
+
+  /**
+   * As {@link #listen}, with mutual TLS.
+   *
+   * @param guardFactory called on the event loop with the verified certificate of each peer
+   */
+  public void listenWithTls(
+      Address address, Credential credential, Function<X509Certificate, CallGuard> guardFactory) {
+    bindPort(
+        address,
+        new ServerTls(credential.buildContext(credential.configureServer()), guardFactory));
+  }
+
+  /** Makes outbound connections use mutual TLS. It must precede the first call. */
+  public void callWithTls(Credential credential) {
+    var tls = new ClientTls(credential);
+    environment.execute(() -> client.enableTls(tls));
+  }
+
+  private void bindPort(Address address, @Nullable ServerTls tls) {
     var socketAddress = new InetSocketAddress(address.host(), address.port());
     if (socketAddress.isUnresolved()) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, "cannot listen on " + address + ": unknown host");
     }
-    ChannelFuture binding = sockets.bind(socketAddress, server::acceptConnection);
+    ChannelFuture binding =
+        sockets.bind(socketAddress, channel -> server.acceptConnection(channel, tls));
     Throwable failure = binding.awaitUninterruptibly().cause();
     if (failure != null) {
       throw new StoreException(

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The outbound connections of a process, and their timeouts. Confined to the event loop. */
 final class RpcClient {
@@ -33,6 +34,7 @@ final class RpcClient {
   /** Includes retired connections, which have no route. */
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
 
+  private @Nullable ClientTls tls;
   private boolean isClosed;
 
   RpcClient(Sockets sockets, EventLoop loop, Executor resolverExecutor, int maxConnectionCount) {
@@ -41,6 +43,10 @@ final class RpcClient {
     this.resolverExecutor = resolverExecutor;
     this.maxConnectionCount = maxConnectionCount;
     this.clock = new TimeoutClock(loop, this::expireCalls);
+  }
+
+  void enableTls(ClientTls tls) {
+    this.tls = tls;
   }
 
   <Q, R> CompletableFuture<R> sendCall(
@@ -87,8 +93,8 @@ final class RpcClient {
       evictConnection();
     }
     Channel channel = sockets.openChannel();
-    var connection = new ClientConnection(channel, this, route, clock.getNanos());
-    connection.installHandlers();
+    var connection = new ClientConnection(channel, this, route, tls, clock.getNanos());
+    connection.installHandlers(tls == null ? null : tls.createHandler(channel));
     connectionsByRoute.put(route, connection);
     connections.add(connection);
     // The connect runs in a later task, so its failure finds the first call already pending.

@@ -1,6 +1,7 @@
 package io.regionstore.rpc;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.regionstore.runtime.ErrorCode;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,11 +33,14 @@ final class RpcServer {
     return endpointsByMethodId.get(methodId);
   }
 
-  void acceptConnection(Channel channel) {
-    var connection = new ServerConnection(channel, this);
-    connection.installHandlers();
+  /** {@code tls} is null for a plaintext port. */
+  void acceptConnection(Channel channel, @Nullable ServerTls tls) {
+    var connection = new ServerConnection(channel, this, tls);
+    connection.installHandlers(tls == null ? null : new OptionalSslHandler(tls.context()));
     connections.add(connection);
-    if (connections.size() > maxConnectionCount) {
+    if (connections.size() > maxConnectionCount && tls != null) {
+      connection.closeChannel(); // An error frame would require a handshake first.
+    } else if (connections.size() > maxConnectionCount) {
       connection.reject(
           ErrorCode.UNAVAILABLE,
           "the server is at its limit of " + maxConnectionCount + " connections");

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,11 +27,41 @@ final class ServerConnection extends Connection {
   private static final int IDLE_TIMEOUT_SECONDS = 3 * ClientConnection.IDLE_TIMEOUT_SECONDS;
 
   private final RpcServer server;
+  private final @Nullable ServerTls tls;
   private int runningCallCount;
 
-  ServerConnection(Channel channel, RpcServer server) {
+  /** Null on a TLS port until the peer has been authenticated. */
+  private @Nullable CallGuard guard;
+
+  ServerConnection(Channel channel, RpcServer server, @Nullable ServerTls tls) {
     super(channel);
     this.server = server;
+    this.tls = tls;
+    this.guard = tls == null ? CallGuard.UNRESTRICTED : null;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
+    if (tls == null || !(event instanceof SslHandshakeCompletionEvent handshake)) {
+      return;
+    }
+    if (handshake.isSuccess()) {
+      guard = tls.createGuard(channel);
+      writer.sendPreamble();
+    } else if (handshake.cause() instanceof SSLException failure) {
+      LOGGER.warn(
+          "The TLS handshake with {} failed: {}", channel.remoteAddress(), failure.toString());
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (guard == null && !isDiscardingInput()) {
+      reject(
+          ErrorCode.UNAUTHENTICATED,
+          "the server requires TLS (security.mode=tls), and the caller has no credential");
+    }
+    super.channelRead(context, message);
   }
 
   @Override
@@ -38,6 +70,12 @@ final class ServerConnection extends Connection {
     if (type != WireFormat.REQUEST || callId == WireFormat.CONNECTION_CALL_ID) {
       throw new ProtocolException(
           "expected a request frame, got type=%d callId=%d".formatted(type, callId));
+    }
+    try {
+      requireNonNull(guard).checkMethod(methodId);
+    } catch (StoreException denial) {
+      sendError(callId, denial.getCode(), String.valueOf(denial.getMessage()));
+      return;
     }
     RpcServer.Endpoint<?, ?> endpoint = server.findEndpoint(methodId);
     if (endpoint == null) {
@@ -87,7 +125,7 @@ final class ServerConnection extends Connection {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    if (!(failure instanceof IOException)) {
+    if (!(failure instanceof IOException || failure.getCause() instanceof SSLException)) {
       LOGGER.error("The connection from {} failed", channel.remoteAddress(), failure);
     }
     closeChannel();
@@ -115,9 +153,8 @@ final class ServerConnection extends Connection {
     }
     runningCallCount++;
     try {
-      endpoint
-          .handler()
-          .apply(request)
+      requireNonNull(guard)
+          .invokeHandler(method, request, endpoint.handler())
           .whenComplete((response, failure) -> finishCall(method, callId, response, failure));
     } catch (RuntimeException | Error failure) {
       finishCall(method, callId, null, failure);
@@ -147,9 +184,10 @@ final class ServerConnection extends Connection {
 
   private void sendFailure(RpcMethod<?, ?> method, long callId, Throwable failure) {
     if (failure instanceof StoreException exception) {
-      // A relayed CONNECTION_REFUSED would tell the caller that this process is dead.
+      // Relayed, these codes would tell the caller that this process is dead or rejects it.
       ErrorCode code =
           exception.getCode() == ErrorCode.CONNECTION_REFUSED
+                  || exception.getCode() == ErrorCode.UNAUTHENTICATED
               ? ErrorCode.UNAVAILABLE
               : exception.getCode();
       sendError(callId, code, String.valueOf(exception.getMessage()));

@@ -21,7 +21,8 @@ public interface Transport {
    * <p>The future fails with a {@link StoreException}: the handler's own, {@code
    * CONNECTION_REFUSED} or {@code UNAVAILABLE} if the request was certainly not handled (also if
    * the peer does not serve {@code method}), and {@code OUTCOME_UNKNOWN} after {@code timeout} or
-   * the loss of the connection.
+   * the loss of the connection. With TLS, {@code UNAUTHENTICATED} and {@code PERMISSION_DENIED}
+   * also mean that the request was not handled.
    */
   <Q, R> CompletableFuture<R> call(
       Address address, RpcMethod<Q, R> method, Q request, Duration timeout);

@@ -19,6 +19,10 @@ import java.nio.charset.StandardCharsets;
  *
  * A client numbers its calls from 1. An error with call id 0 is the last frame of a connection, and
  * its code is {@code UNAVAILABLE} only if the server handled none of the connection's requests.
+ *
+ * <p>Inside TLS, the server sends its preamble when it has accepted the client's certificate, and
+ * the client sends nothing before that. So a failed handshake leaves no call with an unknown
+ * outcome. A TLS port answers a plaintext client with an {@code UNAUTHENTICATED} connection error.
  */
 final class WireFormat {
   static final int MAGIC = 0x52475354;

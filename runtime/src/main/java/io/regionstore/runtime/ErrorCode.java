@@ -21,7 +21,11 @@ public enum ErrorCode {
   /** Stored data failed its checksum or could not be decoded. */
   CORRUPTED(8),
   /** A defect. The outcome is unknown. */
-  INTERNAL(9);
+  INTERNAL(9),
+  /** The caller lacks a right. The request had no effect. */
+  PERMISSION_DENIED(10),
+  /** One side does not accept the other's certificate, or has none. The request had no effect. */
+  UNAUTHENTICATED(11);
 
   private final int number;
 

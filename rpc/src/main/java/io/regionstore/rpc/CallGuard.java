@@ -1,0 +1,27 @@
+package io.regionstore.rpc;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Decides what the authenticated peer of one connection may call. Confined to the event loop. */
+public interface CallGuard {
+  /** Allows every call. */
+  CallGuard UNRESTRICTED =
+      new CallGuard() {
+        @Override
+        public void checkMethod(int methodId) {}
+
+        @Override
+        public <Q, R> CompletableFuture<R> invokeHandler(
+            RpcMethod<Q, R> method, Q request, Function<Q, CompletableFuture<R>> handler) {
+          return handler.apply(request);
+        }
+      };
+
+  /** Throws a {@code StoreException} to refuse a call before its request is decoded. */
+  void checkMethod(int methodId);
+
+  /** Returns the part of the result of {@code handler} that the peer may see, or throws. */
+  <Q, R> CompletableFuture<R> invokeHandler(
+      RpcMethod<Q, R> method, Q request, Function<Q, CompletableFuture<R>> handler);
+}
