@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import io.regionstore.fileservice.FileServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Setting;
 import java.time.Duration;
@@ -32,7 +33,10 @@ public final class ServerSettings {
       Setting.ofCount(
           "server.background-threads", "4", "The threads for flushes, compactions and log replay.");
   public static final Setting<Integer> DISK_THREADS =
-      Setting.ofCount("server.disk-threads", "16", "The threads for blocking disk calls.");
+      Setting.ofCount(
+          "server.disk-threads",
+          Integer.toString(FileServer.DISK_THREAD_COUNT),
+          "The threads for blocking disk calls.");
   public static final Setting<Duration> STOP_TIMEOUT =
       Setting.ofDuration(
           "server.stop-timeout",
