@@ -43,7 +43,10 @@ final class OrphanSweeper {
     for (MetadataStore store : stores) {
       store.addListener(
           changes -> {
-            if (changes.stream().anyMatch(change -> change.oldRow().hasServer())) {
+            // The unlisted segments of a log are collected only once the log is fenced or deleted.
+            if (changes.stream()
+                .map(RowChange::oldRow)
+                .anyMatch(row -> row.hasServer() || row.hasGarbageLogId())) {
               requestSweep();
             }
           });

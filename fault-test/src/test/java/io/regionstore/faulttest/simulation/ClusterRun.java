@@ -1,0 +1,181 @@
+package io.regionstore.faulttest.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.AsyncAdmin;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.TableDefinition;
+import io.regionstore.faulttest.history.Event;
+import io.regionstore.faulttest.history.History;
+import io.regionstore.faulttest.history.HistoryChecker;
+import io.regionstore.faulttest.history.Verdict;
+import io.regionstore.faulttest.history.Workload;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/** One seeded run: a cluster under load, a scenario's faults, and then every check. */
+final class ClusterRun {
+  private static final int CLIENT_COUNT = 3;
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final Workload.Options WORKLOAD_OPTIONS =
+      new Workload.Options("history", 200, Duration.ofMillis(25), Duration.ofMillis(250));
+
+  /**
+   * Findings of the cluster's own check that only describe an outage. A scenario may cause one, and
+   * the {@link GarbageInspector} requires them to end.
+   */
+  private static final Pattern OUTAGE_FINDING =
+      Pattern.compile("has no intact replica|has had no serving owner|has been in transition");
+
+  /** What a run did. Equal seeds give equal results. */
+  record Result(int faultCount, int splitCount, long operationCount, long traceHash) {}
+
+  private final Simulation simulation;
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final Workload workload;
+  private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
+  private final Environment adminEnvironment;
+  private final RegionStoreClient adminClient;
+  private BiConsumer<Node, Failpoint> failpointListener = (_, _) -> {};
+  private FaultInjector faults;
+  private int splitCount;
+  private boolean isScenarioOver;
+
+  private ClusterRun(Simulation simulation) {
+    this.simulation = simulation;
+    this.cluster = new SimulatedCluster(simulation);
+    this.history = new History(simulation::getNowNanos);
+    this.workload = new Workload(WORKLOAD_OPTIONS, history);
+    SimulatedProcess adminProcess = startClientProcess("admin");
+    this.adminEnvironment = adminProcess.getContext().environment();
+    this.adminClient = cluster.createClient(adminProcess);
+  }
+
+  /** Runs {@code scenario}, which injects faults and advances the time, on a loaded cluster. */
+  static Result runScenario(long seed, Consumer<ClusterRun> scenario) {
+    var simulation = new Simulation(seed);
+    return LogCapture.callWithCapture(
+        simulation, () -> new ClusterRun(simulation).execute(scenario));
+  }
+
+  Simulation getSimulation() {
+    return simulation;
+  }
+
+  SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  FaultInjector getFaults() {
+    return faults;
+  }
+
+  void setFailpointListener(BiConsumer<Node, Failpoint> listener) {
+    failpointListener = listener;
+  }
+
+  private Result execute(Consumer<ClusterRun> scenario) {
+    startLoad();
+    faults = new FaultInjector(cluster, clientProcesses);
+    simulation.runFor(Duration.ofMillis(300));
+    scenario.accept(this);
+    isScenarioOver = true;
+    faults.stop();
+    CompletableFuture<Void> workloadEnd = workload.stop();
+    awaitSettled();
+    simulation.await(workloadEnd, TIMEOUT);
+    new GarbageInspector(cluster).awaitGarbageDrained();
+
+    // The audit reads what is on the disks after all deletions, and nothing from any memory.
+    cluster.getNodes().forEach(Node::losePower);
+    cluster.healAll();
+    awaitSettled();
+    simulation.await(workload.auditTable(adminEnvironment, adminClient), TIMEOUT);
+    Verdict verdict =
+        HistoryChecker.checkHistory(
+            history.getEvents().stream().map(ClusterRun::removeOutageFindings).toList());
+    assertThat(verdict.violations()).isEmpty();
+    return new Result(
+        faults.getInjectedCount(),
+        splitCount,
+        verdict.acknowledgedCount(),
+        simulation.getTraceHash());
+  }
+
+  private void startLoad() {
+    simulation.setFailpointListener(this::handleFailpoint);
+    TableDefinition table = workload.defineTable().withMaxRegionSize(cluster.choose(4096, 1 << 20));
+    simulation.await(adminClient.getAsyncAdmin().createTable(table, List.of()), TIMEOUT);
+    for (int index = 1; index <= CLIENT_COUNT; index++) {
+      SimulatedProcess process = startClientProcess("client-" + index);
+      workload.startClient(process.getContext().environment(), cluster.createClient(process));
+    }
+    workload.startAdmin(adminEnvironment, adminClient);
+    cycleTemporaryTable(1);
+  }
+
+  private void handleFailpoint(SimulatedProcess process, Failpoint failpoint) {
+    if (failpoint == Failpoint.SPLIT_COMMITTED) {
+      splitCount++;
+    }
+    if (!isScenarioOver) {
+      cluster.findNode(process).ifPresent(node -> failpointListener.accept(node, failpoint));
+    }
+  }
+
+  /** Creates, writes, flushes and drops other tables, which must leave no garbage behind. */
+  private void cycleTemporaryTable(int index) {
+    if (isScenarioOver) {
+      return;
+    }
+    AsyncAdmin admin = adminClient.getAsyncAdmin();
+    String name = "temporary-" + index;
+    Runnable scheduleNextCycle =
+        () -> simulation.schedule(Duration.ofSeconds(2), () -> cycleTemporaryTable(index + 1));
+    Futures.handleOutcome(
+        admin
+            .createTable(TableDefinition.create(name).withFamily("f"), List.of(new byte[] {'m'}))
+            .thenCompose(_ -> adminClient.getAsyncTable(name).put("a", "f", "q", "flushed"))
+            .thenCompose(_ -> admin.flushTable(name))
+            .thenCompose(_ -> adminClient.getAsyncTable(name).put("z", "f", "q", "logged"))
+            .thenCompose(_ -> admin.dropTable(name)),
+        _ -> scheduleNextCycle.run(),
+        failure -> {
+          if (!Futures.isTransient(failure)) {
+            history.addAnomaly("a call on table " + name + " failed with " + failure);
+          }
+          scheduleNextCycle.run();
+        });
+  }
+
+  /** Records the time until the cluster has settled, which the history checker limits to 30 s. */
+  private void awaitSettled() {
+    assertThat(simulation.await(workload.awaitSettled(adminEnvironment, adminClient), TIMEOUT))
+        .as("the cluster has settled")
+        .isTrue();
+  }
+
+  private SimulatedProcess startClientProcess(String name) {
+    SimulatedProcess process = cluster.startClientProcess(name);
+    clientProcesses.add(process);
+    return process;
+  }
+
+  private static Event removeOutageFindings(Event event) {
+    return event instanceof Event.ClusterCheck(var time, var violations)
+        ? new Event.ClusterCheck(
+            time, violations.stream().filter(OUTAGE_FINDING.asPredicate().negate()).toList())
+        : event;
+  }
+}

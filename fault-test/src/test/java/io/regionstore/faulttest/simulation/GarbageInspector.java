@@ -1,0 +1,114 @@
+package io.regionstore.faulttest.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.Row;
+import io.regionstore.client.Scan;
+import io.regionstore.fileservice.FileService.FileSummary;
+import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.log.LogRecord;
+import io.regionstore.master.MetadataRow;
+import io.regionstore.master.RootRecord;
+import io.regionstore.region.StoredMessages;
+import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Compares the file catalog and the logs with the metadata, which it reads for itself. In an idle
+ * cluster they must become equal: nothing that is mentioned is missing, and nothing else remains.
+ */
+final class GarbageInspector {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(90);
+
+  private final Simulation simulation;
+  private final RegionStoreClient client;
+  private final FileServiceClient fileService;
+
+  GarbageInspector(SimulatedCluster cluster) {
+    SimulatedProcess process = cluster.startClientProcess("inspector");
+    this.simulation = cluster.getSimulation();
+    this.client = cluster.createClient(process);
+    this.fileService = new FileServiceClient(process.getContext());
+  }
+
+  /** Waits until no garbage is left and every file has all its replicas. */
+  void awaitGarbageDrained() {
+    long deadlineNanos = simulation.getNowNanos() + DRAIN_TIMEOUT.toNanos();
+    List<String> findings;
+    do {
+      simulation.runFor(POLL_INTERVAL);
+      findings = simulation.await(listFindings(), DRAIN_TIMEOUT);
+    } while (!findings.isEmpty() && simulation.getNowNanos() < deadlineNanos);
+    assertThat(findings).as("findings after %s without load or faults", DRAIN_TIMEOUT).isEmpty();
+    fileService.close();
+  }
+
+  private CompletableFuture<List<String>> listFindings() {
+    return client
+        .getAsyncTable("regionstore.metadata")
+        .scanToList(Scan.ALL)
+        .thenCombine(fileService.listFiles(), this::compareWithMetadata)
+        .thenCombine(
+            client.getAsyncAdmin().checkCluster(),
+            (findings, result) -> {
+              findings.addAll(result.violations());
+              if (result.underReplicatedFiles() > 0) {
+                findings.add(result.underReplicatedFiles() + " under-replicated files");
+              }
+              return findings;
+            });
+  }
+
+  private List<String> compareWithMetadata(List<Row> tableRows, List<FileSummary> files) {
+    List<MetadataRow> rows =
+        new ArrayList<>(readRecord(RootRecord.parser(), "/metadata-root").getRowsList());
+    for (Row row : tableRows) {
+      rows.add(
+          StoredMessages.parse(MetadataRow.parser(), row.getCells().getFirst().value(), "a row"));
+    }
+    List<String> findings = new ArrayList<>();
+    Set<Long> expectedFileIds = new TreeSet<>();
+    Set<Long> expectedLogIds = new TreeSet<>();
+    for (MetadataRow row : rows) {
+      switch (row.getContentCase()) {
+        case REGION -> {
+          row.getRegion().getFilesList().forEach(file -> expectedFileIds.add(file.getFileId()));
+          if (row.getRegion().getRedoPointsCount() > 1) {
+            findings.add("region " + row.getRegion().getRegionId() + " needs a fenced log");
+          }
+        }
+        case SERVER -> expectedLogIds.add(row.getServer().getServerId());
+        case GARBAGE_FILE_ID, GARBAGE_LOG_ID, SPLIT_PARENT ->
+            findings.add("row " + row.getContentCase());
+        case COUNTERS, TABLE, CONTENT_NOT_SET -> {}
+      }
+    }
+    for (String name : simulation.getCoordination().listChildren("/logs")) {
+      if (expectedLogIds.contains(Long.valueOf(name))) {
+        expectedFileIds.addAll(readRecord(LogRecord.parser(), "/logs/" + name).getSegmentIdsList());
+      } else {
+        findings.add("log " + name + " of a dead server");
+      }
+    }
+    files.stream()
+        .filter(file -> !expectedFileIds.remove(file.fileId()))
+        .forEach(file -> findings.add("unmentioned " + file));
+    expectedFileIds.forEach(fileId -> findings.add("missing file " + fileId));
+    return findings;
+  }
+
+  private <T extends MessageLite> T readRecord(Parser<T> parser, String path) {
+    return StoredMessages.parse(
+        parser, simulation.getCoordination().read(path).orElseThrow().value(), path);
+  }
+}

@@ -1,0 +1,121 @@
+package io.regionstore.faulttest.simulation;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileServer;
+import io.regionstore.master.Master;
+import io.regionstore.regionserver.RegionServer;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Settings;
+import io.regionstore.simulation.SimulatedDisk;
+import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+
+/** A machine with one server role: its address and disk outlast the processes that run on it. */
+final class Node {
+  enum Role {
+    FILE_SERVER,
+    MASTER,
+    REGION_SERVER
+  }
+
+  private final Simulation simulation;
+  private final Role role;
+  private final String name;
+  private final Settings settings;
+  private final SimulatedDisk disk;
+  private SimulatedProcess process;
+  private Service service;
+  private Duration clockOffset = Duration.ZERO;
+
+  Node(Simulation simulation, Role role, int index, Settings settings) {
+    this.simulation = simulation;
+    this.role = role;
+    this.name = role.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-" + index;
+    this.settings = settings;
+    this.disk = new SimulatedDisk(simulation.getRandom());
+  }
+
+  Role getRole() {
+    return role;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  Address getAddress() {
+    return new Address(name, 7000);
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Starts a new process, unless one is alive. */
+  void start() {
+    if (process != null && process.isAlive()) {
+      return;
+    }
+    process = simulation.startProcess(name, getAddress(), settings);
+    process.setClockOffset(clockOffset);
+    ProcessContext context = process.getContext();
+    Service newService =
+        switch (role) {
+          case FILE_SERVER -> new FileServer(context, disk);
+          case MASTER -> new Master(context);
+          case REGION_SERVER -> new RegionServer(context);
+        };
+    service = newService;
+    context
+        .environment()
+        .getEventLoop()
+        .execute(() -> failRunOnFailure(newService.start(), "start"));
+  }
+
+  /** Stops the role as SIGTERM does. The process exits when the role has stopped. */
+  void stopGracefully() {
+    SimulatedProcess stoppingProcess = process;
+    Service stoppingService = service;
+    process
+        .getContext()
+        .environment()
+        .getEventLoop()
+        .execute(
+            () -> failRunOnFailure(stoppingService.stop().thenRun(stoppingProcess::kill), "stop"));
+  }
+
+  /** Kills the process and loses the disk's unsynced writes. */
+  void losePower() {
+    process.kill();
+    disk.losePower();
+  }
+
+  void setClockOffset(Duration offset) {
+    clockOffset = offset;
+    process.setClockOffset(offset);
+  }
+
+  private void failRunOnFailure(CompletableFuture<Void> future, String action) {
+    SimulatedProcess owner = process;
+    future.exceptionally(
+        failure -> {
+          if (owner.isAlive()) {
+            simulation.failRun(name + " failed to " + action, failure);
+          }
+          return null;
+        });
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

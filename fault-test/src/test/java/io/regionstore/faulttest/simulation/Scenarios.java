@@ -1,0 +1,185 @@
+package io.regionstore.faulttest.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.faulttest.simulation.Node.Role;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedNetwork;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The fault schedules. Each runs on a loaded cluster and returns when its faults may end. */
+final class Scenarios {
+  private static final Duration RANDOM_FAULT_TIME = Duration.ofSeconds(15);
+  private static final Duration FAILPOINT_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration PROVOCATION_INTERVAL = Duration.ofSeconds(4);
+
+  /** The failpoints that only the recovery from another failure reaches. */
+  private static final List<Failpoint> RECOVERY_FAILPOINTS =
+      List.of(
+          Failpoint.LOG_RECORD_FENCED,
+          Failpoint.SEAL_REPLICAS_FENCED,
+          Failpoint.SEAL_PREFIX_COPIED,
+          Failpoint.SEAL_COMMITTED,
+          Failpoint.TAKEOVER_LOG_FENCED,
+          Failpoint.TAKEOVER_COMMITTED,
+          Failpoint.MASTER_ELECTED,
+          Failpoint.MASTER_PREDECESSOR_FENCED);
+
+  /** What happens when a process reaches a failpoint. */
+  enum Action {
+    KILL,
+    /** For longer than the failure timeout, so that the process resumes after its replacement. */
+    PAUSE,
+    /** Kills the process, and then another one at a step of the recovery. */
+    KILL_TWICE,
+    /** Kills or pauses the active master, whichever process has reached the failpoint. */
+    STOP_MASTER
+  }
+
+  /** What happens to the first commit after a failpoint. */
+  enum CommitFault {
+    DROP_REQUEST,
+    DROP_REPLY,
+    DELAY_REQUEST,
+    DELAY_REPLY,
+    /** Delays every commit until the master has rolled the split back. */
+    DELAY_ALL_REQUESTS
+  }
+
+  private final ClusterRun run;
+  private final Simulation simulation;
+  private final SimulatedCluster cluster;
+  private final FaultInjector faults;
+  private int remainingHitCount;
+
+  Scenarios(ClusterRun run) {
+    this.run = run;
+    this.simulation = run.getSimulation();
+    this.cluster = run.getCluster();
+    this.faults = run.getFaults();
+  }
+
+  /** Random faults at random times, and in half of the runs also at random failpoints. */
+  void runRandomFaults() {
+    faults.startRandomFaults();
+    if (simulation.getRandom().nextBoolean()) {
+      run.setFailpointListener(
+          (node, failpoint) -> {
+            int odds = RECOVERY_FAILPOINTS.contains(failpoint) ? 40 : 400;
+            if (simulation.getRandom().nextInt(odds) == 0) {
+              killOrPause(node);
+            }
+          });
+    }
+    simulation.runFor(RANDOM_FAULT_TIME);
+  }
+
+  void runFailpointFault(Failpoint failpoint, Action action) {
+    awaitFailpoint(
+        failpoint,
+        simulation.getRandom().nextInt(1, 4),
+        _ -> true,
+        node -> {
+          switch (action) {
+            case KILL, KILL_TWICE -> faults.killNode(node);
+            case PAUSE -> pauseUntilReplaced(node);
+            case STOP_MASTER -> killOrPause(cluster.getActiveMaster());
+          }
+        });
+    if (action == Action.KILL_TWICE) {
+      List<Failpoint> recoverySteps = new ArrayList<>(RECOVERY_FAILPOINTS);
+      recoverySteps.addAll(
+          List.of(Failpoint.OPEN_COMMITTED, Failpoint.OPEN_REPLAYED, Failpoint.FLUSH_WRITTEN));
+      awaitFailpoint(cluster.chooseFrom(recoverySteps), 1, _ -> true, faults::killNode);
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  void runCommitFault(Failpoint failpoint, CommitFault fault) {
+    List<NetworkRule> rules = new ArrayList<>();
+    // The master commits the flushes of the metadata region without a remote call.
+    awaitFailpoint(
+        failpoint,
+        2,
+        node -> node.getRole() == Role.REGION_SERVER,
+        node -> rules.add(addCommitRule(node, fault)));
+    simulation.runUntil(() -> rules.getFirst().getMatchCount() > 0, FAILPOINT_TIMEOUT);
+    if (simulation.getRandom().nextBoolean()) {
+      faults.schedule(faults.drawDuration(), this::provokeRecovery);
+    }
+    simulation.runFor(Duration.ofSeconds(fault == CommitFault.DELAY_ALL_REQUESTS ? 16 : 5));
+  }
+
+  private NetworkRule addCommitRule(Node node, CommitFault fault) {
+    SimulatedNetwork network = simulation.getNetwork();
+    Predicate<NetworkRule.Message> requests =
+        NetworkRule.matchRequests(ClusterMethods.COMMIT)
+            .and(message -> message.source().equals(node.getAddress()));
+    Predicate<NetworkRule.Message> replies =
+        NetworkRule.matchReplies(ClusterMethods.COMMIT)
+            .and(message -> message.destination().equals(node.getAddress()));
+    return switch (fault) {
+      case DROP_REQUEST -> network.dropMessages(requests).limitTo(cluster.choose(1, 5));
+      case DROP_REPLY -> network.dropMessages(replies).limitTo(cluster.choose(1, 5));
+      case DELAY_REQUEST -> network.delayMessages(requests, faults.drawDuration()).limitTo(1);
+      case DELAY_REPLY -> network.delayMessages(replies, faults.drawDuration()).limitTo(1);
+      case DELAY_ALL_REQUESTS -> network.delayMessages(requests, Duration.ofSeconds(13));
+    };
+  }
+
+  /**
+   * Runs {@code action} when the selected nodes have reached {@code failpoint} {@code hitCount}
+   * times, and fails the run if they never do. Kills a server now and then, for the failpoints of
+   * recovery.
+   */
+  private void awaitFailpoint(
+      Failpoint failpoint, int hitCount, Predicate<Node> selector, Consumer<Node> action) {
+    remainingHitCount = hitCount;
+    run.setFailpointListener(
+        (node, reached) -> {
+          if (reached == failpoint && selector.test(node) && --remainingHitCount == 0) {
+            action.accept(node);
+          }
+        });
+    long deadlineNanos = simulation.getNowNanos() + FAILPOINT_TIMEOUT.toNanos();
+    while (true) {
+      long provocationNanos = simulation.getNowNanos() + PROVOCATION_INTERVAL.toNanos();
+      simulation.runUntil(
+          () -> remainingHitCount <= 0 || simulation.getNowNanos() >= provocationNanos,
+          PROVOCATION_INTERVAL);
+      if (remainingHitCount <= 0) {
+        return;
+      }
+      assertThat(provocationNanos)
+          .as("time without reaching %s", failpoint)
+          .isLessThan(deadlineNanos);
+      provokeRecovery();
+    }
+  }
+
+  private void provokeRecovery() {
+    faults.killNode(
+        simulation.getRandom().nextBoolean()
+            ? cluster.getActiveMaster()
+            : cluster.chooseFrom(cluster.getNodes(Role.REGION_SERVER)));
+  }
+
+  private void killOrPause(Node node) {
+    if (simulation.getRandom().nextBoolean()) {
+      faults.killNode(node);
+    } else {
+      pauseUntilReplaced(node);
+    }
+  }
+
+  private void pauseUntilReplaced(Node node) {
+    faults.pauseNode(node, Duration.ofMillis(simulation.getRandom().nextInt(1000, 4000)));
+  }
+}

@@ -1,0 +1,133 @@
+package io.regionstore.faulttest.simulation;
+
+import io.regionstore.client.ClientOptions;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.faulttest.simulation.Node.Role;
+import io.regionstore.log.LogSettings;
+import io.regionstore.master.MasterSettings;
+import io.regionstore.protocol.MasterRecord;
+import io.regionstore.region.RegionSettings;
+import io.regionstore.region.StoredMessages;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Settings;
+import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
+import io.regionstore.storage.StorageSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Every server role of the production code in one {@link Simulation}. The seed chooses the number
+ * of servers, the latencies, and sizes so small that a few seconds of load cause many log rolls,
+ * flushes, compactions, splits and deletions.
+ */
+final class SimulatedCluster {
+  private final Simulation simulation;
+  private final Settings settings;
+  private final List<Node> nodes = new ArrayList<>();
+
+  /** Starts all servers. */
+  SimulatedCluster(Simulation simulation) {
+    this.simulation = simulation;
+    this.settings = chooseSettings();
+    simulation.getNetwork().setLatency(Duration.ofNanos(choose(30_000, 100_000, 1_000_000)));
+    simulation.getCoordination().setLatency(Duration.ofNanos(choose(200_000, 2_000_000)));
+    addNodes(Role.FILE_SERVER, choose(3, 3, 4, 5));
+    addNodes(Role.MASTER, 2);
+    addNodes(Role.REGION_SERVER, choose(2, 3, 4));
+    nodes.forEach(Node::start);
+  }
+
+  Simulation getSimulation() {
+    return simulation;
+  }
+
+  List<Node> getNodes() {
+    return nodes;
+  }
+
+  List<Node> getNodes(Role role) {
+    return nodes.stream().filter(node -> node.getRole() == role).toList();
+  }
+
+  Optional<Node> findNode(SimulatedProcess process) {
+    return nodes.stream().filter(node -> node.getName().equals(process.getName())).findAny();
+  }
+
+  /** Returns the node that has claimed the newest term, or the first master before any has. */
+  Node getActiveMaster() {
+    String name =
+        simulation
+            .getCoordination()
+            .read("/master")
+            .map(stored -> StoredMessages.parse(MasterRecord.parser(), stored.value(), "/master"))
+            .map(MasterRecord::getName)
+            .orElse("");
+    List<Node> masters = getNodes(Role.MASTER);
+    return masters.stream()
+        .filter(node -> node.getName().equals(name))
+        .findAny()
+        .orElse(masters.getFirst());
+  }
+
+  /** Starts a process with no server role. */
+  SimulatedProcess startClientProcess(String name) {
+    return simulation.startProcess(name, new Address(name, 7000), settings);
+  }
+
+  RegionStoreClient createClient(SimulatedProcess process) {
+    List<Address> seeds =
+        nodes.stream()
+            .filter(node -> node.getRole() != Role.FILE_SERVER)
+            .map(Node::getAddress)
+            .toList();
+    ProcessContext context = process.getContext();
+    return RegionStoreClient.create(
+        context.environment(), context.transport(), ClientOptions.forSeeds(seeds));
+  }
+
+  /** Ends every fault. Dead processes restart with the disks that they have. */
+  void healAll() {
+    simulation.getNetwork().healAll();
+    simulation.getCoordination().healAll();
+    for (Node node : nodes) {
+      node.start();
+      node.setClockOffset(Duration.ZERO);
+      node.getProcess().resume();
+      node.getProcess().setDiskLatency(SimulatedProcess.DEFAULT_POOL_LATENCY);
+      node.getProcess().setBackgroundLatency(SimulatedProcess.DEFAULT_POOL_LATENCY);
+    }
+  }
+
+  @SafeVarargs
+  final <T> T choose(T... options) {
+    return options[simulation.getRandom().nextInt(options.length)];
+  }
+
+  <T> T chooseFrom(List<T> options) {
+    return options.get(simulation.getRandom().nextInt(options.size()));
+  }
+
+  private void addNodes(Role role, int count) {
+    for (int index = 1; index <= count; index++) {
+      nodes.add(new Node(simulation, role, index, settings));
+    }
+  }
+
+  private Settings chooseSettings() {
+    return new Settings(Map.of())
+        .withValue(LogSettings.SEGMENT_SIZE, choose("4KiB", "16KiB", "64KiB"))
+        .withValue(RegionSettings.FLUSH_SIZE, choose("2KiB", "8KiB", "1MiB"))
+        .withValue(RegionSettings.LOG_MAX_SIZE, choose("32KiB", "256KiB"))
+        .withValue(StorageSettings.BLOCK_SIZE, choose("256B", "1KiB"))
+        .withValue(StorageSettings.BLOCK_CACHE_SIZE, choose("16KiB", "4MiB"))
+        .withValue(StorageSettings.MAX_FILE_SIZE, choose("4KiB", "1GiB"))
+        .withValue(StorageSettings.SCAN_PAGE_SIZE, choose("512B", "256KiB"))
+        .withValue(MasterSettings.SWEEP_INTERVAL, "45s")
+        .withValue(MasterSettings.GARBAGE_DELAY, choose("0s", "100ms", "2s"));
+  }
+}
