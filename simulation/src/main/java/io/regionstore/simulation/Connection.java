@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of one process to one address on one lane. */
 final class Connection {
+  private static final Duration RESET_DELAY_AFTER_LOSS = Duration.ofSeconds(10);
+
   private final Simulation simulation;
   private final SimulatedProcess client;
   private final Address destination;
@@ -77,7 +79,7 @@ final class Connection {
     simulation
         .getNetwork()
         .applyRules(new Message(client.getAddress(), destination, method, false))
-        .ifPresent(delay -> call.sendRequest(request, delay));
+        .ifPresentOrElse(delay -> call.sendRequest(request, delay), call::scheduleReset);
   }
 
   /** Closes the connection once the replies that are in flight have arrived. */
@@ -119,6 +121,17 @@ final class Connection {
       isRequestInFlight = true;
       isDelayedByRule = delay.isPositive();
       requests.send(delay, () -> receiveRequest(request));
+    }
+
+    /** TCP loses a message only together with its connection, so no call waits for it forever. */
+    void scheduleReset() {
+      simulation.schedule(
+          RESET_DELAY_AFTER_LOSS,
+          () -> {
+            if (pendingCalls.contains(this)) {
+              sendReset();
+            }
+          });
     }
 
     void fail(ErrorCode code, String message) {
@@ -198,14 +211,15 @@ final class Connection {
       simulation
           .getNetwork()
           .applyRules(new Message(destination, client.getAddress(), method, true))
-          .ifPresent(
+          .ifPresentOrElse(
               delay -> {
                 if (delay.isZero()) {
                   send.run();
                 } else {
                   simulation.schedule(delay, send);
                 }
-              });
+              },
+              this::scheduleReset);
     }
 
     private void receiveResponse(byte[] response) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedDisk implements Disk {
   private static final int SECTOR_BYTES = 512;
+  private static final long UNLIMITED_BYTES = 1L << 40;
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
   private final RandomGenerator random;
@@ -29,7 +30,7 @@ public final class SimulatedDisk implements Disk {
       new ArrayList<>();
   private Map<String, SimulatedFile> files = new TreeMap<>();
   private Map<String, SimulatedFile> syncedFiles = new TreeMap<>();
-  private long capacityBytes = 1L << 40;
+  private long capacityBytes = UNLIMITED_BYTES;
   private @Nullable Runnable powerLossListener;
 
   public SimulatedDisk(RandomGenerator random) {
@@ -153,7 +154,9 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long getFreeBytes() {
-    return Math.max(0, capacityBytes - getUsedBytes());
+    return capacityBytes == UNLIMITED_BYTES
+        ? UNLIMITED_BYTES
+        : Math.max(0, capacityBytes - getUsedBytes());
   }
 
   private SimulatedFile findFile(String name) throws NoSuchFileException {

@@ -72,7 +72,7 @@ public final class SimulatedNetwork {
     notifyHealed();
   }
 
-  /** Drops the selected messages. Their calls time out. */
+  /** Drops the selected messages. Their calls time out, or lose their connection after 10 s. */
   public NetworkRule dropMessages(Predicate<Message> selector) {
     return addRule(new NetworkRule(selector, Optional.empty()));
   }

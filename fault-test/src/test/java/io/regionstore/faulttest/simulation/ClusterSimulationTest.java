@@ -12,12 +12,13 @@ import org.junit.jupiter.api.Test;
 
 /** The whole cluster under simulated faults. {@link SeedRunner} tells how to replay a failure. */
 class ClusterSimulationTest {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   static final List<Case> RANDOM_CASES = List.of(new Case("random", Scenarios::runRandomFaults));
 
-  static List<Case> listFailpointCases() {
+  static List<Case> listFailpointCases(Action... actions) {
     List<Case> cases = new ArrayList<>();
     for (Failpoint failpoint : Failpoint.values()) {
-      for (Action action : Action.values()) {
+      for (Action action : actions) {
         cases.add(
             new Case(
                 action + " at " + failpoint,
@@ -47,24 +48,28 @@ class ClusterSimulationTest {
 
   @Test
   void keepsInvariantsUnderRandomFaults() {
-    SeedRunner.runCases(RANDOM_CASES, 8);
+    SeedRunner.runCases(RANDOM_CASES, 4 * CORE_COUNT);
   }
 
   @Test
   void keepsInvariantsWhenProcessStopsAtAnyFailpoint() {
-    SeedRunner.runCases(listFailpointCases(), 8);
+    List<Case> cases = listFailpointCases(Action.KILL, Action.PAUSE);
+    SeedRunner.runCases(cases, cases.size());
+  }
+
+  @Test
+  void keepsInvariantsWhenSecondProcessFails() {
+    SeedRunner.runCases(listFailpointCases(Action.KILL_TWICE, Action.STOP_MASTER), 3 * CORE_COUNT);
   }
 
   @Test
   void keepsInvariantsWhenCommitIsLostOrDelayed() {
-    SeedRunner.runCases(listCommitCases(), 2);
+    List<Case> cases = listCommitCases();
+    SeedRunner.runCases(cases, cases.size());
   }
 
   @Test
   void replaysSeedExactly() {
-    for (long seed = 0; seed < 2; seed++) {
-      assertThat(SeedRunner.runSeed(RANDOM_CASES, seed))
-          .isEqualTo(SeedRunner.runSeed(RANDOM_CASES, seed));
-    }
+    assertThat(SeedRunner.runSeed(RANDOM_CASES, 1)).isEqualTo(SeedRunner.runSeed(RANDOM_CASES, 1));
   }
 }

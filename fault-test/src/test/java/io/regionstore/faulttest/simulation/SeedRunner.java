@@ -23,16 +23,19 @@ import java.util.stream.LongStream;
 final class SeedRunner {
   private static final int MAX_REPORTED_FAILURES = 20;
 
+  /** A prime above any number of cases, which spreads a few seeds over the whole list. */
+  private static final int CASE_STRIDE = 1009;
+
   /** A scenario and the name under which its failures are reported. */
   record Case(String name, Consumer<Scenarios> scenario) {}
 
   private SeedRunner() {}
 
-  /** Runs {@code seedsPerCore} seeds for each core, and at least one for each case. */
-  static void runCases(List<Case> cases, int seedsPerCore) {
+  /** Runs {@code seedCount} consecutive seeds. As many seeds as cases run each case once. */
+  static void runCases(List<Case> cases, int seedCount) {
     Queue<ClusterRun.Result> results = new ConcurrentLinkedQueue<>();
     Map<Long, Throwable> failures = Collections.synchronizedMap(new TreeMap<>());
-    selectSeeds(Math.max(cases.size(), seedsPerCore * Runtime.getRuntime().availableProcessors()))
+    selectSeeds(seedCount)
         .parallel()
         .forEach(
             seed -> {
@@ -61,7 +64,7 @@ final class SeedRunner {
   }
 
   private static Case selectCase(List<Case> cases, long seed) {
-    return cases.get(Math.floorMod(seed, cases.size()));
+    return cases.get(Math.floorMod(seed * CASE_STRIDE, cases.size()));
   }
 
   private static LongStream selectSeeds(int seedCount) {
