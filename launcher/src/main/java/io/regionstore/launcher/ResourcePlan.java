@@ -79,12 +79,16 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
         "-XX:ActiveProcessorCount=" + Math.min(cpuCount, role == Role.REGION_SERVER ? 4 : 2));
     options.addAll(
         switch (role) {
-          case REGION_SERVER -> List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xms128m");
-          case FILE_SERVER -> List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn48m");
+          // A copying pause would move the new memtable chunks and cached blocks, which all
+          // survive.
+          case REGION_SERVER -> List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-Xms128m");
+          // Little survives, but a pause that promotes into untouched pages waits for their faults.
+          case FILE_SERVER ->
+              List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn48m", "-XX:+AlwaysPreTouch");
           case MASTER, COORDINATOR ->
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
         });
-    if (role != Role.MASTER && role != Role.COORDINATOR && hasTransparentHugePages()) {
+    if (role == Role.FILE_SERVER && hasTransparentHugePages()) {
       options.add("-XX:+UseTransparentHugePages");
     }
     return options;
