@@ -5,9 +5,8 @@ import io.regionstore.faulttest.FaultTestCommand;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.BufferedWriter;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -67,8 +66,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(
-        execute(createWriter(FileDescriptor.out), createWriter(FileDescriptor.err), arguments));
+    System.exit(execute(createWriter(new StandardOutput()), createWriter(System.err), arguments));
   }
 
   /** Runs one command, and returns its exit status. */
@@ -115,8 +113,13 @@ public final class Main {
     PrintWriter errors = failure.getCommandLine().getErr();
     errors.println("error: " + failure.getMessage());
     CommandLine.UnmatchedArgumentException.printSuggestions(failure, errors);
-    errors.printf(
-        "Run '%s --help' for usage.%n", failure.getCommandLine().getCommandSpec().qualifiedName());
+    if (failure.getCommandLine().getSubcommands().isEmpty()) {
+      errors.printf(
+          "Run '%s --help' for usage.%n",
+          failure.getCommandLine().getCommandSpec().qualifiedName());
+    } else {
+      failure.getCommandLine().usage(errors);
+    }
     return ExitCode.USAGE;
   }
 
@@ -133,11 +136,9 @@ public final class Main {
     return ExitCode.SOFTWARE;
   }
 
-  /** Bypasses {@link System#out}, which hides write errors and encodes by the locale. */
-  private static PrintWriter createWriter(FileDescriptor descriptor) {
+  private static PrintWriter createWriter(OutputStream stream) {
     return new PrintWriter(
-        new BufferedWriter(
-            new OutputStreamWriter(new FileOutputStream(descriptor), StandardCharsets.UTF_8)),
+        new BufferedWriter(new OutputStreamWriter(stream, StandardCharsets.UTF_8)),
         /* autoFlush= */ true);
   }
 }
