@@ -34,6 +34,12 @@ final class ClusterArguments {
   private @Nullable Integer fileServerCount;
 
   @Option(
+      names = "--secure",
+      description =
+          "Use mutual TLS and enforce rights. Creates the certificates in DIRECTORY/security.")
+  private boolean isSecure;
+
+  @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
       description =
@@ -69,6 +75,9 @@ final class ClusterArguments {
     Optional.ofNullable(jvmOptions).ifPresent(options::setJvmOptions);
     Optional.ofNullable(startTimeout).ifPresent(options::setStartTimeout);
     settings.forEach(options::putSetting);
+    if (isSecure) {
+      options.enableTls();
+    }
     return options;
   }
 }

@@ -71,7 +71,17 @@ final class ClusterCommands {
       }
       output.printResult(
           ClusterResult.fromCluster(cluster),
-          () -> "export REGIONSTORE_SEEDS=" + cluster.formatSeeds());
+          () ->
+              "export REGIONSTORE_SEEDS="
+                  + cluster.formatSeeds()
+                  + cluster
+                      .findAdminCredential()
+                      .map(
+                          path ->
+                              " REGIONSTORE_CREDENTIAL='"
+                                  + path.toString().replace("'", "'\\''")
+                                  + "'")
+                      .orElse(""));
       return ExitCode.OK;
     }
   }

@@ -48,6 +48,7 @@ public final class Main {
           ReadCommands.Count.class,
           RegionCommands.class,
           CheckCommand.class,
+          SecurityCommands.class,
           BenchCommand.class,
           FaultTestCommand.class,
           DemoCommand.class);

@@ -1,7 +1,6 @@
 package io.regionstore.cli;
 
 import io.regionstore.bench.RegionStoreDriver;
-import io.regionstore.client.ClientOptions;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
@@ -48,7 +47,7 @@ final class TemporaryCluster implements AutoCloseable {
 
   Report runFleetBenchmark(List<String> fleetArguments, ProgressListener listener)
       throws InterruptedException {
-    try (var driver = new RegionStoreDriver(ClientOptions.forSeeds(cluster.getSeeds()))) {
+    try (var driver = new RegionStoreDriver(cluster.createClientOptions())) {
       var options = FleetOptions.parseArguments(fleetArguments.toArray(String[]::new));
       return new FleetBenchmark(driver, options, listener).run();
     }

@@ -182,11 +182,14 @@ final class EmbeddedZooKeeper {
     newPeer.setInitLimit(joinTicks);
     newPeer.setConnectToLearnerMasterLimit(failureTicks);
     newPeer.setMaxSessionTimeout(MAX_SESSION_TIMEOUT_MILLIS);
-    newPeer.setCnxnFactory(
-        ServerCnxnFactory.createFactory(
-            resolveAddress(ensemble.members().get(ensemble.ownIndex())),
-            UNLIMITED_CONNECTIONS,
-            LISTEN_BACKLOG));
+    newPeer.setSslQuorum(ZooKeeperTls.isEnabled());
+    ServerCnxnFactory clientPort = ServerCnxnFactory.createFactory();
+    clientPort.configure(
+        resolveAddress(ensemble.members().get(ensemble.ownIndex())),
+        UNLIMITED_CONNECTIONS,
+        LISTEN_BACKLOG,
+        ZooKeeperTls.isEnabled());
+    newPeer.setCnxnFactory(clientPort);
     return newPeer;
   }
 

@@ -8,6 +8,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.security.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ record ClusterDefinition(
           ServerSettings.NAME,
           ServerSettings.ADDRESS,
           ServerSettings.DATA_DIRECTORY,
+          SecuritySettings.CREDENTIAL,
           CoordinatorSettings.COORDINATORS,
           FileServiceSettings.FAILURE_DOMAIN);
 

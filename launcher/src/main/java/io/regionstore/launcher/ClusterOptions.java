@@ -48,6 +48,11 @@ public final class ClusterOptions {
     return this;
   }
 
+  /** Switches TLS on. The start creates the authorities and credentials that are missing. */
+  public ClusterOptions enableTls() {
+    return putSetting(ServerSettings.SECURITY_MODE.key(), ServerSettings.TLS_SECURITY_MODE);
+  }
+
   /** Confines all processes to CPUs such as {@code 0-3,8}. An empty list allows all CPUs. */
   public ClusterOptions setCpuList(String cpuList) {
     this.cpuList = cpuList;

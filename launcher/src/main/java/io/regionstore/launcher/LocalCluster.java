@@ -1,6 +1,8 @@
 package io.regionstore.launcher;
 
+import io.regionstore.client.ClientOptions;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Credential;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
@@ -70,6 +72,19 @@ public final class LocalCluster {
     return getSeeds().stream().map(Address::toString).collect(Collectors.joining(","));
   }
 
+  /** Returns the directory of the credential of the client {@code admin}. Empty without TLS. */
+  public Optional<Path> findAdminCredential() {
+    return ServerSettings.usesTls(readDefinition().settings())
+        ? Optional.of(new LocalCredentials(directory).getAdminDirectory())
+        : Optional.empty();
+  }
+
+  /** Returns the options of a client that has every right. */
+  public ClientOptions createClientOptions() {
+    return ClientOptions.forSeeds(getSeeds())
+        .withCredential(findAdminCredential().map(Credential::load).orElse(null));
+  }
+
   /** Returns the status of every process, in the order of the roles. */
   public List<ProcessStatus> listProcesses() {
     return getProcesses(readDefinition()).stream().map(LocalProcess::getStatus).toList();
@@ -93,6 +108,12 @@ public final class LocalCluster {
       ClusterDefinition oldDefinition =
           Files.exists(getDefinitionFile()) ? readDefinition() : ClusterDefinition.EMPTY;
       ClusterDefinition definition = oldDefinition.applyOptions(options);
+      if (ServerSettings.usesTls(definition.settings())
+              != ServerSettings.usesTls(oldDefinition.settings())
+          && getProcesses(oldDefinition).stream().anyMatch(LocalProcess::isRunning)) {
+        throw new StoreException(
+            ErrorCode.INVALID_ARGUMENT, "stop the cluster before you switch TLS on or off");
+      }
       getProcesses(definition).stream()
           .filter(process -> !process.isRunning())
           .forEach(LocalProcess::checkPortsAreFree);
@@ -161,8 +182,12 @@ public final class LocalCluster {
       throws IOException {
     ResourcePlan plan = ResourcePlan.createForMachine(definition);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Credential credential =
+        ServerSettings.usesTls(definition.settings())
+            ? new LocalCredentials(directory).prepareServerCredential()
+            : null;
     launchStoppedProcesses(definition, plan, launchedProcesses);
-    try (var probe = new ReadinessProbe(definition)) {
+    try (var probe = new ReadinessProbe(definition, credential)) {
       while (true) {
         Optional<String> unmetCondition = probe.findUnmetCondition();
         // Also finds a process that had been killed, but had not yet exited, at the first pass.

@@ -7,6 +7,7 @@ import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.security.SecuritySettings;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,12 +54,14 @@ final class LocalProcess {
 
   private final ProcessDefinition definition;
   private final Path directory;
+  private final Path credentialDirectory;
   private final String marker;
   private volatile @Nullable Launch lastLaunch;
 
   LocalProcess(Path clusterDirectory, ProcessDefinition definition) {
     this.definition = definition;
     this.directory = clusterDirectory.resolve(definition.getName());
+    this.credentialDirectory = new LocalCredentials(clusterDirectory).getServerDirectory();
     this.marker =
         "-Dregionstore.process=%s/%s"
             .formatted(
@@ -199,6 +202,9 @@ final class LocalProcess {
     }
     if (definition.role() == Role.FILE_SERVER) {
       values.put(FileServiceSettings.FAILURE_DOMAIN.key(), definition.getName());
+    }
+    if (ServerSettings.usesTls(cluster.settings())) {
+      values.put(SecuritySettings.CREDENTIAL.key(), credentialDirectory.toString());
     }
     return new Settings(values);
   }

@@ -5,6 +5,7 @@ import io.regionstore.protocol.ClusterStatus;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.ServerSummary;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the processes of a local cluster whether it serves. Its methods block. */
 final class ReadinessProbe implements AutoCloseable {
@@ -23,8 +25,11 @@ final class ReadinessProbe implements AutoCloseable {
   private final NettyRuntime runtime = NettyRuntime.create("readiness-probe", 1, 1);
   private final Set<ProcessDefinition> listeningProcesses = new HashSet<>();
 
-  ReadinessProbe(ClusterDefinition cluster) {
+  ReadinessProbe(ClusterDefinition cluster, @Nullable Credential credential) {
     this.cluster = cluster;
+    if (credential != null) {
+      runtime.callWithTls(credential);
+    }
   }
 
   /** Describes the first condition for serving that does not hold. Empty if the cluster serves. */

@@ -1,21 +1,30 @@
 package io.regionstore.launcher;
 
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Credential;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.security.SecuritySettings;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The validated configuration of one server process.
  *
  * @param dataDirectory meaningful only if the role has a data directory
+ * @param credential null unless {@code security.mode=tls}
  */
 public record ServerConfiguration(
-    Role role, String name, Address address, Path dataDirectory, Settings settings) {
+    Role role,
+    String name,
+    Address address,
+    Path dataDirectory,
+    Settings settings,
+    @Nullable Credential credential) {
 
   /** Reads {@code file}, or throws {@code INVALID_ARGUMENT} with the setting that is wrong. */
   public static ServerConfiguration load(Role role, Path file) {
@@ -29,13 +38,21 @@ public record ServerConfiguration(
           ErrorCode.INVALID_ARGUMENT,
           "a %s requires the setting %s".formatted(role, ServerSettings.DATA_DIRECTORY.key()));
     }
+    if (!ServerSettings.usesTls(settings) && !settings.get(SecuritySettings.CREDENTIAL).isEmpty()) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "security.credential is set, but has no effect without security.mode=tls");
+    }
     String name = settings.get(ServerSettings.NAME);
     return new ServerConfiguration(
         role,
         name.isEmpty() ? address.toString() : name,
         address,
         file.toAbsolutePath().resolveSibling(dataDirectory),
-        settings);
+        settings,
+        ServerSettings.usesTls(settings)
+            ? ProcessSecurity.loadCredential(settings, file, address)
+            : null);
   }
 
   /** Parses {@code ROLE CONFIGURATION_FILE}, which a local cluster passes to its main class. */
@@ -60,7 +77,7 @@ public record ServerConfiguration(
       throw createAddressError(
           address,
           "it is not a loopback address. Connections are neither authenticated nor encrypted;"
-              + " set security.mode=none to accept that on a trusted network");
+              + " set security.mode=tls, or security.mode=none to accept that on a trusted network");
     }
     if (Arrays.stream(hostAddresses).anyMatch(InetAddress::isAnyLocalAddress)) {
       throw createAddressError(

@@ -17,8 +17,10 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.security.AccessControl;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -67,10 +69,20 @@ public final class ServerProcess {
     Environment environment = hooks.wrapEnvironment(runtime.getEnvironment());
     Transport transport = hooks.wrapTransport(runtime.getTransport());
     // Binding comes first, so that a second process with this configuration touches no data.
-    runtime.listen(configuration.role().getRpcAddress(configuration.address()));
+    Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
 
     EventLoop loop = environment.getEventLoop();
     Service service = createService(configuration, environment, transport, hooks);
+    if (service instanceof RegionServer regionServer) {
+      accessControl.ifPresent(control -> control.setTableNameFinder(regionServer::findTableName));
+    }
+    if (configuration.role() != Role.COORDINATOR) {
+      Futures.handleOutcome(
+          callOnLoop(
+              loop, () -> ProcessSecurity.probeCoordinators(settings, runtime.getTransport())),
+          _ -> {},
+          failure -> haltWithError(Futures.unwrap(failure)));
+    }
     Duration stopTimeout = settings.get(ServerSettings.STOP_TIMEOUT);
     CompletableFuture<Void> startup = callOnLoop(loop, service::start);
     Runtime.getRuntime()

@@ -3,12 +3,14 @@ package io.regionstore.launcher;
 import io.regionstore.fileservice.FileServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.Settings;
 import java.time.Duration;
 import java.util.List;
 
 /** The settings that every server process has. */
 public final class ServerSettings {
   static final String LOOPBACK_SECURITY_MODE = "loopback";
+  static final String TLS_SECURITY_MODE = "tls";
 
   public static final Setting<Address> ADDRESS =
       new Setting<>(
@@ -51,10 +53,10 @@ public final class ServerSettings {
   public static final Setting<String> SECURITY_MODE =
       defineChoice(
           "security.mode",
-          "`loopback` refuses to listen on any other address. `none` allows every address, with"
+          "`loopback` refuses to listen on any other address. `tls` requires mutual TLS on every port, and enforces the rights of clients. `none` allows every address, with"
               + " no authentication or encryption: whoever reaches a port can read and change all"
               + " data.",
-          List.of(LOOPBACK_SECURITY_MODE, "none"));
+          List.of(LOOPBACK_SECURITY_MODE, TLS_SECURITY_MODE, "none"));
 
   public static final List<Setting<?>> ALL =
       List.of(
@@ -68,6 +70,10 @@ public final class ServerSettings {
           SECURITY_MODE);
 
   private ServerSettings() {}
+
+  static boolean usesTls(Settings settings) {
+    return settings.get(SECURITY_MODE).equals(TLS_SECURITY_MODE);
+  }
 
   /** Returns a setting whose value is one of {@code choices}. The first is the default. */
   private static Setting<String> defineChoice(

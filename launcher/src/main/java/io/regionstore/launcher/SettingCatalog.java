@@ -9,6 +9,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.security.SecuritySettings;
 import io.regionstore.storage.StorageSettings;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class SettingCatalog {
   private static final List<Section> SECTIONS =
       List.of(
           new Section("Process", ServerSettings.ALL),
+          new Section("Security", SecuritySettings.ALL),
           new Section("Coordination", CoordinatorSettings.ALL),
           new Section("File service", FileServiceSettings.ALL),
           new Section("Write-ahead log", LogSettings.ALL),

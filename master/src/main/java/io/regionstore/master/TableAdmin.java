@@ -47,7 +47,7 @@ final class TableAdmin {
 
   CompletableFuture<Empty> dropTable(DropTableRequest request) {
     return store
-        .update(edit -> removeTable(request.getTableId(), edit))
+        .update(edit -> removeTable(request.getTableId(), request.getTableName(), edit))
         .thenCompose(_ -> awaitVisible(Empty.getDefaultInstance()));
   }
 
@@ -131,9 +131,14 @@ final class TableAdmin {
     return schema;
   }
 
-  private void removeTable(long tableId, MetadataEdit edit) {
+  private void removeTable(long tableId, String tableName, MetadataEdit edit) {
     if (tableId == MetadataRegion.TABLE_ID) {
       throw MetadataRegion.createReadOnlyError();
+    }
+    TableRecord namedTable = state.findTable(tableName);
+    if (!tableName.isEmpty()
+        && (namedTable == null || namedTable.getSchema().getTableId() != tableId)) {
+      return; // Dropped already, or tableId is not the table on which the right was checked.
     }
     state.getTables().stream()
         .filter(table -> table.getSchema().getTableId() == tableId)

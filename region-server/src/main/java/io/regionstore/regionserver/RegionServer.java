@@ -19,6 +19,7 @@ import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.OpenRegionsRequest;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegisterRequest;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.RegionHost;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,6 +117,12 @@ public final class RegionServer implements Service {
               fileService.close();
               return Futures.completedVoid();
             });
+  }
+
+  /** Returns the name of the table with {@code tableId}, or null if this server knows none. */
+  public @Nullable String findTableName(long tableId) {
+    TableSchema schema = cluster.findSchema(tableId);
+    return schema == null ? null : schema.getName();
   }
 
   private void joinCluster() {

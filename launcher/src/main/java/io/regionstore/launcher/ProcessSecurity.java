@@ -1,0 +1,142 @@
+package io.regionstore.launcher;
+
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ZooKeeperStore;
+import io.regionstore.coordination.ZooKeeperTls;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.Empty;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Credential;
+import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.security.AccessControl;
+import io.regionstore.security.CertificateNames;
+import io.regionstore.security.SecuritySettings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies {@code security.mode} to one server process. */
+final class ProcessSecurity {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessSecurity.class);
+  private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
+  private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofHours(12);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+  private ProcessSecurity() {}
+
+  /** Loads the credential of a server at {@code address}, or throws {@code INVALID_ARGUMENT}. */
+  static Credential loadCredential(Settings settings, Path configurationFile, Address address) {
+    String directory = settings.get(SecuritySettings.CREDENTIAL);
+    if (directory.isEmpty()) {
+      throw createError(
+          "security.mode=tls requires the setting " + SecuritySettings.CREDENTIAL.key());
+    }
+    var credential = Credential.load(configurationFile.toAbsolutePath().resolveSibling(directory));
+    if (!credential.isServerCertificate(credential.getCertificate())) {
+      throw createError(
+          "%s is not a server credential: no authority in %s has signed it"
+              .formatted(credential, Credential.SERVER_CA_FILE_NAME));
+    }
+    if (!CertificateNames.hasHost(credential.getCertificate(), address.host())) {
+      throw createError(
+          "the credential %s was not issued for %s, the host of %s. Run 'regionstore security issue-server %s'"
+              .formatted(credential, address.host(), ServerSettings.ADDRESS.key(), address.host()));
+    }
+    return credential;
+  }
+
+  /**
+   * Binds the process's port. If the process has a credential, all its connections use TLS from
+   * here on, and the result enforces the clients' rights.
+   */
+  static Optional<AccessControl> listen(ServerConfiguration configuration, NettyRuntime runtime) {
+    Address address = configuration.role().getRpcAddress(configuration.address());
+    Credential credential = configuration.credential();
+    if (credential == null) {
+      runtime.listen(address);
+      return Optional.empty();
+    }
+    ZooKeeperTls.enableTls(credential);
+    runtime.callWithTls(credential);
+    Environment environment = runtime.getEnvironment();
+    Settings settings = configuration.settings();
+    var accessControl =
+        new AccessControl(
+            environment,
+            settings,
+            credential,
+            ZooKeeperStore.connect(environment, settings.get(CoordinatorSettings.COORDINATORS)));
+    runtime.listenWithTls(address, credential, accessControl::createGuard);
+    environment
+        .getEventLoop()
+        .execute(
+            () -> {
+              accessControl.start(runtime.getTransport());
+              warnOfExpiry(environment.getEventLoop(), credential);
+            });
+    return Optional.of(accessControl);
+  }
+
+  /**
+   * Fails if most coordinators reject this process's credential, or its lack of one, which
+   * ZooKeeper's client would report only as a lost connection. Called on the event loop.
+   */
+  static CompletableFuture<Void> probeCoordinators(Settings settings, Transport transport) {
+    List<Address> coordinators = settings.get(CoordinatorSettings.COORDINATORS);
+    var rejections = new ArrayList<String>();
+    return Futures.awaitAll(
+            coordinators.stream()
+                .map(Role.COORDINATOR::getRpcAddress)
+                .map(
+                    address ->
+                        transport
+                            .call(
+                                address,
+                                DataMethods.GET_CLUSTER_INFO,
+                                Empty.getDefaultInstance(),
+                                PROBE_TIMEOUT)
+                            .handle(
+                                (_, failure) ->
+                                    failure != null
+                                        && StoreException.getCode(failure)
+                                            == ErrorCode.UNAUTHENTICATED
+                                        && rejections.add(
+                                            String.valueOf(Futures.unwrap(failure).getMessage()))))
+                .toList())
+        .thenRun(
+            () -> {
+              if (rejections.size() > coordinators.size() / 2) {
+                throw new StoreException(
+                    ErrorCode.UNAUTHENTICATED, "cannot join the cluster: " + rejections.getFirst());
+              }
+            });
+  }
+
+  private static void warnOfExpiry(EventLoop loop, Credential credential) {
+    Instant expiry = credential.getCertificate().getNotAfter().toInstant();
+    if (Instant.now().plus(EXPIRY_WARNING_PERIOD).isAfter(expiry)) {
+      LOGGER.warn(
+          "The credential {} expires at {}. Renew it, and restart this process",
+          credential,
+          expiry);
+    }
+    loop.schedule(EXPIRY_CHECK_INTERVAL, () -> warnOfExpiry(loop, credential));
+  }
+
+  private static StoreException createError(String message) {
+    return new StoreException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+}

@@ -1,0 +1,148 @@
+package io.regionstore.security;
+
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.rpc.CallGuard;
+import io.regionstore.rpc.Credential;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One process's view of who may do what. It keeps a copy of the stored policy, which it refreshes
+ * periodically, so that a check is a hash lookup. While the coordinators are unreachable, the last
+ * copy stays in force. The event loop writes the copy, and any thread may read it.
+ */
+public final class AccessControl {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AccessControl.class);
+
+  /** How long a change waits, beyond the refresh interval, for the other processes' reads. */
+  private static final Duration READ_ALLOWANCE = Duration.ofMillis(500);
+
+  private record Snapshot(Policy policy, Map<String, ClientRights> rightsByClientName) {}
+
+  private final Environment environment;
+  private final Credential credential;
+  private final PolicyStore store;
+  private final Duration refreshInterval;
+  private volatile @Nullable Snapshot snapshot;
+  private volatile LongFunction<@Nullable String> tableNameFinder = _ -> null;
+
+  // Confined to the event loop.
+  private boolean isRefreshFailing;
+
+  public AccessControl(
+      Environment environment, Settings settings, Credential credential, CoordinationStore store) {
+    this.environment = environment;
+    this.credential = credential;
+    this.store = new PolicyStore(store);
+    this.refreshInterval = settings.get(SecuritySettings.RIGHTS_REFRESH_INTERVAL);
+  }
+
+  /** Starts to refresh the policy, and serves the calls that manage it. Called on the loop. */
+  public void start(Transport transport) {
+    transport.serve(PolicyMethods.GET_POLICY, _ -> store.readPolicy());
+    transport.serve(PolicyMethods.CHANGE_POLICY, this::changePolicy);
+    refreshPolicy();
+  }
+
+  /** Sets how a process that hosts user tables names a table id. It runs on the event loop. */
+  public void setTableNameFinder(LongFunction<@Nullable String> finder) {
+    tableNameFinder = finder;
+  }
+
+  public Credential getCredential() {
+    return credential;
+  }
+
+  /** Returns the holder of {@code certificate}, which a handshake has verified. */
+  public Caller identifyCaller(X509Certificate certificate) {
+    return credential.isServerCertificate(certificate)
+        ? new Caller.Server()
+        : new Caller.Client(
+            this,
+            CertificateNames.getCommonName(certificate),
+            certificate.getNotAfter().toInstant());
+  }
+
+  /** Returns the guard of a connection whose peer holds {@code certificate}. */
+  public CallGuard createGuard(X509Certificate certificate) {
+    return switch (identifyCaller(certificate)) {
+      case Caller.Server _ -> CallGuard.UNRESTRICTED;
+      case Caller.Client client ->
+          new ClientGuard(client, tableId -> tableNameFinder.apply(tableId));
+    };
+  }
+
+  ClientRights getRights(Caller.Client client) {
+    if (environment.getWallClockMicros() / 1_000 > client.expiry().toEpochMilli()) {
+      throw new StoreException(
+          ErrorCode.UNAUTHENTICATED,
+          "the certificate of client '%s' expired at %s".formatted(client.name(), client.expiry()));
+    }
+    Snapshot current = snapshot;
+    if (current == null) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE, "the server has not yet read the rights from the coordinators");
+    }
+    ClientRights rights = current.rightsByClientName().get(client.name());
+    if (rights == null) {
+      throw new StoreException(
+          ErrorCode.PERMISSION_DENIED,
+          "permission denied: client '%s' has no rights in this cluster".formatted(client.name()));
+    }
+    return rights;
+  }
+
+  private CompletableFuture<Policy> changePolicy(PolicyChange change) {
+    return store
+        .changePolicy(change)
+        .thenCompose(
+            policy ->
+                Futures.sleep(environment.getEventLoop(), refreshInterval.plus(READ_ALLOWANCE))
+                    .thenApply(_ -> policy));
+  }
+
+  /** One read runs at a time, so an older policy never replaces a newer one. */
+  private void refreshPolicy() {
+    Futures.handleOutcome(
+        store.readPolicy(),
+        policy -> {
+          adoptPolicy(policy);
+          isRefreshFailing = false;
+          environment.getEventLoop().schedule(refreshInterval, this::refreshPolicy);
+        },
+        failure -> {
+          if (!isRefreshFailing) {
+            LOGGER.warn("Cannot refresh the rights: {}", Futures.unwrap(failure).getMessage());
+          }
+          isRefreshFailing = true;
+          environment.getEventLoop().schedule(READ_ALLOWANCE, this::refreshPolicy);
+        });
+  }
+
+  private void adoptPolicy(Policy policy) {
+    Snapshot previous = snapshot;
+    if (previous != null && previous.policy().equals(policy)) {
+      return;
+    }
+    var rightsByClientName = new HashMap<String, ClientRights>();
+    policy.getGrantsList().stream()
+        .collect(Collectors.groupingBy(Grant::getClientName))
+        .forEach((name, grants) -> rightsByClientName.put(name, new ClientRights(name, grants)));
+    snapshot = new Snapshot(policy, rightsByClientName);
+    LOGGER.info("Enforcing {} grants", policy.getGrantsCount());
+  }
+}

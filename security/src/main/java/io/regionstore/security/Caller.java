@@ -1,0 +1,28 @@
+package io.regionstore.security;
+
+import java.time.Instant;
+
+/** An authenticated peer. Thread-safe. */
+public sealed interface Caller {
+  /**
+   * Returns the caller's rights at this moment. Throws {@code UNAUTHENTICATED} if its certificate
+   * has expired since the handshake, and {@code UNAVAILABLE} if no policy has been read yet.
+   */
+  ClientRights getRights();
+
+  /** A process of the cluster. It has every right. */
+  record Server() implements Caller {
+    @Override
+    public ClientRights getRights() {
+      return ClientRights.UNRESTRICTED;
+    }
+  }
+
+  /** The holder of a client credential. */
+  record Client(AccessControl accessControl, String name, Instant expiry) implements Caller {
+    @Override
+    public ClientRights getRights() {
+      return accessControl.getRights(this);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.regionstore.security;
+
+import static io.regionstore.security.ClientRights.ALL_TABLES;
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.DropTableRequest;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.SplitRegionRequest;
+import io.regionstore.protocol.TableList;
+import io.regionstore.protocol.TableRequest;
+import io.regionstore.protocol.UpdateRequest;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.rpc.CallGuard;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces a client's rights on the native protocol. A method without a rule here is denied, which
+ * covers the internal protocols and every new method.
+ */
+final class ClientGuard implements CallGuard {
+  private static final long METADATA_TABLE_ID = 0;
+
+  /** Throws unless {@code rights} allow {@code request}. */
+  private interface Rule<Q> {
+    void checkRequest(ClientGuard guard, ClientRights rights, Q request);
+  }
+
+  private static final Map<Integer, Rule<?>> RULES_BY_METHOD_ID =
+      Map.ofEntries(
+          defineRule(DataMethods.GET_CLUSTER_INFO, (_, _, _) -> {}),
+          requireVisible(DataMethods.LOCATE, LocateRequest::getTableName),
+          requireById(DataMethods.GET, GetRequest::getTableId, Right.READ),
+          requireById(DataMethods.SCAN, ScanRequest::getTableId, Right.READ),
+          requireById(DataMethods.WRITE, WriteRequest::tableId, Right.WRITE),
+          // Its result reveals the row's content.
+          requireById(DataMethods.UPDATE, UpdateRequest::getTableId, Right.READ, Right.WRITE),
+          defineRule(AdminMethods.LIST_TABLES, (_, _, _) -> {}), // Filtered by invokeHandler.
+          requireVisible(AdminMethods.DESCRIBE_TABLE, TableRequest::getTableName),
+          requireVisible(AdminMethods.LIST_REGIONS, TableRequest::getTableName),
+          requireAdmin(AdminMethods.CREATE_TABLE, request -> request.getSchema().getName()),
+          requireAdmin(AdminMethods.ALTER_TABLE, AlterTableRequest::getTableName),
+          requireAdmin(AdminMethods.DROP_TABLE, DropTableRequest::getTableName),
+          requireAdmin(AdminMethods.FLUSH_TABLE, TableRequest::getTableName),
+          requireAdmin(AdminMethods.COMPACT_TABLE, TableRequest::getTableName),
+          requireAdmin(AdminMethods.SPLIT_REGION, SplitRegionRequest::getTableName),
+          requireAdmin(AdminMethods.MOVE_REGION, _ -> ALL_TABLES),
+          requireAdmin(AdminMethods.GET_CLUSTER_STATUS, _ -> ALL_TABLES),
+          requireAdmin(AdminMethods.CHECK, _ -> ALL_TABLES),
+          requireAdmin(PolicyMethods.GET_POLICY, _ -> ALL_TABLES),
+          requireAdmin(PolicyMethods.CHANGE_POLICY, _ -> ALL_TABLES));
+
+  private final Caller.Client client;
+  private final LongFunction<@Nullable String> tableNameFinder;
+
+  ClientGuard(Caller.Client client, LongFunction<@Nullable String> tableNameFinder) {
+    this.client = client;
+    this.tableNameFinder = tableNameFinder;
+  }
+
+  static boolean hasRule(int methodId) {
+    return RULES_BY_METHOD_ID.containsKey(methodId);
+  }
+
+  @Override
+  public void checkMethod(int methodId) {
+    if (!hasRule(methodId)) {
+      throw new StoreException(
+          ErrorCode.PERMISSION_DENIED,
+          "permission denied: methodId=%d requires a server credential, and '%s' is a client"
+              .formatted(methodId, client.name()));
+    }
+    // Refuses an expired certificate, or a client with no grant, before any decoding.
+    var _ = client.getRights();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A method id determines the request and response types.
+  public <Q, R> CompletableFuture<R> invokeHandler(
+      RpcMethod<Q, R> method, Q request, Function<Q, CompletableFuture<R>> handler) {
+    ClientRights rights = client.getRights();
+    ((Rule<Q>) requireNonNull(RULES_BY_METHOD_ID.get(method.id())))
+        .checkRequest(this, rights, request);
+    CompletableFuture<R> result = handler.apply(request);
+    return method.id() == AdminMethods.LIST_TABLES.id()
+        ? result.thenApply(tables -> (R) filterTables((TableList) tables, rights))
+        : result;
+  }
+
+  private static TableList filterTables(TableList tables, ClientRights rights) {
+    return TableList.newBuilder()
+        .addAllSchemas(
+            tables.getSchemasList().stream()
+                .filter(schema -> rights.isVisible(schema.getName()))
+                .toList())
+        .build();
+  }
+
+  private void checkRight(ClientRights rights, Right right, long tableId) {
+    if (tableId == METADATA_TABLE_ID) {
+      rights.checkRight(Right.ADMIN, ALL_TABLES);
+    } else if (!rights.hasRight(right, ALL_TABLES)) {
+      String tableName = tableNameFinder.apply(tableId);
+      if (tableName == null || !rights.isVisible(tableName)) {
+        // The client looks the table up again by name, which tells it the exact cause.
+        throw new StoreException(
+            ErrorCode.NOT_FOUND,
+            "this server knows no tableId=%d on which client '%s' has a right"
+                .formatted(tableId, client.name()));
+      }
+      rights.checkRight(right, tableName);
+    }
+  }
+
+  private static <Q> Map.Entry<Integer, Rule<?>> requireById(
+      RpcMethod<Q, ?> method, ToLongFunction<Q> tableIdGetter, Right... requiredRights) {
+    return defineRule(
+        method,
+        (guard, rights, request) -> {
+          for (Right right : requiredRights) {
+            guard.checkRight(rights, right, tableIdGetter.applyAsLong(request));
+          }
+        });
+  }
+
+  private static <Q> Map.Entry<Integer, Rule<?>> requireVisible(
+      RpcMethod<Q, ?> method, Function<Q, String> tableNameGetter) {
+    return defineRule(
+        method, (_, rights, request) -> rights.checkVisible(tableNameGetter.apply(request)));
+  }
+
+  private static <Q> Map.Entry<Integer, Rule<?>> requireAdmin(
+      RpcMethod<Q, ?> method, Function<Q, String> tableNameGetter) {
+    return defineRule(
+        method,
+        (_, rights, request) -> rights.checkRight(Right.ADMIN, tableNameGetter.apply(request)));
+  }
+
+  private static <Q> Map.Entry<Integer, Rule<?>> defineRule(RpcMethod<Q, ?> method, Rule<Q> rule) {
+    return Map.entry(method.id(), rule);
+  }
+}

@@ -1,0 +1,60 @@
+package io.regionstore.security;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The cluster's one {@link Policy} record in the coordination store. Confined to the event loop.
+ */
+final class PolicyStore {
+  private static final String PATH = "/security/policy";
+  private static final int MAX_CONFLICT_COUNT = 20;
+
+  private final CoordinationStore store;
+
+  PolicyStore(CoordinationStore store) {
+    this.store = store;
+  }
+
+  CompletableFuture<Policy> readPolicy() {
+    return store.read(PATH).thenApply(PolicyStore::decodeRecord);
+  }
+
+  /** Applies {@code change} by compare-and-set, and returns the new policy. */
+  CompletableFuture<Policy> changePolicy(PolicyChange change) {
+    return attemptChange(change, 0);
+  }
+
+  private CompletableFuture<Policy> attemptChange(PolicyChange change, int conflictCount) {
+    if (conflictCount == MAX_CONFLICT_COUNT) {
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE,
+          "the change conflicted with %d concurrent changes".formatted(conflictCount));
+    }
+    return store
+        .read(PATH)
+        .thenCompose(
+            record -> {
+              Policy policy = Policies.applyChange(decodeRecord(record), change);
+              CompletableFuture<Boolean> write =
+                  record.isEmpty()
+                      ? store.create(PATH, policy.toByteArray())
+                      : store.compareAndSet(PATH, record.get().version(), policy.toByteArray());
+              return write.thenCompose(
+                  isStored ->
+                      isStored
+                          ? completedFuture(policy)
+                          : attemptChange(change, conflictCount + 1));
+            });
+  }
+
+  private static Policy decodeRecord(Optional<VersionedRecord> record) {
+    return record.map(VersionedRecord::value).map(Policies::decodePolicy).orElse(Policies.INITIAL);
+  }
+}

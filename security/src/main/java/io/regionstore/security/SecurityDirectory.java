@@ -1,0 +1,191 @@
+package io.regionstore.security;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.NetUtil;
+import io.regionstore.rpc.Credential;
+import io.regionstore.rpc.PemFile;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.security.CertificateAuthority.Identity;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/**
+ * A cluster's two certificate authorities, and the credentials that they have issued. Only the
+ * owner has access to any file in it.
+ *
+ * <pre>
+ * server-authority.pem  the private key and certificate that sign server certificates
+ * client-authority.pem  the same for client certificates
+ * servers/HOST/         a server's {@link Credential}
+ * clients/NAME/         a client's {@link Credential}
+ * </pre>
+ *
+ * <p>Because the authorities are separate, a port that trusts only the first, as ZooKeeper's do,
+ * refuses every client in the handshake.
+ */
+public final class SecurityDirectory {
+  public static final String DEFAULT_VALIDITY = "730d";
+
+  private static final String SERVER_AUTHORITY_FILE_NAME = "server-authority.pem";
+  private static final String CLIENT_AUTHORITY_FILE_NAME = "client-authority.pem";
+  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}");
+  private static final FileAttribute<?> OWNER_ONLY_DIRECTORY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
+  private final Path directory;
+
+  public SecurityDirectory(Path directory) {
+    this.directory = directory.toAbsolutePath().normalize();
+  }
+
+  public boolean hasAuthorities() {
+    return Files.exists(directory.resolve(SERVER_AUTHORITY_FILE_NAME));
+  }
+
+  /**
+   * Creates the authorities, the initial administrator's credential, and one server credential per
+   * element of {@code hosts}. Throws {@code ALREADY_EXISTS} instead of replacing an authority.
+   */
+  public void initialize(List<String> hosts, Duration validity) throws IOException {
+    if (hasAuthorities()) {
+      throw new StoreException(
+          ErrorCode.ALREADY_EXISTS,
+          "%s already has certificate authorities. 'regionstore security issue-server' and 'issue-client' add credentials"
+              .formatted(directory));
+    }
+    hosts.forEach(SecurityDirectory::checkHost);
+    String clusterId = UUID.randomUUID().toString();
+    Files.createDirectories(directory, OWNER_ONLY_DIRECTORY);
+    // The server authority comes last, because hasAuthorities tests for it.
+    writeIdentity(
+        directory.resolve(CLIENT_AUTHORITY_FILE_NAME),
+        () -> CertificateAuthority.createRoot("regionstore clients " + clusterId));
+    writeIdentity(
+        directory.resolve(SERVER_AUTHORITY_FILE_NAME),
+        () -> CertificateAuthority.createRoot("regionstore servers " + clusterId));
+    issueClient(Policies.INITIAL_ADMIN_NAME, validity);
+    for (String host : hosts) {
+      issueServer(List.of(host), validity);
+    }
+  }
+
+  public Path getServerDirectory(String host) {
+    return directory.resolve("servers").resolve(host);
+  }
+
+  public Path getClientDirectory(String clientName) {
+    return directory.resolve("clients").resolve(clientName);
+  }
+
+  /**
+   * Issues or renews the credential of a machine with the names {@code hosts}. Returns its
+   * directory.
+   */
+  public Path issueServer(List<String> hosts, Duration validity) throws IOException {
+    hosts.forEach(SecurityDirectory::checkHost);
+    Path target = getServerDirectory(hosts.getFirst());
+    issueCredential(SERVER_AUTHORITY_FILE_NAME, target, "regionstore server", hosts, validity);
+    copyCertificate(CLIENT_AUTHORITY_FILE_NAME, target.resolve(Credential.CLIENT_CA_FILE_NAME));
+    return target;
+  }
+
+  /** Issues or renews the credential of {@code clientName}. Returns its directory. */
+  public Path issueClient(String clientName, Duration validity) throws IOException {
+    Policies.checkClientName(clientName);
+    Path target = getClientDirectory(clientName);
+    issueCredential(CLIENT_AUTHORITY_FILE_NAME, target, clientName, List.of(), validity);
+    return target;
+  }
+
+  private void issueCredential(
+      String authorityFileName,
+      Path target,
+      String commonName,
+      List<String> hosts,
+      Duration validity)
+      throws IOException {
+    if (!hasAuthorities()) {
+      throw new StoreException(
+          ErrorCode.NOT_FOUND,
+          "%s has no certificate authorities. Run 'regionstore security init', or name another --directory"
+              .formatted(directory));
+    }
+    Path authorityFile = directory.resolve(authorityFileName);
+    var authority =
+        new CertificateAuthority(
+            new Identity(
+                PemFile.readCertificates(authorityFile).getFirst(),
+                PemFile.readPrivateKey(authorityFile, "EC")));
+    writeIdentity(
+        target.resolve(Credential.IDENTITY_FILE_NAME),
+        () -> authority.issueIdentity(commonName, hosts, Instant.now().plus(validity)));
+    copyCertificate(SERVER_AUTHORITY_FILE_NAME, target.resolve(Credential.SERVER_CA_FILE_NAME));
+  }
+
+  private interface IdentityFactory {
+    Identity createIdentity() throws IOException, GeneralSecurityException;
+  }
+
+  private static void writeIdentity(Path file, IdentityFactory factory) throws IOException {
+    try {
+      Identity identity = factory.createIdentity();
+      writePemFile(
+          file,
+          new PemObject(PemFile.PRIVATE_KEY_LABEL, identity.privateKey().getEncoded()),
+          new PemObject(PemFile.CERTIFICATE_LABEL, identity.certificate().getEncoded()));
+    } catch (GeneralSecurityException exception) {
+      throw new IOException("cannot create " + file, exception);
+    }
+  }
+
+  private void copyCertificate(String authorityFileName, Path target) throws IOException {
+    X509Certificate certificate =
+        PemFile.readCertificates(directory.resolve(authorityFileName)).getFirst();
+    try {
+      writePemFile(target, new PemObject(PemFile.CERTIFICATE_LABEL, certificate.getEncoded()));
+    } catch (GeneralSecurityException exception) {
+      throw new IOException("cannot create " + target, exception);
+    }
+  }
+
+  /** Replaces {@code file} atomically. A temporary file is created with mode 600. */
+  private static void writePemFile(Path file, PemObject... blocks) throws IOException {
+    var text = new StringWriter();
+    try (var writer = new PemWriter(text)) {
+      for (PemObject block : blocks) {
+        writer.writeObject(block);
+      }
+    }
+    Path parent = Files.createDirectories(requireNonNull(file.getParent()), OWNER_ONLY_DIRECTORY);
+    Path temporaryFile = Files.createTempFile(parent, null, null);
+    Files.writeString(temporaryFile, text.toString(), StandardOpenOption.SYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static void checkHost(String host) {
+    if (!HOST.matcher(host).matches()
+        || (host.contains(":") && !NetUtil.isValidIpV6Address(host))) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "invalid host '%s': expected a host name or an IP address, without a port"
+              .formatted(host));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.regionstore.security;
+
+import io.regionstore.runtime.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings that apply with {@code security.mode=tls}. */
+public final class SecuritySettings {
+  public static final Setting<String> CREDENTIAL =
+      Setting.ofText(
+          "security.credential",
+          "",
+          "The directory of the server credential that `regionstore security` has issued for this"
+              + " host. `security.mode=tls` requires it. A relative path starts at the directory of"
+              + " the configuration file.");
+  public static final Setting<Duration> RIGHTS_REFRESH_INTERVAL =
+      Setting.ofDuration(
+          "security.rights-refresh-interval",
+          "1s",
+          "How often each process reads the clients' rights from the coordinators, and so how long"
+              + " a grant or revocation takes. Each read costs the coordinators one transaction.");
+
+  public static final List<Setting<?>> ALL = List.of(CREDENTIAL, RIGHTS_REFRESH_INTERVAL);
+
+  private SecuritySettings() {}
+}
