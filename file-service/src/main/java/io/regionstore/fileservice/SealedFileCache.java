@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
  * be stale, so a user that finds it wrong calls {@link #reloadFile}.
  */
 final class SealedFileCache {
-  private static final int MAX_CONCURRENT_BUCKETS = 8;
+  /** Concurrent reads share one quorum write, so a listing's duration falls with this number. */
+  private static final int MAX_CONCURRENT_BUCKETS = 64;
+
   private static final int MAX_CONCURRENT_READS_PER_BUCKET = 8;
 
   /** The bound in a client that never lists the catalog. One that does keeps every record. */
