@@ -58,7 +58,9 @@ final class SplitResolver {
   }
 
   private boolean isStale(SplitInTransition split) {
+    // Without its parent, the split has been decided, and the owner's deletion may have been lost.
     return store.getState().findServer(split.getOwnerId()) == null
+        || store.getState().findRegion(split.getParentId()) == null
         || getAge(split).compareTo(MAX_SPLIT_DURATION) > 0;
   }
 

@@ -229,6 +229,26 @@ class RecoveryTest {
   }
 
   @Test
+  void deletesJournalRecordOfCommittedSplitWithoutWaitingForItsAge() {
+    long liveServerId =
+        cluster.listMetadataRows().stream()
+            .filter(row -> row.hasServer())
+            .findAny()
+            .orElseThrow()
+            .getServer()
+            .getServerId();
+    SplitInTransition split =
+        SplitInTransition.newBuilder()
+            .setParentId(Long.MAX_VALUE)
+            .setLowerDaughterId(5)
+            .setOwnerId(liveServerId)
+            .build();
+    cluster.await(new SplitJournal(cluster.client.coordinationStore()).add(split));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.check().getSplitsInTransition()).isZero();
+  }
+
+  @Test
   void spreadsRegionsAfterWholeClusterRestart() {
     cluster.listProcessNames().forEach(name -> cluster.getProcess(name).kill());
     for (String name : cluster.listProcessNames()) {
