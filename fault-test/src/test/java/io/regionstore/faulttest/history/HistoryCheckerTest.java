@@ -149,6 +149,16 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void rejectsFileWithoutReplicaOnlyIfItNeverReturns() {
+    Event unreachable =
+        new Event.ClusterCheck(
+            createInterval(2, 3), List.of("LIVE_FILES: 7 has no intact replica"));
+    Event healthy = new Event.ClusterCheck(createInterval(4, 5), List.of());
+    assertThat(findInvariants(FIRST_PUT, unreachable, healthy)).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, unreachable)).containsExactly("LIVE_FILES");
+  }
+
+  @Test
   void measuresSplitsAndRejectsSlowOnes() {
     var events = new ArrayList<Event>();
     var bounds = new ArrayList<>(List.of(""));
