@@ -44,16 +44,14 @@ final class Compactor {
 
   /** Runs {@code plan}. No other compaction of {@code region} is running. */
   CompletableFuture<Void> startCompaction(Region region, CompactionPlan plan) {
-    Set<Long> inputFileIds =
-        plan.inputs().stream().map(FileReference::getFileId).collect(Collectors.toSet());
-    var compaction = new Compaction(new Job(), inputFileIds);
-    region.setLastCompaction(compaction.job);
+    var job = new Job();
+    region.setLastCompaction(job);
     runningCount++;
     host.environment().reachFailpoint(Failpoint.COMPACTION_STARTED);
-    return compaction.job.endWith(
+    return job.endWith(
         Futures.invoke(() -> writeFiles(region, plan))
-            .thenCompose(output -> commitFiles(region, output, compaction))
-            .whenComplete((_, failure) -> runningCount--));
+            .thenCompose(output -> commitFiles(new CompactionResult(job, region, plan, output)))
+            .whenComplete((_, _) -> runningCount--));
   }
 
   private CompletableFuture<JobOutput> writeFiles(Region region, CompactionPlan plan) {
@@ -61,15 +59,15 @@ final class Compactor {
         .compact(plan, host.getSchema(region.getTableId()), host.cluster().getClusterTimeMicros());
   }
 
-  private CompletableFuture<Void> commitFiles(
-      Region region, JobOutput output, Compaction compaction) {
+  private CompletableFuture<Void> commitFiles(CompactionResult result) {
     host.environment().reachFailpoint(Failpoint.COMPACTION_WRITTEN);
     return jobCommitter
-        .commitOutput(region, output, compaction)
+        .commitResults(List.of(result))
         .thenRun(() -> host.environment().reachFailpoint(Failpoint.COMPACTION_COMMITTED));
   }
 
-  private record Compaction(Job job, Set<Long> inputFileIds) implements JobCommitter.JobResult {
+  private record CompactionResult(Job job, Region origin, CompactionPlan plan, JobOutput output)
+      implements JobCommitter.JobResult {
     @Override
     public boolean isHeir(Region region) {
       return region.getLastCompaction().equals(job);
@@ -77,6 +75,8 @@ final class Compactor {
 
     @Override
     public RegionRecord createRecord(RegionRecord record, JobOutput outputInRange) {
+      Set<Long> inputFileIds =
+          plan.inputs().stream().map(FileReference::getFileId).collect(Collectors.toSet());
       return RecordTransitions.compact(record, inputFileIds, outputInRange);
     }
 

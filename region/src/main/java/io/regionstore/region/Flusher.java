@@ -1,16 +1,23 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.storage.FlushInput;
 import io.regionstore.storage.JobOutput;
 import io.regionstore.storage.Memtable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
-/** Writes a region's memtables to a file, and advances its redo point in the same commit. */
+/** Writes regions' memtables to files, and advances their redo points in the same commit. */
 final class Flusher {
+  /** Bounds the size of a commit. */
+  private static final int MAX_REGIONS_PER_JOB = 512;
+
   private final HostContext host;
   private final JobCommitter jobCommitter;
   private int runningCount;
@@ -24,67 +31,101 @@ final class Flusher {
     return runningCount;
   }
 
-  /** Completes when all that {@code region} holds now is in files of it or of its descendants. */
-  CompletableFuture<Void> flushRegion(Region region) {
-    if (region.getState() == Region.State.CLOSED) {
-      List<Region> descendants =
-          host.regions().listOverlapping(region.getTableId(), region.getRange());
-      return Futures.awaitAll(descendants.stream().map(this::flushRegion).toList());
+  /** Completes when all that this host holds now of a key range is in files. */
+  CompletableFuture<Void> flushRange(long tableId, KeyRange range) {
+    List<Region> regions = host.regions().listOverlapping(tableId, range);
+    for (Region region : regions) {
+      if (region.getLastFlush().isRunning()) {
+        return region.getLastFlush().awaitEnd().thenCompose(_ -> flushRange(tableId, range));
+      }
+      if (!region.isOwned()) {
+        return Futures.fail(ErrorCode.UNAVAILABLE, region + " was lost");
+      }
     }
-    if (region.getLastFlush().isRunning()) {
-      return region.getLastFlush().awaitEnd().thenCompose(_ -> flushRegion(region));
+    if (regions.stream().anyMatch(Region::hasActiveRows)) {
+      freezeTable(tableId);
     }
-    if (!region.isOwned()) {
-      return Futures.fail(ErrorCode.UNAVAILABLE, region + " was lost");
-    }
-    return region.hasUnflushedRows() ? startFlush(region) : Futures.completedVoid();
+    return flushFrozenMemtables(regions);
   }
 
-  private CompletableFuture<Void> startFlush(Region region) {
-    region.freezeMemtable(host.log().getLastLsn());
-    List<Region.FrozenMemtable> frozen = region.getFrozenMemtables();
-    List<Memtable> memtables = frozen.stream().map(Region.FrozenMemtable::memtable).toList();
-    var flush =
-        new Flush(
-            new Job(),
-            frozen.size(),
-            frozen.getLast().lastLsn(),
-            host.timestamps().getLastTimestampMicros());
-    region.setLastFlush(flush.job);
-    memtables.forEach(Memtable::retain);
+  /** Gives all regions of a table a new active memtable. */
+  void freezeTable(long tableId) {
+    Memtable successor = host.engine().createMemtable();
+    for (Region region : host.regions().listOverlapping(tableId, KeyRange.ALL)) {
+      region.replaceActiveMemtable(successor, host.log().getLastLsn());
+    }
+    successor.release();
+  }
+
+  /** Flushes regions of one table, given in key order. None of them has a flush running. */
+  CompletableFuture<Void> flushFrozenMemtables(List<Region> regions) {
+    return Futures.awaitAll(
+        regions.stream()
+            .filter(region -> !region.getFrozenMemtables().isEmpty())
+            .gather(Gatherers.windowFixed(MAX_REGIONS_PER_JOB))
+            .map(this::startJob)
+            .toList());
+  }
+
+  private CompletableFuture<Void> startJob(List<Region> regions) {
+    var job = new Job();
+    List<Snapshot> snapshots =
+        regions.stream().map(region -> new Snapshot(region, region.getFrozenMemtables())).toList();
+    List<FlushInput> inputs = snapshots.stream().map(Snapshot::createInput).toList();
+    regions.forEach(region -> region.setLastFlush(job));
+    inputs.forEach(input -> input.memtables().forEach(Memtable::retain));
     runningCount++;
     host.environment().reachFailpoint(Failpoint.FLUSH_STARTED);
-    return flush.job.endWith(
+    return job.endWith(
         host.log()
-            .awaitDurable(flush.flushedLsn)
-            .thenCompose(_ -> writeFiles(region, memtables))
-            .thenCompose(output -> commitFiles(region, output, flush))
+            .awaitDurable(host.log().getLastLsn())
+            .thenCompose(
+                _ ->
+                    host.engine()
+                        .flush(
+                            inputs,
+                            host.getSchema(regions.getFirst().getTableId()),
+                            host.cluster().getClusterTimeMicros()))
+            .thenCompose(outputs -> commitFiles(job, snapshots, outputs))
             .whenComplete(
-                (_, failure) -> {
-                  memtables.forEach(Memtable::release);
+                (_, _) -> {
+                  inputs.forEach(input -> input.memtables().forEach(Memtable::release));
                   runningCount--;
                 }));
   }
 
-  private CompletableFuture<JobOutput> writeFiles(Region region, List<Memtable> memtables) {
-    return host.engine()
-        .flush(
-            memtables,
-            region.getRange(),
-            host.getSchema(region.getTableId()),
-            host.cluster().getClusterTimeMicros());
-  }
-
-  private CompletableFuture<Void> commitFiles(Region region, JobOutput output, Flush flush) {
+  private CompletableFuture<Void> commitFiles(
+      Job job, List<Snapshot> snapshots, List<JobOutput> outputs) {
     host.environment().reachFailpoint(Failpoint.FLUSH_WRITTEN);
+    long maxTimestampMicros = host.timestamps().getLastTimestampMicros();
     return jobCommitter
-        .commitOutput(region, output, flush)
+        .commitResults(
+            IntStream.range(0, snapshots.size())
+                .mapToObj(
+                    index ->
+                        new FlushResult(
+                            job, snapshots.get(index), outputs.get(index), maxTimestampMicros))
+                .toList())
         .thenRun(() -> host.environment().reachFailpoint(Failpoint.FLUSH_COMMITTED));
   }
 
-  /** A flush of the oldest {@code memtableCount} memtables of a region and of its descendants. */
-  private record Flush(Job job, int memtableCount, long flushedLsn, long maxTimestampMicros)
+  /**
+   * The memtables that a job flushes. They stay the oldest of the region and of its descendants.
+   */
+  private record Snapshot(Region region, List<Region.FrozenMemtable> memtables) {
+    FlushInput createInput() {
+      return new FlushInput(
+          region.getRange(), memtables.stream().map(Region.FrozenMemtable::memtable).toList());
+    }
+  }
+
+  private record FlushResult(Job job, Snapshot snapshot, JobOutput output, long maxTimestampMicros)
       implements JobCommitter.JobResult {
+    @Override
+    public Region origin() {
+      return snapshot.region;
+    }
+
     @Override
     public boolean isHeir(Region region) {
       return region.getLastFlush().equals(job);
@@ -92,12 +133,13 @@ final class Flusher {
 
     @Override
     public RegionRecord createRecord(RegionRecord record, JobOutput outputInRange) {
-      return RecordTransitions.flush(record, outputInRange, flushedLsn, maxTimestampMicros);
+      return RecordTransitions.flush(
+          record, outputInRange, snapshot.memtables.getLast().lastLsn(), maxTimestampMicros);
     }
 
     @Override
     public void installRecord(Region region, RegionRecord committedRecord) {
-      region.completeFlush(committedRecord, memtableCount);
+      region.completeFlush(committedRecord, snapshot.memtables.size());
     }
   }
 }

@@ -10,21 +10,29 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * Commits the output of a flush or a compaction. If the region has split meanwhile, its descendants
+ * Commits the output of a flush or a compaction. If a region has split meanwhile, its descendants
  * get references to the output, all in one commit, so that splits never starve either job.
  */
 final class JobCommitter {
-  /** How a job's output changes a region. */
+  /** What a job has produced for one region. */
   interface JobResult {
-    /** Returns whether {@code region} is the job's region, or inherited the job from it. */
+    /** Returns the region for which the job was started. */
+    Region origin();
+
+    JobOutput output();
+
+    /** Returns whether {@code region}, which overlaps the origin, is it or inherited its job. */
     boolean isHeir(Region region);
 
     RegionRecord createRecord(RegionRecord record, JobOutput outputInRange);
 
     void installRecord(Region region, RegionRecord committedRecord);
   }
+
+  private record Heir(Region region, JobResult result) {}
 
   private final HostContext host;
   private final CommitQueue commitQueue;
@@ -34,58 +42,64 @@ final class JobCommitter {
     this.commitQueue = commitQueue;
   }
 
-  CompletableFuture<Void> commitOutput(Region origin, JobOutput output, JobResult result) {
+  CompletableFuture<Void> commitResults(List<? extends JobResult> results) {
     Set<Long> uncommittedFileIds = new LinkedHashSet<>();
-    output.files().forEach(file -> uncommittedFileIds.add(file.getFileId()));
+    results.forEach(
+        result ->
+            result.output().files().forEach(file -> uncommittedFileIds.add(file.getFileId())));
     return commitQueue
-        .runExclusively(() -> commitToHeirs(origin, output, result))
+        .runExclusively(() -> commitToHeirs(results))
         .thenAccept(
             records ->
                 records.stream()
                     .flatMap(record -> record.getFilesList().stream())
                     .forEach(file -> uncommittedFileIds.remove(file.getFileId())))
-        .whenComplete((_, failure) -> commitQueue.abandonFiles(List.copyOf(uncommittedFileIds)));
+        .whenComplete((_, _) -> commitQueue.abandonFiles(List.copyOf(uncommittedFileIds)));
   }
 
-  private CompletableFuture<List<RegionRecord>> commitToHeirs(
-      Region origin, JobOutput output, JobResult result) {
-    List<Region> heirs =
-        host.regions().listOverlapping(origin.getTableId(), origin.getRange()).stream()
-            .filter(region -> region.isOwned() && result.isHeir(region))
-            .toList();
+  private CompletableFuture<List<RegionRecord>> commitToHeirs(List<? extends JobResult> results) {
+    List<Heir> heirs = results.stream().flatMap(this::findHeirs).toList();
     if (heirs.isEmpty()) {
       return completedFuture(List.of());
     }
-    List<CompletableFuture<RegionRecord>> replacements =
-        heirs.stream()
-            .map(
-                heir ->
-                    narrowOutput(output, origin, heir)
-                        .thenApply(part -> result.createRecord(heir.getRecord(), part)))
-            .toList();
-    return Futures.collectAll(replacements)
-        .thenCompose(records -> commitQueue.commit(heirs, records))
+    return Futures.collectAll(heirs.stream().map(this::createReplacement).toList())
+        .thenCompose(
+            records -> commitQueue.commit(heirs.stream().map(Heir::region).toList(), records))
         .thenCompose(
             outcome ->
                 switch (outcome) {
                   case CommitQueue.Committed(var records) -> {
                     for (int index = 0; index < heirs.size(); index++) {
-                      result.installRecord(heirs.get(index), records.get(index));
+                      heirs
+                          .get(index)
+                          .result
+                          .installRecord(heirs.get(index).region, records.get(index));
                     }
                     yield completedFuture(records);
                   }
-                  case CommitQueue.Superseded _ -> commitToHeirs(origin, output, result);
+                  case CommitQueue.Superseded _ -> commitToHeirs(results);
                   case CommitQueue.Lost _ ->
-                      Futures.fail(ErrorCode.UNAVAILABLE, origin + " was lost");
+                      Futures.fail(ErrorCode.UNAVAILABLE, "the job's regions were lost");
                 });
   }
 
-  private CompletableFuture<JobOutput> narrowOutput(JobOutput output, Region origin, Region heir) {
-    if (heir.equals(origin)) {
-      return completedFuture(output);
-    }
+  private Stream<Heir> findHeirs(JobResult result) {
+    return host
+        .regions()
+        .listOverlapping(result.origin().getTableId(), result.origin().getRange())
+        .stream()
+        .filter(region -> region.isOwned() && result.isHeir(region))
+        .map(region -> new Heir(region, result));
+  }
+
+  private CompletableFuture<RegionRecord> createReplacement(Heir heir) {
+    JobOutput output = heir.result.output();
     return host.engine()
-        .narrowReferences(output.files(), heir.getRange())
-        .thenApply(files -> new JobOutput(files, output.discardedOperationTimeNanos()));
+        .narrowReferences(output.files(), heir.region.getRange())
+        .thenApply(
+            files ->
+                heir.result.createRecord(
+                    heir.region.getRecord(),
+                    new JobOutput(files, output.discardedOperationTimeNanos())));
   }
 }

@@ -91,8 +91,7 @@ final class LogReplayer {
     void finish(boolean isComplete) {
       if (isComplete && region.isOwned()) {
         long ownFromLsn = record.getRedoPointsList().getLast().getFromLsn();
-        region.addFrozenMemtables(
-            List.of(new Region.FrozenMemtable(memtable, Region.NO_LSN, ownFromLsn)));
+        region.addFrozenMemtable(memtable, Region.NO_LSN, ownFromLsn);
       } else {
         memtable.release();
       }

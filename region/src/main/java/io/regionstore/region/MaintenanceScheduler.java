@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Decides when a host flushes, compacts, splits and truncates its log. */
+/** Runs a host's periodic checks, and decides when it compacts and splits. */
 final class MaintenanceScheduler {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
@@ -20,30 +20,22 @@ final class MaintenanceScheduler {
 
   private static final Duration DELAY_AFTER_FAILED_SPLIT = Duration.ofSeconds(1);
   private static final int MAX_CONCURRENT_SPLITS = 4;
-  private static final int MAX_FROZEN_MEMTABLES = 4;
 
   private final HostContext host;
-  private final Flusher flusher;
+  private final FlushScheduler flushScheduler;
   private final Compactor compactor;
   private final Splitter splitter;
-  private final long flushSizeBytes;
-  private final long memtableFlushThresholdBytes;
-  private final long logMaxSizeBytes;
-  private final int maxConcurrentFlushes;
   private final int maxConcurrentCompactions;
   private final Set<Long> regionIdsWithFailedSplit = new HashSet<>();
   private long checkCount;
 
-  MaintenanceScheduler(HostContext host, Flusher flusher, Compactor compactor, Splitter splitter) {
+  MaintenanceScheduler(
+      HostContext host, FlushScheduler flushScheduler, Compactor compactor, Splitter splitter) {
     this.host = host;
-    this.flusher = flusher;
+    this.flushScheduler = flushScheduler;
     this.compactor = compactor;
     this.splitter = splitter;
     Settings settings = host.settings();
-    flushSizeBytes = settings.get(RegionSettings.FLUSH_SIZE);
-    memtableFlushThresholdBytes = settings.get(RegionSettings.MEMTABLE_MEMORY) / 3 * 2;
-    logMaxSizeBytes = settings.get(RegionSettings.LOG_MAX_SIZE);
-    maxConcurrentFlushes = settings.get(RegionSettings.MAX_CONCURRENT_FLUSHES);
     maxConcurrentCompactions =
         settings.get(RegionSettings.AUTOMATIC_COMPACTION)
             ? settings.get(RegionSettings.MAX_CONCURRENT_COMPACTIONS)
@@ -56,49 +48,12 @@ final class MaintenanceScheduler {
       return;
     }
     host.environment().getEventLoop().schedule(CHECK_INTERVAL, this::runChecks);
-    truncateLog();
-    startFlushes();
+    flushScheduler.truncateLog();
+    flushScheduler.startFlushes();
     if (++checkCount % CHECKS_PER_SIZE_CHECK == 0) {
       startSplits();
       startCompactions();
     }
-  }
-
-  /** Every region pins the log by itself, also while it is offline or lost. */
-  private void truncateLog() {
-    long lastUnneededLsn = host.log().getLastLsn();
-    for (Region region : host.regions().listAll()) {
-      lastUnneededLsn = Math.min(lastUnneededLsn, region.getOldestUnflushedLsn() - 1);
-    }
-    host.log().truncateThrough(lastUnneededLsn);
-  }
-
-  private void startFlushes() {
-    if (flusher.getRunningCount() >= maxConcurrentFlushes) {
-      return;
-    }
-    long truncationLsn = host.log().findTruncationLsn(logMaxSizeBytes);
-    boolean isMemoryScarce = host.engine().getMemtableBytes() > memtableFlushThresholdBytes;
-    List<Region> regions =
-        listServingRegions()
-            .filter(region -> !region.getLastFlush().isRunning() && region.hasUnflushedRows())
-            .filter(region -> isMemoryScarce || isFlushDue(region, truncationLsn))
-            .sorted(
-                isMemoryScarce
-                    ? Comparator.comparingLong(Region::getMemtableBytes).reversed()
-                    : Comparator.comparingLong(Region::getOldestUnflushedLsn))
-            .limit(maxConcurrentFlushes - flusher.getRunningCount())
-            .toList();
-    for (Region region : regions) {
-      continueAfter(flusher.flushRegion(region), "The flush of " + region, this::startFlushes);
-    }
-  }
-
-  private boolean isFlushDue(Region region, long truncationLsn) {
-    return region.getOldestUnflushedLsn() <= truncationLsn
-        || region.getMemtableBytes() >= flushSizeBytes
-        || region.getRecord().getRedoPointsCount() > 1
-        || region.getFrozenMemtables().size() >= MAX_FROZEN_MEMTABLES;
   }
 
   private void startCompactions() {

@@ -10,11 +10,13 @@ import io.regionstore.storage.RegionStore;
 import io.regionstore.storage.StorageEngine;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One hosted region: its committed record, and the memtables that hold what its files lack.
  *
- * <p>A split replaces this object with two others, which inherit its frozen memtables and its
+ * <p>All regions of a table on one host share their memtables, and each sees only its own key range
+ * of them. A split replaces this object with two others, which inherit its memtables and its
  * running jobs.
  */
 final class Region {
@@ -39,8 +41,9 @@ final class Region {
    *
    * @param firstLsn its oldest entry in this host's log, or {@link #NO_LSN}
    * @param lastLsn the region has no entry through this LSN in any later memtable
+   * @param rowBytes the size of the region's keys and mutations in it
    */
-  record FrozenMemtable(Memtable memtable, long firstLsn, long lastLsn) {}
+  record FrozenMemtable(Memtable memtable, long firstLsn, long lastLsn, long rowBytes) {}
 
   static final long NO_LSN = Long.MAX_VALUE;
 
@@ -52,26 +55,34 @@ final class Region {
   private RegionState reportedState = RegionState.OPENING;
   private Memtable activeMemtable;
   private long activeFirstLsn = NO_LSN;
-  private RegionStore store;
+  private long activeRowBytes;
+
+  /** Created on demand after each change of the record or the memtables. */
+  private @Nullable RegionStore store;
+
   private long operationCount;
   private Job lastFlush = Job.createEnded();
   private Job lastCompaction = Job.createEnded();
   private Job lastTransition = Job.createEnded();
 
-  /** Creates an offline region. */
-  Region(StorageEngine engine, RegionRecord record) {
+  /** Creates an offline region. {@code activeMemtable} has no rows of an earlier tenure here. */
+  Region(StorageEngine engine, RegionRecord record, Memtable activeMemtable) {
     this.engine = engine;
     this.range = KeyRange.of(record);
     this.record = record;
-    this.activeMemtable = engine.createMemtable();
-    this.store = openStore();
+    this.activeMemtable = activeMemtable;
+    activeMemtable.retain();
   }
 
-  /** Returns an online daughter. This region's active memtable has been frozen. */
+  /** Returns an online daughter. It pins the log as this region does. */
   Region createDaughter(RegionRecord daughterRecord) {
-    var daughter = new Region(engine, daughterRecord);
-    frozenMemtables.forEach(frozen -> frozen.memtable().retain());
-    daughter.addFrozenMemtables(frozenMemtables);
+    var daughter = new Region(engine, daughterRecord, activeMemtable);
+    for (FrozenMemtable frozen : frozenMemtables) {
+      frozen.memtable().retain();
+      daughter.addFrozenMemtable(frozen.memtable(), frozen.firstLsn(), frozen.lastLsn());
+    }
+    daughter.activeFirstLsn = activeFirstLsn;
+    daughter.activeRowBytes = engine.estimateRowBytes(activeMemtable, daughter.range);
     daughter.lastFlush = lastFlush;
     daughter.lastCompaction = lastCompaction;
     daughter.goOnline();
@@ -97,10 +108,13 @@ final class Region {
   /** Installs a committed record. */
   void setRecord(RegionRecord committedRecord) {
     record = committedRecord;
-    store = openStore();
+    store = null;
   }
 
   RegionStore getStore() {
+    if (store == null) {
+      store = engine.openStore(range, getMemtables(), record.getFilesList());
+    }
     return store;
   }
 
@@ -156,7 +170,8 @@ final class Region {
   }
 
   /** Takes note that the active memtable holds an entry of {@code lsn}. */
-  void recordWrite(long lsn) {
+  void recordWrite(long lsn, int rowBytes) {
+    activeRowBytes += rowBytes;
     activeFirstLsn = Math.min(activeFirstLsn, lsn);
     operationCount++;
   }
@@ -165,20 +180,30 @@ final class Region {
     operationCount++;
   }
 
-  /** Starts a new active memtable, unless the present one is empty. */
-  void freezeMemtable(long lastLsn) {
-    if (activeFirstLsn != NO_LSN) {
-      var frozen = new FrozenMemtable(activeMemtable, activeFirstLsn, lastLsn);
-      activeMemtable = engine.createMemtable();
-      activeFirstLsn = NO_LSN;
-      addFrozenMemtables(List.of(frozen));
-    }
+  Memtable getActiveMemtable() {
+    return activeMemtable;
   }
 
-  /** Takes over the caller's hold on each of {@code added}. */
-  void addFrozenMemtables(List<FrozenMemtable> added) {
-    frozenMemtables.addAll(added);
-    store = openStore();
+  /** Freezes the active memtable if it has rows of this region, and lets go of it otherwise. */
+  void replaceActiveMemtable(Memtable successor, long lastLsn) {
+    if (hasActiveRows()) {
+      frozenMemtables.add(
+          new FrozenMemtable(activeMemtable, activeFirstLsn, lastLsn, activeRowBytes));
+    } else {
+      activeMemtable.release();
+    }
+    successor.retain();
+    activeMemtable = successor;
+    activeFirstLsn = NO_LSN;
+    activeRowBytes = 0;
+    store = null;
+  }
+
+  /** Takes over the caller's hold on {@code memtable}. See {@link FrozenMemtable}. */
+  void addFrozenMemtable(Memtable memtable, long firstLsn, long lastLsn) {
+    frozenMemtables.add(
+        new FrozenMemtable(memtable, firstLsn, lastLsn, engine.estimateRowBytes(memtable, range)));
+    store = null;
   }
 
   /** Installs the record whose files hold the oldest {@code memtableCount} memtables. */
@@ -202,8 +227,12 @@ final class Region {
     return memtables;
   }
 
+  boolean hasActiveRows() {
+    return activeFirstLsn != NO_LSN;
+  }
+
   boolean hasUnflushedRows() {
-    return !frozenMemtables.isEmpty() || activeFirstLsn != NO_LSN;
+    return !frozenMemtables.isEmpty() || hasActiveRows();
   }
 
   /** Returns the oldest entry of this host's log that the region needs, or {@link #NO_LSN}. */
@@ -215,21 +244,22 @@ final class Region {
     return oldestLsn;
   }
 
-  /** Returns the memory of the memtables, including the parts that belong to a sibling. */
-  long getMemtableBytes() {
-    long sizeBytes = activeMemtable.getSizeBytes();
+  /** Returns the size of the keys and mutations in the memtables. */
+  long getUnflushedBytes() {
+    long rowBytes = activeRowBytes;
     for (FrozenMemtable frozen : frozenMemtables) {
-      sizeBytes += frozen.memtable().getSizeBytes();
+      rowBytes += frozen.rowBytes();
     }
-    return sizeBytes;
+    return rowBytes;
   }
 
   /** Returns the stored size of the rows within the region's bounds. */
   long estimateSizeBytes() {
-    return record.getFilesList().stream().mapToLong(FileReference::getSizeEstimateBytes).sum()
-        + getMemtables().stream()
-            .mapToLong(memtable -> engine.estimateStoredBytes(memtable, range))
-            .sum();
+    long sizeBytes = Math.round(getUnflushedBytes() * engine.getStoredBytesRatio(getTableId()));
+    for (FileReference file : record.getFilesList()) {
+      sizeBytes += file.getSizeEstimateBytes();
+    }
+    return sizeBytes;
   }
 
   Job getLastFlush() {
@@ -255,10 +285,6 @@ final class Region {
         .setSizeBytes(estimateSizeBytes())
         .setOperationCount(operationCount)
         .build();
-  }
-
-  private RegionStore openStore() {
-    return engine.openStore(range, getMemtables(), record.getFilesList());
   }
 
   @Override

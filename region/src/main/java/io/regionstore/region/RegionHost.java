@@ -21,7 +21,6 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.LsmStorageEngine;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -81,7 +80,8 @@ public final class RegionHost {
     opener = new RegionOpener(host, commitQueue, new LogReplayer(host, logService));
     releaser = new RegionReleaser(host, flusher, commitQueue);
 
-    new MaintenanceScheduler(host, flusher, compactor, splitter).runChecks();
+    new MaintenanceScheduler(host, new FlushScheduler(host, flusher), compactor, splitter)
+        .runChecks();
   }
 
   /** Applies the accepted rows in order. Those that need no file read form one log entry. */
@@ -132,23 +132,19 @@ public final class RegionHost {
                 : splitter.splitAtKey(region, key));
   }
 
-  /** Flushes this host's regions of a table, one by one, and compacts them if so asked. */
+  /** Flushes this host's regions of a table, and then compacts them one by one if so asked. */
   public CompletableFuture<Void> maintainTable(long tableId, boolean isCompaction) {
-    var executor = new SerialExecutor(host.environment().getEventLoop());
-    var jobs = new ArrayList<CompletableFuture<Void>>();
-    for (Region region : host.regions().getRanges(tableId).getValues()) {
-      jobs.add(
-          executor.submit(
-              () ->
-                  region
-                      .getLastTransition()
-                      .awaitEnd()
-                      .thenCompose(_ -> flusher.flushRegion(region))));
-      if (isCompaction) {
-        jobs.add(executor.submit(() -> compactor.compactAllFiles(region)));
-      }
+    List<Region> regions = host.regions().listOverlapping(tableId, KeyRange.ALL);
+    CompletableFuture<Void> work =
+        Futures.awaitAll(
+                regions.stream().map(region -> region.getLastTransition().awaitEnd()).toList())
+            .thenCompose(_ -> flusher.flushRange(tableId, KeyRange.ALL));
+    for (Region region : isCompaction ? regions : List.<Region>of()) {
+      work =
+          work.thenComposeAsync(
+              _ -> compactor.compactAllFiles(region), host.environment().getEventLoop());
     }
-    return Futures.awaitAll(jobs);
+    return work;
   }
 
   /** Closes the regions of the tables that the {@link ClusterView} no longer knows. */

@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.storage.Memtable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,6 +53,12 @@ final class RegionIndex {
   /** Returns a copy of the list of all regions. */
   List<Region> listAll() {
     return new ArrayList<>(regionsById.values());
+  }
+
+  /** Returns the memtable that all regions of a table write to, if the table has one here. */
+  @Nullable Memtable findActiveMemtable(long tableId) {
+    NavigableMap<ByteString, Region> tableRegions = regionsByTableId.get(tableId);
+    return tableRegions == null ? null : tableRegions.firstEntry().getValue().getActiveMemtable();
   }
 
   Set<Long> listTableIds() {

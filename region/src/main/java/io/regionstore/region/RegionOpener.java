@@ -7,6 +7,7 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.storage.Memtable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +43,7 @@ final class RegionOpener {
       if (!hosted.isEmpty()) {
         hosted.forEach(region -> completions.add(region.getLastTransition().awaitEnd()));
       } else if (record.getOwnerId() == host.getServerId()) {
-        var region = new Region(host.engine(), record);
+        Region region = createRegion(record);
         region.beginTransition(RegionState.OPENING, job);
         host.regions().add(region);
         claims.add(claimRegion(region));
@@ -55,6 +56,17 @@ final class RegionOpener {
                     claimed ->
                         recoverRegions(claimed.stream().flatMap(Optional::stream).toList()))));
     return Futures.awaitAll(completions);
+  }
+
+  private Region createRegion(RegionRecord record) {
+    Memtable sharedMemtable = host.regions().findActiveMemtable(record.getTableId());
+    if (sharedMemtable != null) {
+      return new Region(host.engine(), record, sharedMemtable);
+    }
+    Memtable firstMemtable = host.engine().createMemtable();
+    var region = new Region(host.engine(), record, firstMemtable);
+    firstMemtable.release();
+    return region;
   }
 
   private CompletableFuture<Optional<Region>> claimRegion(Region region) {

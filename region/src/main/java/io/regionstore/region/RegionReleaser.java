@@ -27,7 +27,7 @@ final class RegionReleaser {
     region.beginTransition(RegionState.MOVING, job);
     return job.endWith(
         flusher
-            .flushRegion(region)
+            .flushRange(region.getTableId(), region.getRange())
             .thenRun(() -> reach(Failpoint.MOVE_FLUSHED_ONLINE))
             .thenCompose(_ -> commitQueue.probe())
             .thenCompose(_ -> flushOffline(region))
@@ -40,7 +40,9 @@ final class RegionReleaser {
   private CompletableFuture<Void> flushOffline(Region region) {
     region.goOffline();
     reach(Failpoint.MOVE_OFFLINE);
-    return flusher.flushRegion(region).thenRun(() -> reach(Failpoint.MOVE_FLUSHED_OFFLINE));
+    return flusher
+        .flushRange(region.getTableId(), region.getRange())
+        .thenRun(() -> reach(Failpoint.MOVE_FLUSHED_OFFLINE));
   }
 
   private CompletableFuture<Void> commitNewOwner(Region region, long targetServerId) {

@@ -9,15 +9,17 @@ public final class RegionSettings {
       Setting.ofSize(
           "region.memtable-memory",
           "512MiB",
-          "The heap for all memtables of a server. The largest are flushed above two thirds of it,"
-              + " and writes are refused above it.");
+          "The heap for all memtables of a server. The largest is flushed above half of it, and writes are refused above it.");
   public static final Setting<Long> FLUSH_SIZE =
-      Setting.ofSize("region.flush-size", "64MiB", "A region's memtable is flushed at this size.");
+      Setting.ofSize(
+          "region.flush-size",
+          "256MiB",
+          "The size at which a server flushes the memtable that its regions of one table share.");
   public static final Setting<Long> LOG_MAX_SIZE =
       Setting.ofSize(
           "region.log-max-size",
           "256MiB",
-          "The log size above which a server flushes the regions with the oldest entries. It bounds"
+          "The log size above which a server flushes the tables with the oldest entries. It bounds"
               + " the replay after a crash. Writes are refused at four times this size.");
   public static final Setting<Integer> MAX_FILE_COUNT =
       Setting.ofCount(

@@ -45,7 +45,7 @@ final class RowApplier {
               && region.getStore().applyOnce(resolvedEntry, lsn, schema, context);
     } finally {
       if (isApplied) {
-        region.recordWrite(lsn);
+        region.recordWrite(lsn, entry.getKeyLength() + entry.getMutationsLength());
       } else {
         logEntry.truncate(entryOffset);
       }

@@ -143,7 +143,7 @@ final class Splitter {
   /** Step 7. */
   private CompletableFuture<Void> openDaughters(Region parent, List<RegionRecord> records) {
     reach(Failpoint.SPLIT_COMMITTED);
-    parent.freezeMemtable(host.log().getLastLsn());
+
     List<Region> daughters = records.stream().map(parent::createDaughter).toList();
     host.regions().remove(parent);
     daughters.forEach(host.regions()::add);

@@ -10,6 +10,7 @@ import io.regionstore.protocol.WriteResponse;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.Memtable;
 import io.regionstore.storage.ReadContext;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves batches of unconditional row mutations. */
 final class WriteHandler {
+  private static final int PREFETCH_ROW_COUNT = 32;
   private static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_MUTATION_BYTES;
 
   private final HostContext host;
@@ -26,6 +28,7 @@ final class WriteHandler {
   private final WriteAdmission admission;
   private final RowApplier applier;
   private final RowEntryCursor entry = new RowEntryCursor();
+  private final RowEntryCursor lookahead = new RowEntryCursor();
 
   WriteHandler(
       HostContext host, RequestRouter router, WriteAdmission admission, RowApplier applier) {
@@ -75,7 +78,13 @@ final class WriteHandler {
     var refusals = new Refusals();
     var loadsByKey = new HashMap<ByteBuffer, CompletableFuture<Void>>();
     entry.reset(request.entries(), 0, request.length());
+    lookahead.reset(request.entries(), 0, request.length());
+    Memtable memtable =
+        hostRefusal == null ? host.regions().findActiveMemtable(request.tableId()) : null;
     for (int index = 0; entry.advance(); index++) {
+      if (index % PREFETCH_ROW_COUNT == 0 && memtable != null) {
+        memtable.prefetchKeys(lookahead, PREFETCH_ROW_COUNT);
+      }
       if (appliedRows.get(index) || (!loadsByKey.isEmpty() && loadsByKey.containsKey(wrapKey()))) {
         continue;
       }

@@ -5,6 +5,7 @@ import static io.regionstore.storage.Arena.NULL_ADDRESS;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -107,6 +108,17 @@ final class ArenaMemtable implements Memtable {
 
   SourceCursor openReceipts() {
     return new Cursor(receipts, KeyBounds.ALL, /* isReverse= */ false, null);
+  }
+
+  @Override
+  public void prefetchKeys(RowEntryCursor entries, int maxCount) {
+    var keys = new ArrayList<Slice>(maxCount);
+    while (keys.size() < maxCount && entries.advance()) {
+      var key = new Slice();
+      key.set(entries.getArray(), entries.getKeyOffset(), entries.getKeyLength());
+      keys.add(key);
+    }
+    rows.prefetchPaths(keys);
   }
 
   @Override

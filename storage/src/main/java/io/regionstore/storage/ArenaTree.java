@@ -4,6 +4,9 @@ import static io.regionstore.storage.Arena.NULL_ADDRESS;
 import static io.regionstore.storage.TreeNodes.CAPACITY;
 import static io.regionstore.storage.TreeNodes.LEFT_LINK_INDEX;
 
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * A B+-tree in an {@link Arena} that maps keys to addresses. Keys are never removed.
  *
@@ -89,6 +92,27 @@ final class ArenaTree {
     if (nodes.getSlotCount(leaf) == CAPACITY) {
       splitLeaf(
           leaf, isLastLeaf && index >= APPEND_SPLIT_INDEX ? APPEND_SPLIT_INDEX : CAPACITY / 2);
+    }
+  }
+
+  /**
+   * Touches the nodes on the paths to {@code keys}, one level at a time for all of them. The two
+   * lowest levels of a large tree are cold, and this overlaps their cache misses.
+   */
+  void prefetchPaths(List<Slice> keys) {
+    if (innerLevelCount < 2) {
+      return;
+    }
+    long[] currentNodes = new long[keys.size()];
+    Arrays.fill(currentNodes, root);
+    for (int level = innerLevelCount; level > 0; level--) {
+      for (int index = 0; index < currentNodes.length; index++) {
+        long node = currentNodes[index];
+        currentNodes[index] = nodes.getValue(node, findChildIndex(node, keys.get(index)));
+      }
+      if (level <= 2) {
+        nodes.touchNodes(currentNodes);
+      }
     }
   }
 

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * indexes and filters enter directly, gives a used block a second pass. A hit only sets a flag.
  */
 final class BlockCache {
-  /** The offset under which a file's summary is cached. */
-  static final long SUMMARY_OFFSET = -1;
-
   private static final int ENTRY_OVERHEAD_BYTES = 160;
   private static final double PROBATION_SHARE = 0.25;
 
@@ -86,5 +83,12 @@ final class BlockCache {
       this.block = block;
       this.sizeBytes = block.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
     }
+  }
+
+  /**
+   * Returns the offset under which the summary of the store file at {@code startOffset} is cached.
+   */
+  static long getSummaryOffset(long startOffset) {
+    return ~startOffset;
   }
 }

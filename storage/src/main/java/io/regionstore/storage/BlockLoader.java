@@ -34,7 +34,7 @@ final class BlockLoader {
   }
 
   @Nullable FileSummary findSummary(FileReference file, RequestContext context) {
-    var id = new BlockId(file.getFileId(), BlockCache.SUMMARY_OFFSET);
+    var id = new BlockId(file.getFileId(), BlockCache.getSummaryOffset(file.getStartOffset()));
     Cacheable summary = findInMemory(id, /* countsAsUse= */ true, context);
     if (summary == null && !joinLoad(id, context)) {
       startLoad(List.of(id), /* isMetadata= */ true, () -> readSummary(file), context);
@@ -152,9 +152,10 @@ final class BlockLoader {
   }
 
   private CompletableFuture<List<Cacheable>> readSummary(FileReference file) {
-    long tailOffset = Math.max(0, file.getFileSizeBytes() - TAIL_BYTES);
+    long endOffset = file.getStartOffset() + file.getFileSizeBytes();
+    long tailOffset = Math.max(file.getStartOffset(), endOffset - TAIL_BYTES);
     return fileAccess
-        .read(file.getFileId(), tailOffset, (int) (file.getFileSizeBytes() - tailOffset))
+        .read(file.getFileId(), tailOffset, (int) (endOffset - tailOffset))
         .thenCompose(
             tail -> {
               BlockHandle handle = FileSummary.decodeFooter(tail, file);

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class ChunkPool {
   static final int CHUNK_BYTES = 64 << 10;
 
-  private static final int MAX_FREE_CHUNK_COUNT = 1024;
-
   private final AtomicLong usedBytes = new AtomicLong();
 
   /** Guarded by this object's monitor. */
@@ -21,19 +19,30 @@ final class ChunkPool {
   /** Returns a chunk of {@code length} bytes with arbitrary content. */
   byte[] acquireChunk(int length) {
     usedBytes.addAndGet(length);
-    byte[] chunk = length == CHUNK_BYTES ? pollFreeChunk() : null;
-    return chunk != null ? chunk : new byte[length];
+    if (length == CHUNK_BYTES) {
+      byte[] chunk = pollFreeChunk();
+      return chunk != null ? chunk : new byte[length];
+    }
+    // Free chunks make way for other sizes, so that the pool never outgrows the peak of its use.
+    dropFreeChunks(length / CHUNK_BYTES + 1);
+    return new byte[length];
   }
 
   synchronized void releaseChunk(byte[] chunk) {
     usedBytes.addAndGet(-chunk.length);
-    if (chunk.length == CHUNK_BYTES && freeChunks.size() < MAX_FREE_CHUNK_COUNT) {
+    if (chunk.length == CHUNK_BYTES) {
       freeChunks.push(chunk);
     }
   }
 
   long getUsedBytes() {
     return usedBytes.get();
+  }
+
+  private synchronized void dropFreeChunks(int maxCount) {
+    for (int count = Math.min(maxCount, freeChunks.size()); count > 0; count--) {
+      freeChunks.removeLast();
+    }
   }
 
   private synchronized byte @Nullable [] pollFreeChunk() {

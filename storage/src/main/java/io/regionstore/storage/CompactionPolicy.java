@@ -21,7 +21,11 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
   private static final double DROP_PRIORITY = 100;
   private static final double RUN_LIMIT_PRIORITY = 10;
   private static final double RECLAIM_PRIORITY = 0.01;
+  private static final double UNPACK_PRIORITY = 0.1;
   private static final int MAX_MERGE_WIDTH = 32;
+
+  /** Long enough for a busy region to merge its packed files in the ordinary way. */
+  private static final long MAX_PACKED_AGE_MICROS = 60_000_000;
 
   /** Smaller runs count as this large, since their rewrite costs the same. */
   private static final long MIN_RUN_BYTES = 32 << 10;
@@ -40,6 +44,7 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
                 ? planForcedMerge(files, runs, RUN_LIMIT_PRIORITY + readCost)
                 : Optional.<CompactionPlan>empty(),
             planReferenceRewrite(files, readCost),
+            planUnpack(files),
             planReclaim(files))
         .flatMap(Optional::stream)
         .max(Comparator.comparingDouble(CompactionPlan::priority));
@@ -151,6 +156,28 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
         && files.get(startIndex).getIsPartial()
         && files.get(endIndex - 1).getIsPartial()
         && sumSizes(files.subList(startIndex, endIndex)) <= maxFileBytes;
+  }
+
+  /**
+   * Rewrites old packed files, and the adjacent ones. A physical file is deleted only when no
+   * region uses it, so a quiet region would otherwise keep the dead bytes of all its neighbours.
+   */
+  private Optional<CompactionPlan> planUnpack(List<FileReference> files) {
+    for (int startIndex = 0; startIndex < files.size(); startIndex++) {
+      FileReference file = files.get(startIndex);
+      if (file.hasPackedAtMicros()
+          && Math.abs(retention.nowMicros() - file.getPackedAtMicros()) > MAX_PACKED_AGE_MICROS) {
+        long packedCount =
+            files.stream()
+                .skip(startIndex)
+                .limit(MAX_MERGE_WIDTH)
+                .takeWhile(FileReference::hasPackedAtMicros)
+                .count();
+        return Optional.of(
+            createPlan(files, startIndex, startIndex + (int) packedCount, UNPACK_PRIORITY));
+      }
+    }
+    return Optional.empty();
   }
 
   /**

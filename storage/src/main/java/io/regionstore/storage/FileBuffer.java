@@ -36,8 +36,8 @@ final class FileBuffer {
     return writeBlock(BlockCodec.FILTER_KIND, filter.bits(), filter.bits().length);
   }
 
-  void writeSummaryAndFooter(FileSummary summary) {
-    metadataBlocks.put(BlockCache.SUMMARY_OFFSET, summary);
+  void writeSummaryAndFooter(long startOffset, FileSummary summary) {
+    metadataBlocks.put(BlockCache.getSummaryOffset(startOffset), summary);
     byte[] content = summary.encode();
     byte[] footer =
         FileSummary.encodeFooter(writeBlock(BlockCodec.SUMMARY_KIND, content, content.length));

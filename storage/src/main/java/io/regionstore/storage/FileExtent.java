@@ -30,9 +30,9 @@ record FileExtent(
       BlockLoader loader, FileReference file, RequestContext context) {
     FileSummary summary = loader.findSummary(file, context);
     context.throwIfBlocked();
-    long rowBytes = requireNonNull(summary).receiptsOffset();
+    long rowsEnd = requireNonNull(summary).receiptsOffset();
     if (!file.getIsPartial()) {
-      return new FileExtent(file, summary, 0, rowBytes, file.getFileSizeBytes());
+      return new FileExtent(file, summary, file.getStartOffset(), rowsEnd, file.getFileSizeBytes());
     }
     FileCursor lower = seekRow(loader, file, file.getLowerBound(), context);
     FileCursor upper =
@@ -41,16 +41,17 @@ record FileExtent(
             : seekRow(loader, file, file.getUpperBound(), context);
     context.throwIfBlocked();
     if (lower == null) {
-      return new FileExtent(file, summary, rowBytes, rowBytes, 0);
+      return new FileExtent(file, summary, rowsEnd, rowsEnd, 0);
     }
     long containedBytes =
-        (upper == null ? rowBytes : upper.estimateFileOffset()) - lower.estimateFileOffset();
+        (upper == null ? rowsEnd : upper.estimateFileOffset()) - lower.estimateFileOffset();
     return new FileExtent(
         file,
         summary,
         lower.getBlockHandle().offset(),
-        upper == null ? rowBytes : upper.getBlockHandle().getEndOffset(),
-        Math.round((double) containedBytes / rowBytes * file.getFileSizeBytes()));
+        upper == null ? rowsEnd : upper.getBlockHandle().getEndOffset(),
+        Math.round(
+            (double) containedBytes / (rowsEnd - file.getStartOffset()) * file.getFileSizeBytes()));
   }
 
   SourceCursor streamRows(FileAccess fileAccess) {

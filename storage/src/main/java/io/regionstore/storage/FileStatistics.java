@@ -57,9 +57,9 @@ final class FileStatistics {
   }
 
   /** Returns a reference with the narrowest bounds that hold every row and receipt. */
-  FileReference buildReference(long fileId, long fileSizeBytes) {
+  FileReference buildReference(long startOffset, long fileSizeBytes) {
     reference
-        .setFileId(fileId)
+        .setStartOffset(startOffset)
         .setFileSizeBytes(fileSizeBytes)
         .setSizeEstimateBytes(fileSizeBytes)
         .setLowerBound(rowKeys.min.toByteString())

@@ -83,8 +83,8 @@ record FileSummary(
           file.getFileId(),
           "its format version is %d, expected %d".formatted(version, FORMAT_VERSION));
     }
-    long offset = file.getFileSizeBytes() - FOOTER_BYTES - length;
-    if (length < BlockCodec.HEADER_BYTES || offset < 0) {
+    long offset = file.getStartOffset() + file.getFileSizeBytes() - FOOTER_BYTES - length;
+    if (length < BlockCodec.HEADER_BYTES || offset < file.getStartOffset()) {
       throw BlockCodec.createCorruptionException(
           file.getFileId(), "the summary length is " + length);
     }

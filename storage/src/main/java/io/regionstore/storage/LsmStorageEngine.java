@@ -73,35 +73,30 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   @Override
-  public CompletableFuture<JobOutput> flush(
-      List<Memtable> memtables, KeyRange range, TableSchema schema, long nowMicros) {
-    SourceSet sources = SourceSet.of(loader, range, memtables, List.of());
-    KeyBounds bounds = sources.bounds();
+  public CompletableFuture<List<JobOutput>> flush(
+      List<FlushInput> inputs, TableSchema schema, long nowMicros) {
     long rowBytes =
-        sources.memtables().stream()
-            .mapToLong(memtable -> memtable.getRows().estimateWeight(bounds))
+        inputs.stream()
+            .flatMapToLong(
+                input ->
+                    input.memtables().stream()
+                        .mapToLong(memtable -> estimateRowBytes(memtable, input.range())))
             .sum();
-    var input =
-        new MergeJob.Input(
-            sources.memtables().stream()
-                .map(memtable -> memtable.openRows(bounds, /* isReverse= */ false, null))
-                .toList(),
-            () -> sources.memtables().stream().map(ArenaMemtable::openReceipts).toList(),
-            bounds,
-            CellFilter.forRewrite(schema, nowMicros),
-            /* keepsDeletes= */ true,
-            getMinOperationTimeNanos(nowMicros));
-    return new MergeJob(jobResources, input, 0)
+    return new FlushJob(
+            jobResources, inputs, schema, nowMicros, getMinOperationTimeNanos(nowMicros))
         .runJob()
         .thenApply(
-            output -> {
+            outputs -> {
               if (rowBytes >= MIN_RATIO_SAMPLE_BYTES) {
                 long fileBytes =
-                    output.files().stream().mapToLong(FileReference::getFileSizeBytes).sum();
+                    outputs.stream()
+                        .flatMap(output -> output.files().stream())
+                        .mapToLong(FileReference::getFileSizeBytes)
+                        .sum();
                 storedBytesRatios.put(
                     schema.getTableId(), Math.min(1, (double) fileBytes / rowBytes));
               }
-              return output;
+              return outputs;
             });
   }
 
@@ -162,11 +157,13 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   @Override
-  public long estimateStoredBytes(Memtable memtable, KeyRange range) {
-    var arenaMemtable = (ArenaMemtable) memtable;
-    return Math.round(
-        getStoredBytesRatio(arenaMemtable)
-            * arenaMemtable.getRows().estimateWeight(KeyBounds.of(range)));
+  public long estimateRowBytes(Memtable memtable, KeyRange range) {
+    return ((ArenaMemtable) memtable).getRows().estimateWeight(KeyBounds.of(range));
+  }
+
+  @Override
+  public double getStoredBytesRatio(long tableId) {
+    return storedBytesRatios.getOrDefault(tableId, 1.0);
   }
 
   @Override
@@ -174,7 +171,10 @@ public final class LsmStorageEngine implements StorageEngine {
       KeyRange range, List<Memtable> memtables, List<FileReference> files) {
     SourceSet sources = SourceSet.of(loader, range, memtables, files);
     double ratio =
-        sources.memtables().stream().mapToDouble(this::getStoredBytesRatio).min().orElse(1);
+        sources.memtables().stream()
+            .mapToDouble(memtable -> getStoredBytesRatio(memtable.getTableId()))
+            .min()
+            .orElse(1);
     return new SplitKeyFinder(sources, ratio).findSplitKey();
   }
 
@@ -193,10 +193,6 @@ public final class LsmStorageEngine implements StorageEngine {
         .thenApply(
             extent ->
                 narrowed.toBuilder().setSizeEstimateBytes(extent.sizeEstimateBytes()).build());
-  }
-
-  private double getStoredBytesRatio(ArenaMemtable memtable) {
-    return storedBytesRatios.getOrDefault(memtable.getTableId(), 1.0);
   }
 
   private CompactionPolicy createPolicy(TableSchema schema, long nowMicros) {

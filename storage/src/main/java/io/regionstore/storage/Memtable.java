@@ -11,6 +11,12 @@ public interface Memtable {
   /** Applies the current entry of {@code entry}, which is durable and is no duplicate. */
   void addRecoveredEntry(RowEntryCursor entry, TableSchema schema);
 
+  /**
+   * Advances {@code entries} by up to {@code maxCount}, and loads the memory that their insertion
+   * needs into the processor's cache, with the cache misses overlapping. It changes nothing.
+   */
+  void prefetchKeys(RowEntryCursor entries, int maxCount);
+
   boolean isEmpty();
 
   /** Returns the memory that this memtable occupies. */

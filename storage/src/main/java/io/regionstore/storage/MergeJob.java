@@ -1,18 +1,15 @@
 package io.regionstore.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
-import io.regionstore.storage.FileAccess.FileOutput;
 import io.regionstore.storage.SourceCursor.Step;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One flush or compaction: merges sources into store files.
@@ -31,7 +28,17 @@ final class MergeJob {
       FileAccess fileAccess,
       BlockCache cache,
       int blockBytes,
-      long maxFileBytes) {}
+      long maxFileBytes) {
+    PhysicalFile createPhysicalFile() {
+      return new PhysicalFile(fileAccess, cache);
+    }
+
+    /** Runs {@code step} on a background thread, and completes on the event loop. */
+    <T> CompletableFuture<T> runInBackground(Supplier<T> step) {
+      return CompletableFuture.supplyAsync(step, environment.getBackgroundExecutor())
+          .whenCompleteAsync((_, _) -> {}, environment.getEventLoop());
+    }
+  }
 
   /**
    * What one job merges. Cursors are listed newest first.
@@ -56,7 +63,7 @@ final class MergeJob {
   private final Slice value = new Slice();
   private final ValueSink valueCapture =
       (result, _) -> value.set(result.getArray(), result.getOffset(), result.getLength());
-  private final List<FileOutput> createdFiles = new ArrayList<>();
+  private final List<PhysicalFile> createdFiles = new ArrayList<>();
   private final List<FileReference> finishedFiles = new ArrayList<>();
   private long discardedOperationTimeNanos;
 
@@ -68,64 +75,88 @@ final class MergeJob {
     this.discardedOperationTimeNanos = discardedOperationTimeNanos;
   }
 
+  /** Writes physical files of its own, each cut at the maximum file size. */
   CompletableFuture<JobOutput> runJob() {
-    return Futures.invoke(() -> new OutputFile(input.bounds()).writeFiles())
+    return Futures.invoke(() -> writeFiles(input.bounds()))
         .thenApply(_ -> new JobOutput(List.copyOf(finishedFiles), discardedOperationTimeNanos))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                createdFiles.forEach(FileOutput::abandon);
+                createdFiles.forEach(PhysicalFile::abandon);
               }
             });
   }
 
-  private CompletableFuture<Boolean> runInBackground(Supplier<Boolean> step) {
-    Environment environment = resources.environment();
-    return CompletableFuture.supplyAsync(step, environment.getBackgroundExecutor())
-        .whenCompleteAsync((_, _) -> {}, environment.getEventLoop());
+  /** Adds at most one store file to {@code file}. The caller finishes it and sets the file id. */
+  CompletableFuture<JobOutput> writeInto(PhysicalFile file) {
+    return new OutputFile(file, input.bounds(), Long.MAX_VALUE)
+        .writeStoreFile()
+        .thenApply(
+            reference -> new JobOutput(reference.stream().toList(), discardedOperationTimeNanos));
   }
 
-  /** One file of the output. It is created only if it gets a row or a receipt. */
+  private CompletableFuture<Void> writeFiles(KeyBounds bounds) {
+    PhysicalFile file = resources.createPhysicalFile();
+    createdFiles.add(file);
+    var output = new OutputFile(file, bounds, resources.maxFileBytes());
+    return output
+        .writeStoreFile()
+        .thenCompose(
+            reference ->
+                reference.isEmpty()
+                    ? Futures.completedVoid()
+                    : file.finish()
+                        .thenAccept(
+                            fileId ->
+                                finishedFiles.add(
+                                    reference.get().toBuilder().setFileId(fileId).build())))
+        .thenCompose(
+            _ ->
+                output.isFull
+                    ? writeFiles(new KeyBounds(output.bounds.end(), input.bounds().end()))
+                    : Futures.completedVoid());
+  }
+
+  /** One store file of the output. Nothing is written unless it gets a row or a receipt. */
   private final class OutputFile {
-    private final StoreFileWriter writer =
-        new StoreFileWriter(
-            resources.blockBytes(), input.filter().retention().schema().getSeriesPrefixLength());
+    private final PhysicalFile file;
+    private final StoreFileWriter writer;
+    private final long maxSizeBytes;
     private KeyBounds bounds;
     private boolean isFull;
-    private @Nullable FileOutput output;
 
-    OutputFile(KeyBounds bounds) {
+    OutputFile(PhysicalFile file, KeyBounds bounds, long maxSizeBytes) {
+      this.file = file;
+      this.writer =
+          new StoreFileWriter(
+              file.getBuffer(),
+              resources.blockBytes(),
+              input.filter().retention().schema().getSeriesPrefixLength());
       this.bounds = bounds;
+      this.maxSizeBytes = maxSizeBytes;
     }
 
-    /** Writes this file and the ones after it. */
-    CompletableFuture<Void> writeFiles() {
+    CompletableFuture<Optional<FileReference>> writeStoreFile() {
       return runSteps(rows, this::copyRows)
           .thenCompose(
               _ -> {
                 var receipts = new MergingCursor(input.receipts().get(), /* isReverse= */ false);
                 return runSteps(receipts, () -> copyReceipts(receipts));
               })
-          .thenCompose(
-              _ -> writer.getStatistics().isEmpty() ? Futures.completedVoid() : finishFile())
-          .thenCompose(
-              _ ->
-                  isFull
-                      ? new OutputFile(new KeyBounds(bounds.end(), input.bounds().end()))
-                          .writeFiles()
-                      : Futures.completedVoid());
+          .thenCompose(_ -> file.appendPendingBytes(MIN_APPEND_BYTES))
+          .thenApply(_ -> writer.buildReference());
     }
 
     /** Repeats {@code step} until it returns true. */
     private CompletableFuture<Void> runSteps(SourceCursor source, Supplier<Boolean> step) {
       return source
           .refillInput()
-          .thenCompose(_ -> runInBackground(step))
+          .thenCompose(_ -> resources.runInBackground(step))
           .thenCompose(
               isDone ->
                   isDone
                       ? Futures.completedVoid()
-                      : appendPendingBytes(MIN_APPEND_BYTES)
+                      : file.appendPendingBytes(MIN_APPEND_BYTES)
                           .thenCompose(_ -> runSteps(source, step)));
     }
 
@@ -161,7 +192,7 @@ final class MergeJob {
       }
       value.set(deltaBuffer.getArray(), 0, deltaBuffer.getLength());
       writer.addRow(rows.key, value);
-      if (writer.getBuffer().getFileSizeBytes() >= resources.maxFileBytes()) {
+      if (file.getBuffer().getFileSizeBytes() >= maxSizeBytes) {
         isFull = true;
         bounds = new KeyBounds(bounds.start(), rows.key.createSuccessor());
       }
@@ -192,44 +223,6 @@ final class MergeJob {
       } else {
         writer.addReceipt(receiptKey, value);
       }
-    }
-
-    private CompletableFuture<Void> appendPendingBytes(int minLength) {
-      if (writer.getBuffer().getPendingLength() < minLength) {
-        return Futures.completedVoid();
-      }
-      if (output != null) {
-        return writer.getBuffer().drainTo(output);
-      }
-      return resources
-          .fileAccess()
-          .createFile()
-          .thenCompose(
-              createdFile -> {
-                output = createdFile;
-                createdFiles.add(createdFile);
-                return writer.getBuffer().drainTo(createdFile);
-              });
-    }
-
-    private CompletableFuture<Void> finishFile() {
-      return appendPendingBytes(0)
-          .thenCompose(_ -> requireNonNull(output).finish())
-          .thenRun(() -> publishFile(requireNonNull(output).getFileId()));
-    }
-
-    private void publishFile(long fileId) {
-      finishedFiles.add(
-          writer.getStatistics().buildReference(fileId, writer.getBuffer().getFileSizeBytes()));
-      writer
-          .getBuffer()
-          .getMetadataBlocks()
-          .forEach(
-              (offset, block) ->
-                  resources
-                      .cache()
-                      .addBlock(
-                          new BlockCache.BlockId(fileId, offset), block, /* isMetadata= */ true));
     }
   }
 }

@@ -26,9 +26,9 @@ public interface StorageEngine {
    */
   RegionStore openStore(KeyRange range, List<Memtable> memtables, List<FileReference> files);
 
-  /** Writes the rows in {@code range} of memtables that no longer change, given oldest first. */
-  CompletableFuture<JobOutput> flush(
-      List<Memtable> memtables, KeyRange range, TableSchema schema, long nowMicros);
+  /** Returns the output of each of {@code inputs}, which are disjoint and in key order. */
+  CompletableFuture<List<JobOutput>> flush(
+      List<FlushInput> inputs, TableSchema schema, long nowMicros);
 
   /** Returns the most useful compaction of {@code files}, if any is due. It does no I/O. */
   Optional<CompactionPlan> planCompaction(
@@ -44,8 +44,11 @@ public interface StorageEngine {
   CompletableFuture<List<FileReference>> narrowReferences(
       List<FileReference> files, KeyRange range);
 
-  /** Returns the size that the rows of {@code memtable} in {@code range} will have in a file. */
-  long estimateStoredBytes(Memtable memtable, KeyRange range);
+  /** Returns the size of the keys and mutations of {@code memtable} in {@code range}. */
+  long estimateRowBytes(Memtable memtable, KeyRange range);
+
+  /** Returns the size in a file of one byte of a table's keys and mutations. */
+  double getStoredBytesRatio(long tableId);
 
   /**
    * Returns a row key near the size median that is above the lowest row in {@code range}, or

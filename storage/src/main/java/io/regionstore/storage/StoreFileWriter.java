@@ -2,7 +2,9 @@ package io.regionstore.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.regionstore.protocol.FileReference;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreFileWriter {
   private final int seriesPrefixLength;
-  private final FileBuffer buffer = new FileBuffer();
+  private final FileBuffer buffer;
+  private final long startOffset;
   private final BloomFilter.Builder keyFilter = new BloomFilter.Builder();
   private final BloomFilter.Builder seriesFilter = new BloomFilter.Builder();
   private final FileStatistics statistics;
@@ -29,7 +32,10 @@ final class StoreFileWriter {
   private @Nullable SortedBlock rowIndex;
   private long receiptsOffset;
 
-  StoreFileWriter(int blockBytes, int seriesPrefixLength) {
+  /** Writes at the end of {@code buffer}. Stored offsets count from the physical file's start. */
+  StoreFileWriter(FileBuffer buffer, int blockBytes, int seriesPrefixLength) {
+    this.buffer = buffer;
+    this.startOffset = buffer.getFileSizeBytes();
     this.seriesPrefixLength = seriesPrefixLength;
     statistics = new FileStatistics(seriesPrefixLength);
     rows =
@@ -61,8 +67,12 @@ final class StoreFileWriter {
   }
 
   void finishFile() {
+    if (statistics.isEmpty()) {
+      return;
+    }
     SortedBlock receiptIndex = receipts.finishSection();
     buffer.writeSummaryAndFooter(
+        startOffset,
         new FileSummary(
             receiptsOffset,
             buffer.getFileSizeBytes(),
@@ -72,11 +82,11 @@ final class StoreFileWriter {
             receiptIndex));
   }
 
-  FileBuffer getBuffer() {
-    return buffer;
-  }
-
-  FileStatistics getStatistics() {
-    return statistics;
+  /** Returns the finished file's reference, without its file id, or nothing if it is empty. */
+  Optional<FileReference> buildReference() {
+    return statistics.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            statistics.buildReference(startOffset, buffer.getFileSizeBytes() - startOffset));
   }
 }

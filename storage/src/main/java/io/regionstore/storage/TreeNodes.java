@@ -26,19 +26,43 @@ final class TreeNodes {
   private static final int VALUE_OFFSET = 24;
   private static final int SLOT_BYTES = 32;
 
+  private static final int NODE_BYTES = HEADER_BYTES + CAPACITY * SLOT_BYTES;
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final Arena arena;
+
+  /** Keeps the compiler from removing the loads of {@link #touchNodes}. */
+  @SuppressWarnings("UnusedVariable")
+  private int touchedSum;
 
   TreeNodes(Arena arena) {
     this.arena = arena;
   }
 
   long createNode(long leftLink) {
-    long node = arena.allocate(HEADER_BYTES + CAPACITY * SLOT_BYTES);
+    long node = arena.allocate(NODE_BYTES);
     int offset = Arena.getOffset(node);
     Arrays.fill(arena.getChunk(node), offset, offset + NEXT_LEAF_OFFSET, (byte) 0);
     setNextLeaf(node, Arena.NULL_ADDRESS);
     setValue(node, LEFT_LINK_INDEX, leftLink);
     return node;
+  }
+
+  /** Loads every cache line of {@code nodes}. No load depends on a cold one. */
+  void touchNodes(long[] nodes) {
+    int sum = 0;
+    // The bounds checks below read the header of each chunk, which may be cold too.
+    for (long node : nodes) {
+      sum += arena.getChunk(node).length;
+    }
+    for (long node : nodes) {
+      byte[] chunk = arena.getChunk(node);
+      int nodeOffset = Arena.getOffset(node);
+      for (int offset = 0; offset < NODE_BYTES; offset += CACHE_LINE_BYTES) {
+        sum += chunk[nodeOffset + offset];
+      }
+    }
+    touchedSum += sum;
   }
 
   int getSlotCount(long node) {

@@ -99,6 +99,8 @@ final class EngineModelTest {
       checkRetry(workload.drawElement(operations));
     } else if (choice < 183) {
       region.freezeMemtable();
+    } else if (choice < 186) {
+      TestRegion.flushTogether(regions);
     } else if (choice < 191) {
       region.flushMemtables(random.nextInt(region.memtables.size()) + 1);
     } else if (choice < 193 && !region.files.isEmpty()) {

@@ -128,9 +128,9 @@ final class ReferenceTest {
     indexes.forEach(index -> writeRows(List.of(index), index < 1000 ? 880 : 80));
 
     assertThat(parent.findSplitKey().orElseThrow()).isBetween(formatKey(550), formatKey(800));
-    long totalBytes = fixture.engine.estimateStoredBytes(parent.memtables.getFirst(), KeyRange.ALL);
+    long totalBytes = fixture.engine.estimateRowBytes(parent.memtables.getFirst(), KeyRange.ALL);
     assertThat(
-            fixture.engine.estimateStoredBytes(
+            fixture.engine.estimateRowBytes(
                 parent.memtables.getFirst(), createRange(formatKey(1000), "")))
         .isBetween(totalBytes / 5, totalBytes / 3);
   }

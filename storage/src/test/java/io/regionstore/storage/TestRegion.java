@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -123,9 +124,38 @@ final class TestRegion {
     replaceFiles(
         files.size(),
         files.size(),
-        fixture.engine.flush(flushed, range, fixture.schema, fixture.nowMicros));
+        fixture
+            .engine
+            .flush(List.of(new FlushInput(range, flushed)), fixture.schema, fixture.nowMicros)
+            .thenApply(List::getFirst));
     flushed.forEach(Memtable::release);
     flushed.clear();
+  }
+
+  /** Flushes all memtables of {@code regions}, which are in key order, into one physical file. */
+  static void flushTogether(List<TestRegion> regions) {
+    EngineFixture fixture = regions.getFirst().fixture;
+    List<FlushInput> inputs =
+        regions.stream()
+            .map(region -> new FlushInput(region.range, List.copyOf(region.memtables)))
+            .toList();
+    regions.forEach(TestRegion::freezeMemtable);
+    List<JobOutput> outputs =
+        fixture.await(fixture.engine.flush(inputs, fixture.schema, fixture.nowMicros));
+    assertThat(
+            outputs.stream()
+                .flatMap(output -> output.files().stream())
+                .map(FileReference::getFileId)
+                .distinct()
+                .count())
+        .isLessThanOrEqualTo(regions.size() > 1 ? 1 : Long.MAX_VALUE);
+    for (int index = 0; index < regions.size(); index++) {
+      TestRegion region = regions.get(index);
+      region.replaceFiles(
+          region.files.size(), region.files.size(), completedFuture(outputs.get(index)));
+      inputs.get(index).memtables().forEach(Memtable::release);
+      region.memtables.removeAll(inputs.get(index).memtables());
+    }
   }
 
   void compactFiles(int startIndex, int endIndex) {

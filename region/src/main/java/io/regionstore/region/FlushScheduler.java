@@ -1,0 +1,88 @@
+package io.regionstore.region;
+
+import io.regionstore.runtime.Futures;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Decides when a host flushes, and truncates its log behind the flushes. */
+final class FlushScheduler {
+  /** Each move leaves frozen memtables in the other regions, and every read consults them. */
+  private static final int MAX_FROZEN_MEMTABLES = 6;
+
+  private final HostContext host;
+  private final Flusher flusher;
+  private final long flushSizeBytes;
+  private final long memoryThresholdBytes;
+  private final long logMaxSizeBytes;
+  private final int maxConcurrentFlushes;
+
+  FlushScheduler(HostContext host, Flusher flusher) {
+    this.host = host;
+    this.flusher = flusher;
+    long memoryBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
+    flushSizeBytes = host.settings().get(RegionSettings.FLUSH_SIZE);
+    // The other half takes the writes that arrive during the flush.
+    memoryThresholdBytes = memoryBytes / 2;
+    logMaxSizeBytes = host.settings().get(RegionSettings.LOG_MAX_SIZE);
+    maxConcurrentFlushes = host.settings().get(RegionSettings.MAX_CONCURRENT_FLUSHES);
+  }
+
+  /** Every region pins the log by itself, also while it is offline or lost. */
+  void truncateLog() {
+    long lastUnneededLsn = host.log().getLastLsn();
+    for (Region region : host.regions().listAll()) {
+      lastUnneededLsn = Math.min(lastUnneededLsn, region.getOldestUnflushedLsn() - 1);
+    }
+    host.log().truncateThrough(lastUnneededLsn);
+  }
+
+  void startFlushes() {
+    long truncationLsn = host.log().findTruncationLsn(logMaxSizeBytes);
+    List<List<Region>> tables =
+        host.regions().listTableIds().stream()
+            .map(tableId -> host.regions().getRanges(tableId).getValues())
+            .filter(
+                regions -> regions.stream().noneMatch(region -> region.getLastFlush().isRunning()))
+            .toList();
+    boolean isMemoryScarce =
+        flusher.getRunningCount() == 0 && host.engine().getMemtableBytes() > memoryThresholdBytes;
+    if (isMemoryScarce) {
+      tables.stream()
+          .max(Comparator.comparingLong(FlushScheduler::sumUnflushedBytes))
+          .ifPresent(this::flushTable);
+      return;
+    }
+    for (List<Region> regions : tables) {
+      if (flusher.getRunningCount() >= maxConcurrentFlushes) {
+        return;
+      }
+      if (regions.getFirst().getActiveMemtable().getSizeBytes() >= flushSizeBytes
+          || regions.stream().anyMatch(region -> region.getOldestUnflushedLsn() <= truncationLsn)) {
+        flushTable(regions);
+      } else {
+        flushRegions(regions.stream().filter(FlushScheduler::hasUrgentFrozenMemtables));
+      }
+    }
+  }
+
+  private void flushTable(List<Region> regions) {
+    flusher.freezeTable(regions.getFirst().getTableId());
+    flushRegions(regions.stream());
+  }
+
+  private void flushRegions(Stream<Region> regions) {
+    Futures.logFailure(
+        flusher.flushFrozenMemtables(regions.filter(Region::isOwned).toList()), "A flush");
+  }
+
+  /** A recovered memtable keeps a dead server's log alive, and lengthens the next recovery. */
+  private static boolean hasUrgentFrozenMemtables(Region region) {
+    return region.getRecord().getRedoPointsCount() > 1
+        || region.getFrozenMemtables().size() >= MAX_FROZEN_MEMTABLES;
+  }
+
+  private static long sumUnflushedBytes(List<Region> regions) {
+    return regions.stream().mapToLong(Region::getUnflushedBytes).sum();
+  }
+}

@@ -1,0 +1,11 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.KeyRange;
+import java.util.List;
+
+/**
+ * One region's part of a flush.
+ *
+ * @param memtables memtables that no longer change, oldest first. Other regions may share them.
+ */
+public record FlushInput(KeyRange range, List<Memtable> memtables) {}

@@ -1,0 +1,132 @@
+package io.regionstore.storage;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One flush of one or more regions. Each region gets a store file of its own, and all of them are
+ * packed into one physical file, so a flush costs one catalog entry however many regions it has.
+ */
+final class FlushJob {
+  private final MergeJob.Resources resources;
+  private final List<FlushInput> inputs;
+  private final List<KeyBounds> bounds;
+  private final TableSchema schema;
+  private final long nowMicros;
+  private final long minOperationTimeNanos;
+
+  /** {@code inputs} are disjoint and in key order. */
+  FlushJob(
+      MergeJob.Resources resources,
+      List<FlushInput> inputs,
+      TableSchema schema,
+      long nowMicros,
+      long minOperationTimeNanos) {
+    this.resources = resources;
+    this.inputs =
+        inputs.stream()
+            .map(input -> new FlushInput(input.range(), List.copyOf(input.memtables())))
+            .toList();
+    this.bounds = inputs.stream().map(input -> KeyBounds.of(input.range())).toList();
+    this.schema = schema;
+    this.nowMicros = nowMicros;
+    this.minOperationTimeNanos = minOperationTimeNanos;
+  }
+
+  /** Returns the output of each input. */
+  CompletableFuture<List<JobOutput>> runJob() {
+    return resources
+        .runInBackground(this::partitionReceipts)
+        .thenCompose(
+            receipts -> {
+              List<MergeJob> merges =
+                  IntStream.range(0, inputs.size())
+                      .mapToObj(index -> createMerge(index, receipts))
+                      .toList();
+              return merges.size() == 1
+                  ? merges.getFirst().runJob().thenApply(List::of)
+                  : writePackedFile(merges);
+            });
+  }
+
+  /** Receipts are sorted by time, so one pass over each memtable finds those of every region. */
+  private Map<Memtable, List<ReceiptList>> partitionReceipts() {
+    return inputs.stream()
+        .flatMap(input -> input.memtables().stream())
+        .distinct()
+        .collect(
+            Collectors.toMap(
+                Function.identity(),
+                memtable ->
+                    ReceiptList.partition(((ArenaMemtable) memtable).openReceipts(), bounds)));
+  }
+
+  private MergeJob createMerge(int index, Map<Memtable, List<ReceiptList>> receipts) {
+    List<Memtable> newestFirst = inputs.get(index).memtables().reversed();
+    var input =
+        new MergeJob.Input(
+            newestFirst.stream()
+                .map(
+                    memtable ->
+                        ((ArenaMemtable) memtable)
+                            .openRows(bounds.get(index), /* isReverse= */ false, null))
+                .toList(),
+            () ->
+                newestFirst.stream()
+                    .map(memtable -> requireNonNull(receipts.get(memtable)).get(index).openCursor())
+                    .toList(),
+            bounds.get(index),
+            CellFilter.forRewrite(schema, nowMicros),
+            /* keepsDeletes= */ true,
+            minOperationTimeNanos);
+    return new MergeJob(resources, input, 0);
+  }
+
+  private CompletableFuture<List<JobOutput>> writePackedFile(List<MergeJob> merges) {
+    PhysicalFile file = resources.createPhysicalFile();
+    var outputs = new ArrayList<JobOutput>();
+    CompletableFuture<Void> writing = Futures.completedVoid();
+    for (MergeJob merge : merges) {
+      writing = writing.thenCompose(_ -> merge.writeInto(file)).thenAccept(outputs::add);
+    }
+    return writing
+        .thenCompose(
+            _ ->
+                outputs.stream().allMatch(output -> output.files().isEmpty())
+                    ? completedFuture(List.copyOf(outputs))
+                    : file.finish().thenApply(fileId -> describePackedFiles(outputs, fileId)))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                file.abandon();
+              }
+            });
+  }
+
+  private List<JobOutput> describePackedFiles(List<JobOutput> outputs, long fileId) {
+    FileReference.Builder location = FileReference.newBuilder().setFileId(fileId);
+    if (outputs.stream().mapToInt(output -> output.files().size()).sum() > 1) {
+      location.setPackedAtMicros(nowMicros);
+    }
+    return outputs.stream()
+        .map(
+            output ->
+                new JobOutput(
+                    output.files().stream()
+                        .map(file -> file.toBuilder().mergeFrom(location.build()).build())
+                        .toList(),
+                    output.discardedOperationTimeNanos()))
+        .toList();
+  }
+}
