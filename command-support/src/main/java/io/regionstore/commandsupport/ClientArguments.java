@@ -13,7 +13,7 @@ import picocli.CommandLine.Spec;
 /** The picocli mixin that tells a command where the cluster is. */
 public final class ClientArguments {
   /** The masters and the first region server of a local cluster on the default base port. */
-  public static final String DEFAULT_SEEDS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
+  public static final String DEFAULT_SEEDS = "127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404";
 
   @Spec(Spec.Target.MIXEE)
   @SuppressWarnings("NullAway.Init") // Injected by picocli.

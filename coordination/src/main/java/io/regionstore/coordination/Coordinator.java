@@ -1,4 +1,5 @@
 package io.regionstore.coordination;
+import java.util.concurrent.Future;
 
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Transport;
@@ -56,6 +57,11 @@ public final class Coordinator implements Service {
         .thenApply(Optional::of)
         .exceptionally(_ -> Optional.empty())
         .thenCompose(started -> started.map(DiskGuard::stop).orElseGet(Futures::completedVoid));
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return guard.state() == Future.State.SUCCESS ? guard.resultNow().findUnreadyReason() : Optional.of("it is starting");
   }
 
   private CompletableFuture<DiskGuard> createGuard() {

@@ -1,4 +1,5 @@
 package io.regionstore.coordination;
+import java.util.Optional;
 
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
@@ -74,6 +75,11 @@ final class DiskGuard {
     return currentStep
         .thenCompose(_ -> peers.close())
         .thenCompose(_ -> DurableFiles.runOnDisk(environment, zooKeeper::stop));
+  }
+
+  Optional<String> findUnreadyReason() {
+    if (phase != Phase.RUNNING) { return Optional.of("it is verifying its disk, in phase " + phase); }
+    return zooKeeper.isServing() ? Optional.empty() : Optional.of("it is in no quorum");
   }
 
   private void runStep() {

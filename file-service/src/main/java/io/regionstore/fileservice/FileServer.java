@@ -1,4 +1,5 @@
 package io.regionstore.fileservice;
+import java.util.Optional;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -70,6 +71,12 @@ public final class FileServer implements Service {
     isStopped = true;
     stopActions.forEach(Runnable::run);
     return scheduler.retireOpenFiles();
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    if (isStopped) { return Optional.of("it has stopped"); }
+    return stopActions.isEmpty() ? Optional.of("it is registering") : Optional.empty();
   }
 
   /** Lists the disk after syncing the directory, which a killed process may have left unsynced. */

@@ -204,7 +204,7 @@ final class ReplicaService {
         .setGeneration(published.getGeneration())
         .setAcceptsLogSegments(!isDecommissioning && store.hasSpace(true))
         .setAcceptsStoreFiles(!isDecommissioning && store.hasSpace(false))
-        .setIsDecommissioning(isDecommissioning)
+        .setIsDecommissioning(isDecommissioning).setReplicaCount(store.getReplicaCount()).setFreeBytes(store.getFreeBytes())
         .build();
   }
 

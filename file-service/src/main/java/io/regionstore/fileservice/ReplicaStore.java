@@ -147,6 +147,10 @@ final class ReplicaStore {
     freeBytes -= byteCount;
   }
 
+int getReplicaCount() { return replicas.size(); }
+
+long getFreeBytes() { return freeBytes; }
+
   CompletableFuture<Void> measureFreeSpace() {
     return scheduler
         .call(Priority.URGENT, disk::getFreeBytes)

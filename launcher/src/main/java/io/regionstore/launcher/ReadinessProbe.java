@@ -36,7 +36,7 @@ final class ReadinessProbe implements AutoCloseable {
   Optional<String> findUnmetCondition() {
     for (ProcessDefinition process : cluster.processes()) {
       if (!listeningProcesses.contains(process)
-          && !LocalPorts.isListening(process.role().getRpcAddress(process.getAddress()).port())) {
+          && !LocalPorts.isListening(process.role().getHttpAddress(process.getAddress()).port())) {
         return Optional.of(process.getName() + " does not listen");
       }
       listeningProcesses.add(process);

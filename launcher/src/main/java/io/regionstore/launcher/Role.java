@@ -11,6 +11,8 @@ public enum Role {
   COORDINATOR("coordinator", 4);
 
   private final String label;
+
+  /** The ports before the HTTP port. */
   private final int portCount;
 
   Role(String label, int portCount) {
@@ -31,7 +33,7 @@ public enum Role {
 
   /** Returns the number of consecutive ports that a process uses, starting at its address. */
   public int getPortCount() {
-    return portCount;
+    return portCount + 1;
   }
 
   /** Returns whether the role keeps state on its local disk. */
@@ -48,6 +50,9 @@ public enum Role {
   public Address getRpcAddress(Address address) {
     return new Address(address.host(), address.port() + portCount - 1);
   }
+
+  /** Returns the address of the health endpoints, the metrics and a master's console. */
+  public Address getHttpAddress(Address address) { return new Address(address.host(), address.port() + portCount); }
 
   @Override
   public String toString() {

@@ -1,4 +1,7 @@
 package io.regionstore.launcher;
+import java.util.Optional;
+import io.regionstore.operations.Monitoring;
+import io.regionstore.operations.MeteredTransport;
 
 import io.regionstore.coordination.Coordinator;
 import io.regionstore.coordination.CoordinatorSettings;
@@ -67,7 +70,7 @@ public final class ServerProcess {
             settings.get(ServerSettings.BACKGROUND_THREADS),
             settings.get(ServerSettings.DISK_THREADS));
     Environment environment = hooks.wrapEnvironment(runtime.getEnvironment());
-    Transport transport = hooks.wrapTransport(runtime.getTransport());
+    var transport = new MeteredTransport(hooks.wrapTransport(runtime.getTransport()), environment.getEventLoop());
     // Binding comes first, so that a second process with this configuration touches no data.
     Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
 
@@ -87,6 +90,7 @@ public final class ServerProcess {
     CompletableFuture<Void> startup = callOnLoop(loop, service::start);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
+    serveMonitoring(configuration, loop, transport, service);
     startup.join();
     LOGGER.info(
         "started {} with name={} address={}",
@@ -127,6 +131,12 @@ public final class ServerProcess {
               environment,
               transport);
     };
+  }
+
+  private static void serveMonitoring(ServerConfiguration configuration, EventLoop loop, MeteredTransport transport, Service service) {
+    Role role = configuration.role();
+    Monitoring.serve(role.getHttpAddress(configuration.address()),
+        new Monitoring.Target(configuration.name(), role.toString(), Optional.of(configuration.dataDirectory()).filter(_ -> role.hasDataDirectory()), loop, transport, service));
   }
 
   private static void checkHeapSize(ServerConfiguration configuration) {

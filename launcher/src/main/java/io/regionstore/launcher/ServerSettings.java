@@ -17,7 +17,7 @@ public final class ServerSettings {
           "server.address",
           "127.0.0.1:7400",
           "Where the process listens, and where other processes and clients reach it. A"
-              + " coordinator also uses the next three ports.",
+              + " coordinator also uses the next three ports. The port after these serves HTTP.",
           Address::parse);
   public static final Setting<String> NAME =
       Setting.ofText(

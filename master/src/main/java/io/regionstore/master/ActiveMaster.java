@@ -27,6 +27,7 @@ final class ActiveMaster {
   final RegionAdmin regionAdmin;
   final StatusReporter statusReporter;
   final ConsistencyChecker checker;
+  final SnapshotCollector snapshotCollector;
   private final FileServiceClient fileService;
   private final MetadataStore store;
   private final MapPublisher publisher;
@@ -55,6 +56,7 @@ final class ActiveMaster {
     regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer);
     tableAdmin = new TableAdmin(store, monitor, regionAdmin);
     statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
+snapshotCollector = new SnapshotCollector(term, store.getState(), monitor, splitResolver, fileService, repairer);
     checker =
         new ConsistencyChecker(
             stores, reconciler, splitResolver, fileService, logService, repairer);

@@ -19,4 +19,7 @@ final class AgeTracker {
   Duration getAge(long id, long nowNanos) {
     return Duration.ofNanos(nowNanos - firstSeenNanosById.getOrDefault(id, nowNanos));
   }
+
+Duration getOldestAge(long nowNanos) {
+return Duration.ofNanos(firstSeenNanosById.values().stream().mapToLong(seenNanos -> nowNanos - seenNanos).max().orElse(0)); }
 }

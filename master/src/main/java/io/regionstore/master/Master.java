@@ -1,4 +1,6 @@
 package io.regionstore.master;
+import java.util.Optional;
+import io.regionstore.rpc.Address;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -74,6 +76,22 @@ public final class Master implements Service {
   public CompletableFuture<Void> stop() {
     election.stop();
     return Futures.completedVoid();
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return findActiveMasterAddress().isPresent() ? Optional.empty() : Optional.of("it knows of no active master");
+  }
+
+  /** Returns the address of the active master, which may be this one. */
+  public Optional<Address> findActiveMasterAddress() {
+    return Optional.of(election.getClusterInfo().getMasterAddress()).filter(address -> !address.isEmpty()).map(Address::parse);
+  }
+
+  /** Returns the state of the cluster for monitoring, or nothing unless this master is active. */
+  public CompletableFuture<Optional<ClusterSnapshot>> takeSnapshot() {
+    ActiveMaster master = election.findActiveMaster();
+    return master == null ? completedFuture(Optional.empty()) : master.snapshotCollector.takeSnapshot().thenApply(Optional::of);
   }
 
   private <Q, R> void serveIfActive(

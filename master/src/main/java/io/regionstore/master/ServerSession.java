@@ -1,4 +1,5 @@
 package io.regionstore.master;
+import io.regionstore.protocol.SplitReport;
 
 import io.regionstore.rpc.Address;
 import java.util.List;
@@ -18,6 +19,7 @@ final class ServerSession {
   long mapVersion;
   boolean isMapUpdateInFlight;
   ServerLoad load;
+  List<SplitReport> splits = List.of();
   long lastReportNanos;
   long nextReportNanos;
 

@@ -45,6 +45,8 @@ final class SplitResolver {
     return ages.getAge(split.getLowerDaughterId(), term.getNowNanos());
   }
 
+Duration getOldestAge() { return ages.getOldestAge(term.getNowNanos()); }
+
   private CompletableFuture<Void> resolveStaleSplits() {
     return listSplits()
         .thenCompose(

@@ -85,13 +85,9 @@ final class StatusReporter {
     if (owner != null) {
       summary.setServerName(owner.record.getName());
       RegionLoad load = owner.load.regionsById().get(record.getRegionId());
-      if (load == null) {
-        summary.setState(
-            RecordTransitions.isOpenedByOwner(record)
-                ? RegionState.SPLITTING
-                : RegionState.OPENING);
-      } else {
-        summary.setState(load.report().getState()).setSizeBytes(load.report().getSizeBytes());
+      summary.setState(RegionLoad.getState(record, load));
+if (load != null) {
+summary.setSizeBytes(load.report().getSizeBytes());
       }
     }
     return summary.build();

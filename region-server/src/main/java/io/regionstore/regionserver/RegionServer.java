@@ -1,4 +1,6 @@
 package io.regionstore.regionserver;
+import java.util.Optional;
+import io.regionstore.runtime.MetricSink;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -125,6 +127,17 @@ public final class RegionServer implements Service {
     return schema == null ? null : schema.getName();
   }
 
+  @Override
+  public Optional<String> findUnreadyReason() {
+    if (isDraining) { return Optional.of("it is draining"); }
+    return membership instanceof Joined && cluster.getMapVersion() > 0 ? Optional.empty() : Optional.of("it is joining the cluster");
+  }
+
+  @Override
+  public void reportMetrics(MetricSink sink) {
+    if (membership instanceof Joined joined) { joined.host.reportMetrics(sink); }
+  }
+
   private void joinCluster() {
     membership = new Unregistered();
     if (!isDraining) {
@@ -181,6 +194,7 @@ public final class RegionServer implements Service {
         .setLogStallMillis(
             Math.clamp(incarnation.log.getStallDuration().toMillis(), 0, Integer.MAX_VALUE))
         .setIsDraining(isDraining)
+.addAllSplits(request.getIsReportRequested() ? incarnation.host.reportSplits() : List.of())
         .addAllRegions(
             request.getIsReportRequested() ? incarnation.host.reportRegions() : List.of())
         .build();

@@ -1,4 +1,6 @@
 package io.regionstore.region;
+import io.regionstore.protocol.SplitReport;
+import io.regionstore.runtime.MetricSink;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.coordination.ProcessContext;
@@ -160,6 +162,19 @@ public final class RegionHost {
         .filter(Region::isOwned)
         .map(Region::createReport)
         .toList();
+  }
+
+  public List<SplitReport> reportSplits() { return splitter.getTracker().reportSplits(); }
+
+  public void reportMetrics(MetricSink sink) {
+    List<Region> regions = host.regions().listAll();
+    sink.addGauge("hosted.regions", "Regions on this server", regions.size());
+    sink.addGauge("memtable.bytes", "The heap that memtables use", regions.stream().mapToDouble(Region::getMemtableBytes).sum());
+    sink.addGauge("log.retained.bytes", "The log that a recovery would replay", (double) host.log().getRetainedBytes());
+    sink.addGauge("log.stall.seconds", "How long the oldest log append has waited", host.log().getStallDuration().toMillis() / 1e3);
+    sink.addGauge("running.flushes", "Running flushes", flusher.getRunningCount());
+    sink.addGauge("running.compactions", "Running compactions", compactor.getRunningCount());
+    splitter.getTracker().reportMetrics(sink);
   }
 
   /** Closes the log, which stops the host. */

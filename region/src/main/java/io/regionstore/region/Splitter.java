@@ -1,4 +1,5 @@
 package io.regionstore.region;
+import io.regionstore.protocol.SplitStep;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -35,6 +36,7 @@ final class Splitter {
   private final HostContext host;
   private final SplitJournal journal;
   private final CommitQueue commitQueue;
+  private final SplitTracker tracker;
   private long daughterCount;
   private int runningCount;
 
@@ -42,7 +44,10 @@ final class Splitter {
     this.host = host;
     this.journal = journal;
     this.commitQueue = commitQueue;
+ tracker = new SplitTracker(host.environment().getEventLoop());
   }
+
+ SplitTracker getTracker() { return tracker; }
 
   int getRunningCount() {
     return runningCount;
@@ -63,6 +68,7 @@ final class Splitter {
     var job = new Job();
     parent.beginTransition(RegionState.SPLITTING, job);
     runningCount++;
+tracker.recordStart(parent);
     return job.endWith(
         Futures.invoke(splitKey)
             .thenCompose(key -> runJournaledSplit(parent, describeSplit(parent, key)))
@@ -72,6 +78,7 @@ final class Splitter {
                   // so.
                   parent.goOnline();
                   runningCount--;
+tracker.recordEnd(parent, failure == null);
                 }));
   }
 
@@ -89,9 +96,11 @@ final class Splitter {
 
   /** Step 2, and the first half of step 3: do not go offline unless the master answers. */
   private CompletableFuture<Void> runJournaledSplit(Region parent, SplitInTransition split) {
+tracker.recordPlan(split);
     reach(Failpoint.SPLIT_KEY_CHOSEN);
     return journal
         .add(split)
+.thenRun(() -> tracker.recordStep(parent, SplitStep.PREPARING))
         .thenRun(() -> reach(Failpoint.SPLIT_JOURNALED))
         .thenCompose(_ -> commitQueue.probe())
         .thenCompose(_ -> commitQueue.runExclusively(() -> prepareDaughters(parent, split)))
@@ -122,6 +131,7 @@ final class Splitter {
     }
     // Every admitted write is in the memtable and the log buffer already, so nothing has to drain.
     parent.goOffline();
+tracker.recordStep(parent, SplitStep.COMMITTING);
     reach(Failpoint.SPLIT_PARENT_OFFLINE);
     List<RegionRecord> daughters =
         RecordTransitions.split(parent.getRecord(), split, lowerFiles, upperFiles);

@@ -1,0 +1,36 @@
+package io.regionstore.fileservice;
+import io.regionstore.fileservice.wire.ServerStatus;
+
+import io.regionstore.rpc.Address;
+/**
+ * A file server, as of its last probe. Only {@code name} and {@code address} are known of a server
+ * that is {@link State#UNREACHABLE}.
+ */
+public record FileServerSummary(
+    String name, String address, String failureDomain, State state, int replicaCount, long freeBytes) {
+  /** Whether a file server takes new replicas, or why it does not. */
+  public enum State {
+    SERVING,
+    FULL,
+    DECOMMISSIONING,
+    UNREACHABLE
+  }
+
+  static FileServerSummary fromServer(RemoteServer server) {
+    ServerStatus status = server.getStatus().orElse(ServerStatus.getDefaultInstance());
+    return new FileServerSummary(
+        server.getName(),
+        server.getAddress().map(Address::toString).orElse(""),
+        status.getFailureDomain(),
+        server.isResponsive() ? getState(status) : State.UNREACHABLE,
+        status.getReplicaCount(),
+        status.getFreeBytes());
+  }
+
+  private static State getState(ServerStatus status) {
+    if (status.getIsDecommissioning()) {
+      return State.DECOMMISSIONING;
+    }
+    return status.getAcceptsStoreFiles() ? State.SERVING : State.FULL;
+  }
+}

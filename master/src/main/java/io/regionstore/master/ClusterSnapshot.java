@@ -1,0 +1,37 @@
+package io.regionstore.master;
+import io.regionstore.protocol.SplitReport;
+
+import java.time.Duration;
+import io.regionstore.fileservice.FileHealthReport;
+import io.regionstore.fileservice.FileServerSummary;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.TableSchema;
+/**
+ * What the active master knows at one moment, for monitoring. It is immutable and shares the
+ * master's records, so that the event loop only copies references and other threads aggregate.
+ *
+ * @param splits the running splits, and then the latest finished ones, newest first
+ * @param oldestSplitAge how long this term has known of the oldest record in the split journal
+ * @param fileHealth empty until a survey has finished, and after one has failed
+ */
+public record ClusterSnapshot(
+    long term,
+    List<Table> tables,
+    List<Server> servers,
+    List<Split> splits,
+    Duration oldestSplitAge,
+    int garbageCount,
+    List<FileServerSummary> fileServers,
+    Optional<FileHealthReport> fileHealth) {
+  /** A table with its regions in key order. */
+  public record Table(TableSchema schema, List<RegionRecord> regions) {}
+
+  /** A live region server, with its last report by region id. */
+  public record Server(long serverId, String name, String address, boolean isDraining, Map<Long, RegionLoad> regionsById) {}
+
+  /** A split, and how long ago it finished. {@code age} is zero while it runs. */
+  public record Split(String serverName, SplitReport report, Duration age) {}
+}

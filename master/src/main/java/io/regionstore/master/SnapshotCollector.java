@@ -1,0 +1,120 @@
+package io.regionstore.master;
+import io.regionstore.protocol.SplitReport;
+import io.regionstore.protocol.SplitStep;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.regionstore.fileservice.FileHealthReport;
+import io.regionstore.fileservice.FileRepairer;
+import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.runtime.Futures;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+/** Keeps the history of splits, and takes snapshots for monitoring. It changes no metadata. */
+final class SnapshotCollector {
+  private static final int MAX_FINISHED_SPLIT_COUNT = 2_000;
+  private static final Duration MIN_SURVEY_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration SURVEY_INTERVAL_PER_FILE = Duration.ofNanos(100_000);
+
+  /** A snapshot has the previous survey if the next one takes longer than this. */
+  private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+
+  private record FinishedSplit(String serverName, SplitReport report, long reportNanos) {}
+
+  private record SplitId(long serverId, long number) {}
+
+  private final MasterTerm term;
+  private final MetadataState state;
+  private final ServerMonitor monitor;
+  private final SplitResolver splitResolver;
+  private final FileServiceClient fileService;
+  private final FileRepairer repairer;
+  private final LinkedHashMap<SplitId, FinishedSplit> finishedSplits = new LinkedHashMap<>();
+  private Optional<FileHealthReport> fileHealth = Optional.empty();
+  private CompletableFuture<Void> survey = Futures.completedVoid();
+  private long nextSurveyNanos;
+
+  SnapshotCollector(MasterTerm term, MetadataState state, ServerMonitor monitor, SplitResolver splitResolver, FileServiceClient fileService, FileRepairer repairer) {
+    this.term = term;
+    this.state = state;
+    this.monitor = monitor;
+    this.splitResolver = splitResolver;
+    this.fileService = fileService;
+    this.repairer = repairer;
+    nextSurveyNanos = term.getNowNanos();
+    monitor.addReportListener(this::recordFinishedSplits);
+  }
+
+  CompletableFuture<ClusterSnapshot> takeSnapshot() {
+    return surveyFilesIfDue().thenApply(_ -> createSnapshot());
+  }
+
+  private CompletableFuture<?> surveyFilesIfDue() {
+    if (!survey.isDone() || term.getNowNanos() - nextSurveyNanos < 0) {
+      return Futures.completedVoid();
+    }
+    survey =
+        repairer
+            .checkHealth()
+            .thenApply(Optional::of)
+            .exceptionally(_ -> Optional.empty())
+            .thenAccept(
+                report -> {
+                  fileHealth = report;
+                  int fileCount = report.map(FileHealthReport::fileCount).orElse(0);
+                  nextSurveyNanos =
+                      term.getNowNanos() + MIN_SURVEY_INTERVAL.plus(SURVEY_INTERVAL_PER_FILE.multipliedBy(fileCount)).toNanos();
+                });
+    return CompletableFuture.anyOf(survey, Futures.sleep(term.getLoop(), SURVEY_TIMEOUT));
+  }
+
+  private ClusterSnapshot createSnapshot() {
+    return new ClusterSnapshot(
+        term.getNumber(),
+        state.getTables().stream()
+            .map(TableRecord::getSchema)
+            .map(schema -> new ClusterSnapshot.Table(schema, List.copyOf(state.getTableRegions(schema.getTableId()))))
+            .toList(),
+        monitor.listJoinedServers().stream()
+            .map(server -> new ClusterSnapshot.Server(server.getId(), server.record.getName(), server.record.getAddress(), server.isDraining, server.load.regionsById()))
+            .toList(),
+        listSplits(),
+        splitResolver.getOldestAge(),
+        state.getGarbageCount(),
+        fileService.listFileServers(),
+        fileHealth);
+  }
+
+  private List<ClusterSnapshot.Split> listSplits() {
+    var splits = new ArrayList<ClusterSnapshot.Split>();
+    for (ServerSession server : monitor.listJoinedServers()) {
+      server.splits.stream()
+          .filter(report -> !isFinished(report))
+          .forEach(report -> splits.add(new ClusterSnapshot.Split(server.record.getName(), report, Duration.ZERO)));
+    }
+    long nowNanos = term.getNowNanos();
+    for (FinishedSplit split : finishedSplits.reversed().values()) {
+      splits.add(new ClusterSnapshot.Split(split.serverName(), split.report(), Duration.ofNanos(nowNanos - split.reportNanos())));
+    }
+    return splits;
+  }
+
+  private void recordFinishedSplits(ServerSession server) {
+    for (SplitReport report : server.splits) {
+      if (isFinished(report)) {
+        finishedSplits.putIfAbsent(
+            new SplitId(server.getId(), report.getNumber()),
+            new FinishedSplit(server.record.getName(), report, term.getNowNanos()));
+      }
+    }
+    while (finishedSplits.size() > MAX_FINISHED_SPLIT_COUNT) {
+      finishedSplits.pollFirstEntry();
+    }
+  }
+
+  private static boolean isFinished(SplitReport report) {
+    return report.getStep() == SplitStep.COMMITTED || report.getStep() == SplitStep.ABORTED;
+  }
+}

@@ -1,0 +1,110 @@
+package io.regionstore.operations;
+
+import io.regionstore.rpc.Address;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import java.util.concurrent.ExecutionException;
+import java.util.List;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.StoreException;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.Master;
+import io.regionstore.operations.HttpEndpoint.Response;
+import io.regionstore.operations.HttpEndpoint.Route;
+import io.regionstore.operations.HttpEndpoint.Sensitivity;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * The health endpoints and metrics of one process, and the console if it is a master. Handlers run
+ * on HTTP threads, and copy what they need on the event loop. Until a request arrives, nothing
+ * runs, and neither Micrometer nor Jackson is loaded.
+ */
+public final class Monitoring {
+  private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * The process that is monitored.
+   *
+   * @param dataDirectory empty if the role stores nothing on its local disk
+   */
+  public record Target(String name, String role, Optional<Path> dataDirectory, EventLoop loop, MeteredTransport transport, Service service) {}
+
+  private final Target target;
+
+  private Monitoring(Target target) {
+    this.target = target;
+  }
+
+  /** Serves HTTP at {@code address} until the result is closed or the JVM exits. */
+  public static AutoCloseable serve(Address address, Target target) {
+    return new HttpEndpoint(address, new Monitoring(target).createRoutes());
+  }
+
+  private List<Route> createRoutes() {
+    var routes = new ArrayList<Route>();
+    routes.add(new Route("/health/live", Sensitivity.HEALTH, _ -> readOnLoop(() -> Response.ofText(200, "live"))));
+    routes.add(new Route("/health/ready", Sensitivity.HEALTH, _ -> checkReadiness()));
+    routes.add(new Route("/metrics", Sensitivity.METRICS, _ -> scrapeMetrics()));
+    if (target.service() instanceof Master master) {
+      routes.addAll(
+          new Console(target.name(), () -> awaitOnLoop(master::takeSnapshot), () -> readOnLoop(master::findActiveMasterAddress))
+              .createRoutes());
+    }
+    return routes;
+  }
+
+  private Response checkReadiness() {
+    return readOnLoop(target.service()::findUnreadyReason)
+        .map(reason -> Response.ofText(503, "not ready: " + reason))
+        .orElseGet(() -> Response.ofText(200, "ready"));
+  }
+
+  private Response scrapeMetrics() {
+    Scrape scrape = readOnLoop(this::collectProcessMetrics);
+    if (target.dataDirectory().isPresent()) {
+      java.io.File directory = target.dataDirectory().get().toFile();
+      scrape.addGauge("disk.free.bytes", "Usable space on the data directory's disk", (double) directory.getUsableSpace());
+      scrape.addGauge("disk.size.bytes", "The size of the data directory's disk", (double) directory.getTotalSpace());
+    }
+    if (target.service() instanceof Master master) {
+      Optional<ClusterSnapshot> snapshot = awaitOnLoop(master::takeSnapshot);
+      scrape.addGauge("master.active", "1 on the active master", snapshot.isPresent() ? 1 : 0);
+      snapshot.ifPresent(cluster -> new ClusterReport(cluster).reportMetrics(scrape));
+    }
+    return new Response(200, Scrape.CONTENT_TYPE, scrape.formatText());
+  }
+
+  private Scrape collectProcessMetrics() {
+    var scrape = new Scrape();
+    scrape.addGauge(
+        "ready", "1 if /health/ready succeeds", target.service().findUnreadyReason().isEmpty() ? 1 : 0, "name", target.name(), "role", target.role());
+    target.transport().reportMetrics(scrape);
+    target.service().reportMetrics(scrape);
+    return scrape;
+  }
+
+  private <T> T readOnLoop(Supplier<T> query) {
+    return awaitOnLoop(() -> completedFuture(query.get()));
+  }
+
+  private <T> T awaitOnLoop(Supplier<CompletableFuture<T>> query) {
+    try {
+      return CompletableFuture.supplyAsync(query, target.loop())
+          .thenCompose(result -> result)
+          .get(LOOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException timeout) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE, "the event loop did not answer within %d s".formatted(LOOP_TIMEOUT.toSeconds()));
+    } catch (ExecutionException | InterruptedException failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.regionstore.operations;
+
+import io.regionstore.protocol.FileReference;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RegionState;
+import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.RegionLoad;
+
+/** A region's record, joined with its owner's last report. */
+record RegionRow(RegionRecord record, String serverName, RegionState state, Totals totals) {
+  /**
+   * Sums over regions.
+   *
+   * @param referenceBytes the part of shared files that the regions have yet to rewrite
+   */
+  record Totals(int regionCount, int unservedCount, int splittingCount, long sizeBytes, double operationsPerSecond, int fileCount, int referenceCount, long referenceBytes) {
+    static final Totals ZERO = new Totals(0, 0, 0, 0, 0, 0, 0, 0);
+
+    static Totals sumRows(List<RegionRow> rows) {
+      return rows.stream().map(RegionRow::totals).reduce(ZERO, Totals::add);
+    }
+
+    Totals add(Totals other) {
+      return new Totals(
+          regionCount + other.regionCount,
+          unservedCount + other.unservedCount,
+          splittingCount + other.splittingCount,
+          sizeBytes + other.sizeBytes,
+          operationsPerSecond + other.operationsPerSecond,
+          fileCount + other.fileCount,
+          referenceCount + other.referenceCount,
+          referenceBytes + other.referenceBytes);
+    }
+  }
+
+  static RegionRow join(RegionRecord record, ClusterSnapshot.@Nullable Server owner) {
+    RegionLoad load = owner == null ? null : owner.regionsById().get(record.getRegionId());
+    RegionState state = owner == null ? RegionState.UNASSIGNED : RegionLoad.getState(record, load);
+    List<FileReference> references = record.getFilesList().stream().filter(FileReference::getIsPartial).toList();
+    return new RegionRow(
+        record,
+        owner == null ? "" : owner.name(),
+        state,
+        new Totals(
+            1,
+            state == RegionState.UNASSIGNED || state == RegionState.OPENING ? 1 : 0,
+            state == RegionState.SPLITTING ? 1 : 0,
+            load == null ? sumSizes(record.getFilesList()) : load.report().getSizeBytes(),
+            load == null ? 0 : load.operationsPerSecond(),
+            record.getFilesCount(),
+            references.size(),
+            sumSizes(references)));
+  }
+
+  private static long sumSizes(List<FileReference> files) {
+    return files.stream().mapToLong(FileReference::getSizeEstimateBytes).sum();
+  }
+}
