@@ -64,6 +64,7 @@ final class ClusterCommands {
                   launchedCount,
                   TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
                   cluster.getDirectory()));
+      output.printProgress("Console: " + cluster.formatConsoleUrl());
       if (runningCount > 0) {
         output.printProgress(
             "%d processes were running already, and keep their settings until they restart."
@@ -96,7 +97,13 @@ final class ClusterCommands {
       ClusterResult result = ClusterResult.fromCluster(LocalCluster.open(directory));
       output.printResult(
           result,
-          () -> "seeds: " + result.seeds() + "\n" + ResultFormats.formatTable(result.processes()));
+          () ->
+              "seeds: "
+                  + result.seeds()
+                  + "\nconsole: "
+                  + result.console()
+                  + "\n"
+                  + ResultFormats.formatTable(result.processes()));
       return ExitCode.OK;
     }
   }
@@ -114,11 +121,13 @@ final class ClusterCommands {
   }
 
   /** {@code gateway} is null because a local cluster has no gateway. */
-  record ClusterResult(String seeds, @Nullable String gateway, List<ProcessResult> processes) {
+  record ClusterResult(
+      String seeds, @Nullable String gateway, String console, List<ProcessResult> processes) {
     static ClusterResult fromCluster(LocalCluster cluster) {
       return new ClusterResult(
           cluster.formatSeeds(),
           null,
+          cluster.formatConsoleUrl(),
           cluster.listProcesses().stream().map(ProcessResult::fromStatus).toList());
     }
   }
@@ -129,6 +138,7 @@ final class ClusterCommands {
       @Nullable Long pid,
       boolean running,
       String address,
+      String httpAddress,
       String dataDirectory) {
     static ProcessResult fromStatus(ProcessStatus process) {
       return new ProcessResult(
@@ -137,6 +147,7 @@ final class ClusterCommands {
           process.isRunning() ? process.pid().orElseThrow() : null,
           process.isRunning(),
           process.address().toString(),
+          process.role().getHttpAddress(process.address()).toString(),
           process.dataDirectory().toString());
     }
   }

@@ -1,5 +1,4 @@
 package io.regionstore.coordination;
-import java.util.concurrent.Future;
 
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Transport;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * One member of the embedded ZooKeeper ensemble.
@@ -61,7 +61,9 @@ public final class Coordinator implements Service {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return guard.state() == Future.State.SUCCESS ? guard.resultNow().findUnreadyReason() : Optional.of("it is starting");
+    return guard.state() == Future.State.SUCCESS
+        ? guard.resultNow().findUnreadyReason()
+        : Optional.of("it is starting");
   }
 
   private CompletableFuture<DiskGuard> createGuard() {

@@ -1,10 +1,10 @@
 package io.regionstore.coordination;
-import java.util.Optional;
 
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,7 +78,9 @@ final class DiskGuard {
   }
 
   Optional<String> findUnreadyReason() {
-    if (phase != Phase.RUNNING) { return Optional.of("it is verifying its disk, in phase " + phase); }
+    if (phase != Phase.RUNNING) {
+      return Optional.of("it is verifying its disk, in phase " + phase);
+    }
     return zooKeeper.isServing() ? Optional.empty() : Optional.of("it is in no quorum");
   }
 

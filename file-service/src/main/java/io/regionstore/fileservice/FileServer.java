@@ -1,5 +1,4 @@
 package io.regionstore.fileservice;
-import java.util.Optional;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -75,7 +75,9 @@ public final class FileServer implements Service {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    if (isStopped) { return Optional.of("it has stopped"); }
+    if (isStopped) {
+      return Optional.of("it has stopped");
+    }
     return stopActions.isEmpty() ? Optional.of("it is registering") : Optional.empty();
   }
 

@@ -1,13 +1,19 @@
 package io.regionstore.fileservice;
-import io.regionstore.fileservice.wire.ServerStatus;
 
+import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.rpc.Address;
+
 /**
  * A file server, as of its last probe. Only {@code name} and {@code address} are known of a server
  * that is {@link State#UNREACHABLE}.
  */
 public record FileServerSummary(
-    String name, String address, String failureDomain, State state, int replicaCount, long freeBytes) {
+    String name,
+    String address,
+    String failureDomain,
+    State state,
+    int replicaCount,
+    long freeBytes) {
   /** Whether a file server takes new replicas, or why it does not. */
   public enum State {
     SERVING,

@@ -140,8 +140,10 @@ public final class FileServiceClient implements FileService {
                             .toList()));
   }
 
-/** Returns every file server that has ever registered, sorted by name. */
-public List<FileServerSummary> listFileServers() { return directory.getServers().stream().map(FileServerSummary::fromServer).toList(); }
+  /** Returns every file server that has ever registered, sorted by name. */
+  public List<FileServerSummary> listFileServers() {
+    return directory.getServers().stream().map(FileServerSummary::fromServer).toList();
+  }
 
   Catalog getCatalog() {
     return catalog;

@@ -204,7 +204,9 @@ final class ReplicaService {
         .setGeneration(published.getGeneration())
         .setAcceptsLogSegments(!isDecommissioning && store.hasSpace(true))
         .setAcceptsStoreFiles(!isDecommissioning && store.hasSpace(false))
-        .setIsDecommissioning(isDecommissioning).setReplicaCount(store.getReplicaCount()).setFreeBytes(store.getFreeBytes())
+        .setIsDecommissioning(isDecommissioning)
+        .setReplicaCount(store.getReplicaCount())
+        .setFreeBytes(store.getFreeBytes())
         .build();
   }
 

@@ -147,9 +147,13 @@ final class ReplicaStore {
     freeBytes -= byteCount;
   }
 
-int getReplicaCount() { return replicas.size(); }
+  int getReplicaCount() {
+    return replicas.size();
+  }
 
-long getFreeBytes() { return freeBytes; }
+  long getFreeBytes() {
+    return freeBytes;
+  }
 
   CompletableFuture<Void> measureFreeSpace() {
     return scheduler

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,6 +84,16 @@ public final class LocalCluster {
   public ClientOptions createClientOptions() {
     return ClientOptions.forSeeds(getSeeds())
         .withCredential(findAdminCredential().map(Credential::load).orElse(null));
+  }
+
+  /** Returns the console of the first running master, which leads to the active one. */
+  public String formatConsoleUrl() {
+    ProcessStatus master =
+        listProcesses().stream()
+            .filter(process -> process.role() == Role.MASTER)
+            .max(Comparator.comparing(ProcessStatus::isRunning))
+            .orElseThrow();
+    return "http://%s/".formatted(Role.MASTER.getHttpAddress(master.address()));
   }
 
   /** Returns the status of every process, in the order of the roles. */

@@ -52,7 +52,9 @@ public enum Role {
   }
 
   /** Returns the address of the health endpoints, the metrics and a master's console. */
-  public Address getHttpAddress(Address address) { return new Address(address.host(), address.port() + portCount); }
+  public Address getHttpAddress(Address address) {
+    return new Address(address.host(), address.port() + portCount);
+  }
 
   @Override
   public String toString() {

@@ -1,7 +1,4 @@
 package io.regionstore.launcher;
-import java.util.Optional;
-import io.regionstore.operations.Monitoring;
-import io.regionstore.operations.MeteredTransport;
 
 import io.regionstore.coordination.Coordinator;
 import io.regionstore.coordination.CoordinatorSettings;
@@ -10,6 +7,8 @@ import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.fileservice.FileServer;
 import io.regionstore.fileservice.LocalDisk;
 import io.regionstore.master.Master;
+import io.regionstore.operations.MeteredTransport;
+import io.regionstore.operations.Monitoring;
 import io.regionstore.regionserver.RegionServer;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
@@ -70,7 +69,9 @@ public final class ServerProcess {
             settings.get(ServerSettings.BACKGROUND_THREADS),
             settings.get(ServerSettings.DISK_THREADS));
     Environment environment = hooks.wrapEnvironment(runtime.getEnvironment());
-    var transport = new MeteredTransport(hooks.wrapTransport(runtime.getTransport()), environment.getEventLoop());
+    var transport =
+        new MeteredTransport(
+            hooks.wrapTransport(runtime.getTransport()), environment.getEventLoop());
     // Binding comes first, so that a second process with this configuration touches no data.
     Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
 
@@ -133,10 +134,21 @@ public final class ServerProcess {
     };
   }
 
-  private static void serveMonitoring(ServerConfiguration configuration, EventLoop loop, MeteredTransport transport, Service service) {
+  private static void serveMonitoring(
+      ServerConfiguration configuration,
+      EventLoop loop,
+      MeteredTransport transport,
+      Service service) {
     Role role = configuration.role();
-    Monitoring.serve(role.getHttpAddress(configuration.address()),
-        new Monitoring.Target(configuration.name(), role.toString(), Optional.of(configuration.dataDirectory()).filter(_ -> role.hasDataDirectory()), loop, transport, service));
+    Monitoring.serve(
+        role.getHttpAddress(configuration.address()),
+        new Monitoring.Target(
+            configuration.name(),
+            role.toString(),
+            Optional.of(configuration.dataDirectory()).filter(_ -> role.hasDataDirectory()),
+            loop,
+            transport,
+            service));
   }
 
   private static void checkHeapSize(ServerConfiguration configuration) {

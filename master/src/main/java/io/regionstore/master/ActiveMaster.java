@@ -56,7 +56,9 @@ final class ActiveMaster {
     regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer);
     tableAdmin = new TableAdmin(store, monitor, regionAdmin);
     statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
-snapshotCollector = new SnapshotCollector(term, store.getState(), monitor, splitResolver, fileService, repairer);
+    snapshotCollector =
+        new SnapshotCollector(
+            term, store.getState(), monitor, splitResolver, fileService, repairer);
     checker =
         new ConsistencyChecker(
             stores, reconciler, splitResolver, fileService, logService, repairer);

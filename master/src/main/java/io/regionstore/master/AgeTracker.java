@@ -20,6 +20,11 @@ final class AgeTracker {
     return Duration.ofNanos(nowNanos - firstSeenNanosById.getOrDefault(id, nowNanos));
   }
 
-Duration getOldestAge(long nowNanos) {
-return Duration.ofNanos(firstSeenNanosById.values().stream().mapToLong(seenNanos -> nowNanos - seenNanos).max().orElse(0)); }
+  Duration getOldestAge(long nowNanos) {
+    return Duration.ofNanos(
+        firstSeenNanosById.values().stream()
+            .mapToLong(seenNanos -> nowNanos - seenNanos)
+            .max()
+            .orElse(0));
+  }
 }

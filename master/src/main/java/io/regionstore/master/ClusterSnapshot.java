@@ -1,14 +1,15 @@
 package io.regionstore.master;
-import io.regionstore.protocol.SplitReport;
 
-import java.time.Duration;
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileServerSummary;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.SplitReport;
+import io.regionstore.protocol.TableSchema;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.regionstore.protocol.RegionRecord;
-import io.regionstore.protocol.TableSchema;
+
 /**
  * What the active master knows at one moment, for monitoring. It is immutable and shares the
  * master's records, so that the event loop only copies references and other threads aggregate.
@@ -30,7 +31,12 @@ public record ClusterSnapshot(
   public record Table(TableSchema schema, List<RegionRecord> regions) {}
 
   /** A live region server, with its last report by region id. */
-  public record Server(long serverId, String name, String address, boolean isDraining, Map<Long, RegionLoad> regionsById) {}
+  public record Server(
+      long serverId,
+      String name,
+      String address,
+      boolean isDraining,
+      Map<Long, RegionLoad> regionsById) {}
 
   /** A split, and how long ago it finished. {@code age} is zero while it runs. */
   public record Split(String serverName, SplitReport report, Duration age) {}

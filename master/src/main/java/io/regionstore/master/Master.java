@@ -1,6 +1,4 @@
 package io.regionstore.master;
-import java.util.Optional;
-import io.regionstore.rpc.Address;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -9,11 +7,13 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -80,18 +80,24 @@ public final class Master implements Service {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return findActiveMasterAddress().isPresent() ? Optional.empty() : Optional.of("it knows of no active master");
+    return findActiveMasterAddress().isPresent()
+        ? Optional.empty()
+        : Optional.of("it knows of no active master");
   }
 
   /** Returns the address of the active master, which may be this one. */
   public Optional<Address> findActiveMasterAddress() {
-    return Optional.of(election.getClusterInfo().getMasterAddress()).filter(address -> !address.isEmpty()).map(Address::parse);
+    return Optional.of(election.getClusterInfo().getMasterAddress())
+        .filter(address -> !address.isEmpty())
+        .map(Address::parse);
   }
 
   /** Returns the state of the cluster for monitoring, or nothing unless this master is active. */
   public CompletableFuture<Optional<ClusterSnapshot>> takeSnapshot() {
     ActiveMaster master = election.findActiveMaster();
-    return master == null ? completedFuture(Optional.empty()) : master.snapshotCollector.takeSnapshot().thenApply(Optional::of);
+    return master == null
+        ? completedFuture(Optional.empty())
+        : master.snapshotCollector.takeSnapshot().thenApply(Optional::of);
   }
 
   private <Q, R> void serveIfActive(

@@ -1,10 +1,10 @@
 package io.regionstore.master;
-import io.regionstore.protocol.RegionState;
+
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RegionReport;
+import io.regionstore.protocol.RegionState;
 import io.regionstore.region.RecordTransitions;
 import org.jspecify.annotations.Nullable;
-
-import io.regionstore.protocol.RegionReport;
 
 /**
  * What a server last reported of a region, with its operation count turned into a smoothed rate.
@@ -19,7 +19,9 @@ public record RegionLoad(RegionReport report, double operationsPerSecond) {
    * yet reported is the daughter of a split.
    */
   public static RegionState getState(RegionRecord record, @Nullable RegionLoad load) {
-    if (load != null) { return load.report().getState(); }
+    if (load != null) {
+      return load.report().getState();
+    }
     return RecordTransitions.isOpenedByOwner(record) ? RegionState.SPLITTING : RegionState.OPENING;
   }
 }

@@ -313,7 +313,7 @@ final class ServerMonitor {
           session.load.advance(
               response.getRegionsList(), (nowNanos - session.lastReportNanos) / 1e9);
       session.lastReportNanos = nowNanos;
-session.splits = response.getSplitsList();
+      session.splits = response.getSplitsList();
       reportListeners.forEach(listener -> listener.accept(session));
     }
     if (request.hasMapUpdate()) {

@@ -1,6 +1,6 @@
 package io.regionstore.master;
-import io.regionstore.protocol.SplitReport;
 
+import io.regionstore.protocol.SplitReport;
 import io.regionstore.rpc.Address;
 import java.util.List;
 

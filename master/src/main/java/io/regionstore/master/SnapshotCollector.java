@@ -1,17 +1,18 @@
 package io.regionstore.master;
-import io.regionstore.protocol.SplitReport;
-import io.regionstore.protocol.SplitStep;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileRepairer;
 import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.protocol.SplitReport;
+import io.regionstore.protocol.SplitStep;
 import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
 /** Keeps the history of splits, and takes snapshots for monitoring. It changes no metadata. */
 final class SnapshotCollector {
   private static final int MAX_FINISHED_SPLIT_COUNT = 2_000;
@@ -36,7 +37,13 @@ final class SnapshotCollector {
   private CompletableFuture<Void> survey = Futures.completedVoid();
   private long nextSurveyNanos;
 
-  SnapshotCollector(MasterTerm term, MetadataState state, ServerMonitor monitor, SplitResolver splitResolver, FileServiceClient fileService, FileRepairer repairer) {
+  SnapshotCollector(
+      MasterTerm term,
+      MetadataState state,
+      ServerMonitor monitor,
+      SplitResolver splitResolver,
+      FileServiceClient fileService,
+      FileRepairer repairer) {
     this.term = term;
     this.state = state;
     this.monitor = monitor;
@@ -65,7 +72,10 @@ final class SnapshotCollector {
                   fileHealth = report;
                   int fileCount = report.map(FileHealthReport::fileCount).orElse(0);
                   nextSurveyNanos =
-                      term.getNowNanos() + MIN_SURVEY_INTERVAL.plus(SURVEY_INTERVAL_PER_FILE.multipliedBy(fileCount)).toNanos();
+                      term.getNowNanos()
+                          + MIN_SURVEY_INTERVAL
+                              .plus(SURVEY_INTERVAL_PER_FILE.multipliedBy(fileCount))
+                              .toNanos();
                 });
     return CompletableFuture.anyOf(survey, Futures.sleep(term.getLoop(), SURVEY_TIMEOUT));
   }
@@ -75,10 +85,20 @@ final class SnapshotCollector {
         term.getNumber(),
         state.getTables().stream()
             .map(TableRecord::getSchema)
-            .map(schema -> new ClusterSnapshot.Table(schema, List.copyOf(state.getTableRegions(schema.getTableId()))))
+            .map(
+                schema ->
+                    new ClusterSnapshot.Table(
+                        schema, List.copyOf(state.getTableRegions(schema.getTableId()))))
             .toList(),
         monitor.listJoinedServers().stream()
-            .map(server -> new ClusterSnapshot.Server(server.getId(), server.record.getName(), server.record.getAddress(), server.isDraining, server.load.regionsById()))
+            .map(
+                server ->
+                    new ClusterSnapshot.Server(
+                        server.getId(),
+                        server.record.getName(),
+                        server.record.getAddress(),
+                        server.isDraining,
+                        server.load.regionsById()))
             .toList(),
         listSplits(),
         splitResolver.getOldestAge(),
@@ -92,11 +112,18 @@ final class SnapshotCollector {
     for (ServerSession server : monitor.listJoinedServers()) {
       server.splits.stream()
           .filter(report -> !isFinished(report))
-          .forEach(report -> splits.add(new ClusterSnapshot.Split(server.record.getName(), report, Duration.ZERO)));
+          .forEach(
+              report ->
+                  splits.add(
+                      new ClusterSnapshot.Split(server.record.getName(), report, Duration.ZERO)));
     }
     long nowNanos = term.getNowNanos();
     for (FinishedSplit split : finishedSplits.reversed().values()) {
-      splits.add(new ClusterSnapshot.Split(split.serverName(), split.report(), Duration.ofNanos(nowNanos - split.reportNanos())));
+      splits.add(
+          new ClusterSnapshot.Split(
+              split.serverName(),
+              split.report(),
+              Duration.ofNanos(nowNanos - split.reportNanos())));
     }
     return splits;
   }

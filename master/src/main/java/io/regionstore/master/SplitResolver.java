@@ -45,7 +45,9 @@ final class SplitResolver {
     return ages.getAge(split.getLowerDaughterId(), term.getNowNanos());
   }
 
-Duration getOldestAge() { return ages.getOldestAge(term.getNowNanos()); }
+  Duration getOldestAge() {
+    return ages.getOldestAge(term.getNowNanos());
+  }
 
   private CompletableFuture<Void> resolveStaleSplits() {
     return listSplits()

@@ -8,7 +8,6 @@ import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.RegionSummary;
 import io.regionstore.protocol.ServerSummary;
 import io.regionstore.protocol.TableRequest;
-import io.regionstore.region.RecordTransitions;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -86,8 +85,8 @@ final class StatusReporter {
       summary.setServerName(owner.record.getName());
       RegionLoad load = owner.load.regionsById().get(record.getRegionId());
       summary.setState(RegionLoad.getState(record, load));
-if (load != null) {
-summary.setSizeBytes(load.report().getSizeBytes());
+      if (load != null) {
+        summary.setSizeBytes(load.report().getSizeBytes());
       }
     }
     return summary.build();

@@ -1,15 +1,15 @@
 package io.regionstore.operations;
 
-import java.util.stream.Collectors;
 import io.regionstore.fileservice.FileServerSummary;
+import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.operations.RegionRow.Totals;
+import io.regionstore.runtime.MetricSink;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.regionstore.runtime.MetricSink;
 import java.util.TreeMap;
-import io.regionstore.master.ClusterSnapshot;
-import io.regionstore.operations.RegionRow.Totals;
+import java.util.stream.Collectors;
 
 /** The aggregates of one snapshot, which the console and the master's metrics share. */
 final class ClusterReport {
@@ -20,12 +20,16 @@ final class ClusterReport {
   ClusterReport(ClusterSnapshot snapshot) {
     this.snapshot = snapshot;
     Map<Long, ClusterSnapshot.Server> serversById =
-        snapshot.servers().stream().collect(Collectors.toMap(ClusterSnapshot.Server::serverId, server -> server));
+        snapshot.servers().stream()
+            .collect(Collectors.toMap(ClusterSnapshot.Server::serverId, server -> server));
     for (ClusterSnapshot.Table table : snapshot.tables()) {
       List<RegionRow> rows =
-          table.regions().stream().map(record -> RegionRow.join(record, serversById.get(record.getOwnerId()))).toList();
+          table.regions().stream()
+              .map(record -> RegionRow.join(record, serversById.get(record.getOwnerId())))
+              .toList();
       rowsByTableName.put(table.schema().getName(), rows);
-      rows.forEach(row -> totalsByServerId.merge(row.record().getOwnerId(), row.totals(), Totals::add));
+      rows.forEach(
+          row -> totalsByServerId.merge(row.record().getOwnerId(), row.totals(), Totals::add));
     }
   }
 
@@ -46,31 +50,61 @@ final class ClusterReport {
     sink.addGauge("master.term", "Rises with every failover", (double) snapshot.term());
     sink.addGauge("region.servers", "Live region servers", snapshot.servers().size());
     sink.addGauge("garbage.files", "Files and logs that await deletion", snapshot.garbageCount());
-    sink.addGauge("split.journal.age.seconds", "The age of the oldest record in the split journal", snapshot.oldestSplitAge().toMillis() / 1e3);
-    rowsByTableName.forEach((name, rows) -> reportTableMetrics(sink, Totals.sumRows(rows), "table", name));
+    sink.addGauge(
+        "split.journal.age.seconds",
+        "The age of the oldest record in the split journal",
+        snapshot.oldestSplitAge().toMillis() / 1e3);
+    rowsByTableName.forEach(
+        (name, rows) -> reportTableMetrics(sink, Totals.sumRows(rows), "table", name));
     for (FileServerSummary.State state : FileServerSummary.State.values()) {
       sink.addGauge(
           "file.servers",
           "File servers that have ever registered",
-          (double) snapshot.fileServers().stream().filter(server -> server.state() == state).count(),
+          (double)
+              snapshot.fileServers().stream().filter(server -> server.state() == state).count(),
           "state",
           state.name().toLowerCase(Locale.ROOT));
     }
-    snapshot.fileHealth().ifPresent(
-        health -> {
-          sink.addGauge("files", "Files in the catalog", health.fileCount());
-          sink.addGauge("under.replicated.files", "Files with fewer than three intact replicas", health.underReplicatedFileCount());
-          sink.addGauge("unavailable.files", "Files with no reachable intact replica", health.unavailableFiles().size());
-        });
+    snapshot
+        .fileHealth()
+        .ifPresent(
+            health -> {
+              sink.addGauge("files", "Files in the catalog", health.fileCount());
+              sink.addGauge(
+                  "under.replicated.files",
+                  "Files with fewer than three intact replicas",
+                  health.underReplicatedFileCount());
+              sink.addGauge(
+                  "unavailable.files",
+                  "Files with no reachable intact replica",
+                  health.unavailableFiles().size());
+            });
   }
 
   private static void reportTableMetrics(MetricSink sink, Totals totals, String... labels) {
     sink.addGauge("table.regions", "Regions", totals.regionCount(), labels);
-    sink.addGauge("table.unserved.regions", "Regions that are unassigned or opening", totals.unservedCount(), labels);
-    sink.addGauge("table.size.bytes", "Files and memtables, before replication", (double) totals.sizeBytes(), labels);
-    sink.addGauge("table.operation.rate", "Rows read or written a second, smoothed", totals.operationsPerSecond(), labels);
+    sink.addGauge(
+        "table.unserved.regions",
+        "Regions that are unassigned or opening",
+        totals.unservedCount(),
+        labels);
+    sink.addGauge(
+        "table.size.bytes",
+        "Files and memtables, before replication",
+        (double) totals.sizeBytes(),
+        labels);
+    sink.addGauge(
+        "table.operation.rate",
+        "Rows read or written a second, smoothed",
+        totals.operationsPerSecond(),
+        labels);
     sink.addGauge("table.files", "Files and references", totals.fileCount(), labels);
-    sink.addGauge("table.references", "References that await compaction", totals.referenceCount(), labels);
-    sink.addGauge("table.reference.bytes", "The bytes that references cover", (double) totals.referenceBytes(), labels);
+    sink.addGauge(
+        "table.references", "References that await compaction", totals.referenceCount(), labels);
+    sink.addGauge(
+        "table.reference.bytes",
+        "The bytes that references cover",
+        (double) totals.referenceBytes(),
+        labels);
   }
 }

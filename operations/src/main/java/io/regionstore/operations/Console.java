@@ -1,22 +1,23 @@
 package io.regionstore.operations;
 
-import io.regionstore.rpc.Address;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
-import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.operations.HttpEndpoint.Response;
 import io.regionstore.operations.HttpEndpoint.Route;
 import io.regionstore.operations.HttpEndpoint.Sensitivity;
+import io.regionstore.rpc.Address;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The routes of the web console: a static page, and the JSON that it polls.
@@ -24,7 +25,10 @@ import java.io.InputStream;
  * @param snapshotSource blocks, and returns nothing on a standby
  * @param activeMasterSource blocks, and returns the active master's address if it is known
  */
-record Console(String masterName, Supplier<Optional<ClusterSnapshot>> snapshotSource, Supplier<Optional<Address>> activeMasterSource) {
+record Console(
+    String masterName,
+    Supplier<Optional<ClusterSnapshot>> snapshotSource,
+    Supplier<Optional<Address>> activeMasterSource) {
   /** A standby's answer. A master's HTTP port is the one after its address. */
   record StandbyView(String masterName, boolean standby, @Nullable String activeConsole) {}
 
@@ -45,7 +49,10 @@ record Console(String masterName, Supplier<Optional<ClusterSnapshot>> snapshotSo
   private Response createView(Map<String, String> parameters) {
     ConsoleView.Query query = ConsoleView.Query.parse(parameters);
     Object view =
-        snapshotSource.get().<Object>map(snapshot -> ConsoleView.create(masterName, snapshot, query)).orElseGet(this::createStandbyView);
+        snapshotSource
+            .get()
+            .<Object>map(snapshot -> ConsoleView.create(masterName, snapshot, query))
+            .orElseGet(this::createStandbyView);
     try {
       return new Response(200, "application/json", Json.MAPPER.writeValueAsString(view));
     } catch (JsonProcessingException exception) {
@@ -55,11 +62,19 @@ record Console(String masterName, Supplier<Optional<ClusterSnapshot>> snapshotSo
 
   private StandbyView createStandbyView() {
     return new StandbyView(
-        masterName, true, activeMasterSource.get().map(address -> address.host() + ":" + (address.port() + 1)).orElse(null));
+        masterName,
+        true,
+        activeMasterSource
+            .get()
+            .map(address -> address.host() + ":" + (address.port() + 1))
+            .orElse(null));
   }
 
   private static Route createAssetRoute(String path, String resourceName, String mediaType) {
-    return new Route(path, Sensitivity.CONSOLE, _ -> new Response(200, mediaType + "; charset=utf-8", readResource(resourceName)));
+    return new Route(
+        path,
+        Sensitivity.CONSOLE,
+        _ -> new Response(200, mediaType + "; charset=utf-8", readResource(resourceName)));
   }
 
   private static String readResource(String name) {

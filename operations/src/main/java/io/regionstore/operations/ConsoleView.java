@@ -1,24 +1,24 @@
 package io.regionstore.operations;
-import io.regionstore.protocol.SplitReport;
-import io.regionstore.protocol.SplitStep;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.protocol.ByteText;
-import java.util.Comparator;
 import io.regionstore.fileservice.FileServerSummary;
-import java.util.HashMap;
+import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.operations.RegionRow.Totals;
+import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.KeyRange;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.SplitInTransition;
-import java.util.stream.Stream;
-import io.regionstore.master.ClusterSnapshot;
-import io.regionstore.operations.RegionRow.Totals;
+import io.regionstore.protocol.SplitReport;
+import io.regionstore.protocol.SplitStep;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the console shows, as it is sent in JSON. Its size does not grow with the number of regions.
@@ -53,7 +53,9 @@ record ConsoleView(
             case "load" -> Comparator.comparingDouble(Totals::operationsPerSecond);
             case "size" -> Comparator.comparingLong(Totals::sizeBytes);
             case "references" -> Comparator.comparingLong(Totals::referenceBytes);
-            default -> throw new IllegalArgumentException("expected order=load, size or references, got '%s'".formatted(order));
+            default ->
+                throw new IllegalArgumentException(
+                    "expected order=load, size or references, got '%s'".formatted(order));
           });
     }
 
@@ -64,7 +66,8 @@ record ConsoleView(
 
   record Key(String text, String hex) {
     static Key fromBytes(ByteString key) {
-      return new Key(ByteText.format(key.toByteArray()), HexFormat.of().formatHex(key.toByteArray()));
+      return new Key(
+          ByteText.format(key.toByteArray()), HexFormat.of().formatHex(key.toByteArray()));
     }
   }
 
@@ -74,15 +77,23 @@ record ConsoleView(
   record GroupView(Key start, Key end, Totals totals) {
     static GroupView fromRows(List<RegionRow> rows) {
       return new GroupView(
-          Key.fromBytes(rows.getFirst().record().getStartKey()), Key.fromBytes(rows.getLast().record().getEndKey()), Totals.sumRows(rows));
+          Key.fromBytes(rows.getFirst().record().getStartKey()),
+          Key.fromBytes(rows.getLast().record().getEndKey()),
+          Totals.sumRows(rows));
     }
   }
 
-  record RegionView(String id, Key start, Key end, String server, RegionState state, Totals totals) {
+  record RegionView(
+      String id, Key start, Key end, String server, RegionState state, Totals totals) {
     static RegionView fromRow(RegionRow row) {
       RegionRecord record = row.record();
       return new RegionView(
-          Long.toString(record.getRegionId()), Key.fromBytes(record.getStartKey()), Key.fromBytes(record.getEndKey()), row.serverName(), row.state(), row.totals());
+          Long.toString(record.getRegionId()),
+          Key.fromBytes(record.getStartKey()),
+          Key.fromBytes(record.getEndKey()),
+          row.serverName(),
+          row.state(),
+          row.totals());
     }
   }
 
@@ -91,18 +102,32 @@ record ConsoleView(
   record ServerView(String name, String address, boolean draining, Totals totals) {}
 
   /** {@code lineage} holds the known ancestors, oldest first, and then the parent. */
-  record SplitView(String table, String server, SplitStep step, Key key, List<String> lineage, List<String> daughters, double durationMillis, double stallMillis, long ageSeconds) {}
+  record SplitView(
+      String table,
+      String server,
+      SplitStep step,
+      Key key,
+      List<String> lineage,
+      List<String> daughters,
+      double durationMillis,
+      double stallMillis,
+      long ageSeconds) {}
 
   record FileHealthView(int fileCount, int underReplicatedCount, int unavailableCount) {}
 
   static ConsoleView create(String masterName, ClusterSnapshot snapshot, Query query) {
     var report = new ClusterReport(snapshot);
     List<TableView> tables =
-        report.getRowsByTableName().entrySet().stream().map(table -> new TableView(table.getKey(), Totals.sumRows(table.getValue()))).toList();
+        report.getRowsByTableName().entrySet().stream()
+            .map(table -> new TableView(table.getKey(), Totals.sumRows(table.getValue())))
+            .toList();
     String tableName =
         !query.tableName().isEmpty()
             ? query.tableName()
-            : tables.stream().max(Comparator.comparingInt(table -> table.totals().regionCount())).map(TableView::name).orElse("");
+            : tables.stream()
+                .max(Comparator.comparingInt(table -> table.totals().regionCount()))
+                .map(TableView::name)
+                .orElse("");
     List<RegionRow> rows = report.getRowsByTableName().get(tableName);
     return new ConsoleView(
         masterName,
@@ -112,24 +137,40 @@ record ConsoleView(
         rows == null ? null : createRangeView(tableName, rows, query),
         snapshot.servers().stream()
             .sorted(Comparator.comparing(ClusterSnapshot.Server::name))
-            .map(server -> new ServerView(server.name(), server.address(), server.isDraining(), report.getServerTotals(server.serverId())))
+            .map(
+                server ->
+                    new ServerView(
+                        server.name(),
+                        server.address(),
+                        server.isDraining(),
+                        report.getServerTotals(server.serverId())))
             .toList(),
         createSplitViews(snapshot),
         snapshot.oldestSplitAge().toMillis(),
         snapshot.garbageCount(),
         snapshot.fileServers(),
-        snapshot.fileHealth()
-            .map(health -> new FileHealthView(health.fileCount(), health.underReplicatedFileCount(), health.unavailableFiles().size()))
+        snapshot
+            .fileHealth()
+            .map(
+                health ->
+                    new FileHealthView(
+                        health.fileCount(),
+                        health.underReplicatedFileCount(),
+                        health.unavailableFiles().size()))
             .orElse(null));
   }
 
   private static RangeView createRangeView(String tableName, List<RegionRow> allRows, Query query) {
-    List<RegionRow> rows = allRows.stream().filter(row -> KeyRange.of(row.record()).overlaps(query.range())).toList();
+    List<RegionRow> rows =
+        allRows.stream().filter(row -> KeyRange.of(row.record()).overlaps(query.range())).toList();
     int groupSize = Math.max(1, Math.ceilDiv(rows.size(), MAX_GROUP_COUNT));
     return new RangeView(
         tableName,
         Totals.sumRows(rows),
-        rows.stream().gather(java.util.stream.Gatherers.windowFixed(groupSize)).map(GroupView::fromRows).toList(),
+        rows.stream()
+            .gather(java.util.stream.Gatherers.windowFixed(groupSize))
+            .map(GroupView::fromRows)
+            .toList(),
         rows.stream()
             .sorted(Comparator.comparing(RegionRow::totals, query.order().reversed()))
             .limit(MAX_LISTED_REGION_COUNT)
@@ -139,7 +180,10 @@ record ConsoleView(
 
   private static List<SplitView> createSplitViews(ClusterSnapshot snapshot) {
     var tableNamesById = new HashMap<Long, String>();
-    snapshot.tables().forEach(table -> tableNamesById.put(table.schema().getTableId(), table.schema().getName()));
+    snapshot
+        .tables()
+        .forEach(
+            table -> tableNamesById.put(table.schema().getTableId(), table.schema().getName()));
     var parentIdsByDaughterId = new HashMap<Long, Long>();
     for (ClusterSnapshot.Split split : snapshot.splits()) {
       SplitInTransition plan = split.report().getSplit();
@@ -157,7 +201,10 @@ record ConsoleView(
                   report.getStep(),
                   Key.fromBytes(plan.getSplitKey()),
                   Stream.iterate(plan.getParentId(), Objects::nonNull, parentIdsByDaughterId::get)
-                      .limit(MAX_ANCESTOR_COUNT + 1).map(String::valueOf).toList().reversed(),
+                      .limit(MAX_ANCESTOR_COUNT + 1)
+                      .map(String::valueOf)
+                      .toList()
+                      .reversed(),
                   listDaughterIds(plan).stream().map(String::valueOf).toList(),
                   report.getDurationNanos() / 1e6,
                   report.getStallNanos() / 1e6,
@@ -167,6 +214,8 @@ record ConsoleView(
   }
 
   private static List<Long> listDaughterIds(SplitInTransition plan) {
-    return plan.getSplitKey().isEmpty() ? List.of() : List.of(plan.getLowerDaughterId(), plan.getUpperDaughterId());
+    return plan.getSplitKey().isEmpty()
+        ? List.of()
+        : List.of(plan.getLowerDaughterId(), plan.getUpperDaughterId());
   }
 }

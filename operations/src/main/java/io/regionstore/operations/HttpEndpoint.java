@@ -1,28 +1,28 @@
 package io.regionstore.operations;
 
-import io.regionstore.rpc.Address;
-import java.util.stream.Collectors;
-import io.regionstore.runtime.ErrorCode;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Locale;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import java.nio.charset.StandardCharsets;
-import io.regionstore.runtime.StoreException;
-import java.util.TreeSet;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A process's read-only HTTP server. Each request runs on a virtual thread of its own.
@@ -34,7 +34,8 @@ final class HttpEndpoint implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpEndpoint.class);
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-  private static final Pattern LITERAL_HOST = Pattern.compile("localhost|[0-9.]+|\\[[0-9a-f:.]+\\]");
+  private static final Pattern LITERAL_HOST =
+      Pattern.compile("localhost|[0-9.]+|\\[[0-9a-f:.]+\\]");
 
   /** What a route reveals. */
   enum Sensitivity {
@@ -46,7 +47,8 @@ final class HttpEndpoint implements AutoCloseable {
     CONSOLE
   }
 
-  record Route(String path, Sensitivity sensitivity, Function<Map<String, String>, Response> handler) {}
+  record Route(
+      String path, Sensitivity sensitivity, Function<Map<String, String>, Response> handler) {}
 
   record Response(int status, String contentType, String body) {
     static Response ofText(int status, String message) {
@@ -81,7 +83,8 @@ final class HttpEndpoint implements AutoCloseable {
       return HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
     } catch (IOException exception) {
       throw new StoreException(
-          ErrorCode.UNAVAILABLE, "cannot listen for HTTP on %s: %s".formatted(address, exception.getMessage()));
+          ErrorCode.UNAVAILABLE,
+          "cannot listen for HTTP on %s: %s".formatted(address, exception.getMessage()));
     }
   }
 
@@ -92,8 +95,14 @@ final class HttpEndpoint implements AutoCloseable {
         Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Host"), "")
             .replaceFirst(":[0-9]+$", "")
             .toLowerCase(Locale.ROOT);
-    if (route.sensitivity() == Sensitivity.CONSOLE && !host.equalsIgnoreCase(address.host()) && !LITERAL_HOST.matcher(host).matches()) {
-      return Optional.of(Response.ofText(403, "expected the Host header to be %s, localhost or an IP address".formatted(address.host())));
+    if (route.sensitivity() == Sensitivity.CONSOLE
+        && !host.equalsIgnoreCase(address.host())
+        && !LITERAL_HOST.matcher(host).matches()) {
+      return Optional.of(
+          Response.ofText(
+              403,
+              "expected the Host header to be %s, localhost or an IP address"
+                  .formatted(address.host())));
     }
     return Optional.empty();
   }
@@ -123,11 +132,13 @@ final class HttpEndpoint implements AutoCloseable {
     }
     Route route = routesByPath.get(exchange.getRequestURI().getPath());
     if (route == null) {
-      return Response.ofText(404, "expected one of the paths " + new TreeSet<>(routesByPath.keySet()));
+      return Response.ofText(
+          404, "expected one of the paths " + new TreeSet<>(routesByPath.keySet()));
     }
     try {
       return checkAccess(exchange, route)
-          .orElseGet(() -> route.handler().apply(parseQuery(exchange.getRequestURI().getRawQuery())));
+          .orElseGet(
+              () -> route.handler().apply(parseQuery(exchange.getRequestURI().getRawQuery())));
     } catch (IllegalArgumentException exception) {
       return Response.ofText(400, "invalid query: " + exception.getMessage());
     } catch (StoreException exception) {

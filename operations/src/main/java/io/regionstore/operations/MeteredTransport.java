@@ -1,20 +1,21 @@
 package io.regionstore.operations;
 
 import io.regionstore.rpc.Address;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
-import java.util.function.Function;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.LatencyHistogram;
-import java.util.Map;
 import io.regionstore.runtime.MetricSink;
-import org.jspecify.annotations.Nullable;
-import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.rpc.Transport;
+import java.time.Duration;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** Measures how long the handlers of a process take. Confined to the event loop. */
 public final class MeteredTransport implements Transport {
   private final Transport delegate;
@@ -27,7 +28,8 @@ public final class MeteredTransport implements Transport {
   }
 
   @Override
-  public <Q, R> CompletableFuture<R> call(Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+  public <Q, R> CompletableFuture<R> call(
+      Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
     return delegate.call(address, method, request, timeout);
   }
 
@@ -40,7 +42,8 @@ public final class MeteredTransport implements Transport {
         request -> {
           long startNanos = loop.getMonotonicNanos();
           CompletableFuture<R> response = Futures.invoke(() -> handler.apply(request));
-          response.whenComplete((_, failure) -> meter.recordCall(loop.getMonotonicNanos() - startNanos, failure));
+          response.whenComplete(
+              (_, failure) -> meter.recordCall(loop.getMonotonicNanos() - startNanos, failure));
           return response;
         });
   }
@@ -48,9 +51,22 @@ public final class MeteredTransport implements Transport {
   void reportMetrics(MetricSink sink) {
     metersByMethodName.forEach(
         (methodName, meter) -> {
-          sink.addHistogram("rpc.duration.seconds", "From a request's decoding to its response", meter.durations, "method", methodName);
+          sink.addHistogram(
+              "rpc.duration.seconds",
+              "From a request's decoding to its response",
+              meter.durations,
+              "method",
+              methodName);
           meter.failureCounts.forEach(
-              (code, count) -> sink.addCounter("rpc.failures", "Requests that ended with an error", count.doubleValue(), "method", methodName, "code", code.name()));
+              (code, count) ->
+                  sink.addCounter(
+                      "rpc.failures",
+                      "Requests that ended with an error",
+                      count.doubleValue(),
+                      "method",
+                      methodName,
+                      "code",
+                      code.name()));
         });
   }
 

@@ -1,26 +1,28 @@
 package io.regionstore.operations;
 
-import io.regionstore.rpc.Address;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.EventLoop;
-import java.util.concurrent.ExecutionException;
-import java.util.List;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.regionstore.runtime.Service;
-import io.regionstore.runtime.StoreException;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.master.Master;
 import io.regionstore.operations.HttpEndpoint.Response;
 import io.regionstore.operations.HttpEndpoint.Route;
 import io.regionstore.operations.HttpEndpoint.Sensitivity;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.StoreException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * The health endpoints and metrics of one process, and the console if it is a master. Handlers run
@@ -35,7 +37,13 @@ public final class Monitoring {
    *
    * @param dataDirectory empty if the role stores nothing on its local disk
    */
-  public record Target(String name, String role, Optional<Path> dataDirectory, EventLoop loop, MeteredTransport transport, Service service) {}
+  public record Target(
+      String name,
+      String role,
+      Optional<Path> dataDirectory,
+      EventLoop loop,
+      MeteredTransport transport,
+      Service service) {}
 
   private final Target target;
 
@@ -50,12 +58,19 @@ public final class Monitoring {
 
   private List<Route> createRoutes() {
     var routes = new ArrayList<Route>();
-    routes.add(new Route("/health/live", Sensitivity.HEALTH, _ -> readOnLoop(() -> Response.ofText(200, "live"))));
+    routes.add(
+        new Route(
+            "/health/live",
+            Sensitivity.HEALTH,
+            _ -> readOnLoop(() -> Response.ofText(200, "live"))));
     routes.add(new Route("/health/ready", Sensitivity.HEALTH, _ -> checkReadiness()));
     routes.add(new Route("/metrics", Sensitivity.METRICS, _ -> scrapeMetrics()));
     if (target.service() instanceof Master master) {
       routes.addAll(
-          new Console(target.name(), () -> awaitOnLoop(master::takeSnapshot), () -> readOnLoop(master::findActiveMasterAddress))
+          new Console(
+                  target.name(),
+                  () -> awaitOnLoop(master::takeSnapshot),
+                  () -> readOnLoop(master::findActiveMasterAddress))
               .createRoutes());
     }
     return routes;
@@ -71,8 +86,14 @@ public final class Monitoring {
     Scrape scrape = readOnLoop(this::collectProcessMetrics);
     if (target.dataDirectory().isPresent()) {
       java.io.File directory = target.dataDirectory().get().toFile();
-      scrape.addGauge("disk.free.bytes", "Usable space on the data directory's disk", (double) directory.getUsableSpace());
-      scrape.addGauge("disk.size.bytes", "The size of the data directory's disk", (double) directory.getTotalSpace());
+      scrape.addGauge(
+          "disk.free.bytes",
+          "Usable space on the data directory's disk",
+          (double) directory.getUsableSpace());
+      scrape.addGauge(
+          "disk.size.bytes",
+          "The size of the data directory's disk",
+          (double) directory.getTotalSpace());
     }
     if (target.service() instanceof Master master) {
       Optional<ClusterSnapshot> snapshot = awaitOnLoop(master::takeSnapshot);
@@ -85,7 +106,13 @@ public final class Monitoring {
   private Scrape collectProcessMetrics() {
     var scrape = new Scrape();
     scrape.addGauge(
-        "ready", "1 if /health/ready succeeds", target.service().findUnreadyReason().isEmpty() ? 1 : 0, "name", target.name(), "role", target.role());
+        "ready",
+        "1 if /health/ready succeeds",
+        target.service().findUnreadyReason().isEmpty() ? 1 : 0,
+        "name",
+        target.name(),
+        "role",
+        target.role());
     target.transport().reportMetrics(scrape);
     target.service().reportMetrics(scrape);
     return scrape;
@@ -97,12 +124,13 @@ public final class Monitoring {
 
   private <T> T awaitOnLoop(Supplier<CompletableFuture<T>> query) {
     try {
-      return CompletableFuture.supplyAsync(query, target.loop())
-          .thenCompose(result -> result)
+      return Futures.completedVoid()
+          .thenComposeAsync(_ -> query.get(), target.loop())
           .get(LOOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException timeout) {
       throw new StoreException(
-          ErrorCode.UNAVAILABLE, "the event loop did not answer within %d s".formatted(LOOP_TIMEOUT.toSeconds()));
+          ErrorCode.UNAVAILABLE,
+          "the event loop did not answer within %d s".formatted(LOOP_TIMEOUT.toSeconds()));
     } catch (ExecutionException | InterruptedException failure) {
       throw new IllegalStateException(failure);
     }

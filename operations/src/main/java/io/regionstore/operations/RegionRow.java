@@ -1,12 +1,12 @@
 package io.regionstore.operations;
 
-import io.regionstore.protocol.FileReference;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.regionstore.protocol.RegionRecord;
-import io.regionstore.protocol.RegionState;
 import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.master.RegionLoad;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RegionState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A region's record, joined with its owner's last report. */
 record RegionRow(RegionRecord record, String serverName, RegionState state, Totals totals) {
@@ -15,7 +15,15 @@ record RegionRow(RegionRecord record, String serverName, RegionState state, Tota
    *
    * @param referenceBytes the part of shared files that the regions have yet to rewrite
    */
-  record Totals(int regionCount, int unservedCount, int splittingCount, long sizeBytes, double operationsPerSecond, int fileCount, int referenceCount, long referenceBytes) {
+  record Totals(
+      int regionCount,
+      int unservedCount,
+      int splittingCount,
+      long sizeBytes,
+      double operationsPerSecond,
+      int fileCount,
+      int referenceCount,
+      long referenceBytes) {
     static final Totals ZERO = new Totals(0, 0, 0, 0, 0, 0, 0, 0);
 
     static Totals sumRows(List<RegionRow> rows) {
@@ -38,7 +46,8 @@ record RegionRow(RegionRecord record, String serverName, RegionState state, Tota
   static RegionRow join(RegionRecord record, ClusterSnapshot.@Nullable Server owner) {
     RegionLoad load = owner == null ? null : owner.regionsById().get(record.getRegionId());
     RegionState state = owner == null ? RegionState.UNASSIGNED : RegionLoad.getState(record, load);
-    List<FileReference> references = record.getFilesList().stream().filter(FileReference::getIsPartial).toList();
+    List<FileReference> references =
+        record.getFilesList().stream().filter(FileReference::getIsPartial).toList();
     return new RegionRow(
         record,
         owner == null ? "" : owner.name(),

@@ -1,12 +1,5 @@
 package io.regionstore.operations;
 
-import java.util.ArrayList;
-import io.regionstore.runtime.LatencyHistogram;
-import java.util.List;
-import java.util.Map;
-import io.regionstore.runtime.MetricSink;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -20,8 +13,15 @@ import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.regionstore.runtime.LatencyHistogram;
+import io.regionstore.runtime.MetricSink;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The metrics of one request. Adding a value only copies it, which is all that the event loop does;
@@ -51,7 +51,8 @@ final class Scrape implements MetricSink {
   }
 
   @Override
-  public void addHistogram(String name, String description, LatencyHistogram histogram, String... labels) {
+  public void addHistogram(
+      String name, String description, LatencyHistogram histogram, String... labels) {
     histogramsByName
         .computeIfAbsent(name, _ -> new ArrayList<>())
         .add(new Histogram(description, histogram.copyCounts(), histogram.getSumSeconds(), labels));
@@ -63,14 +64,25 @@ final class Scrape implements MetricSink {
     try {
       bindJvmMetrics(registry);
       for (Sample sample : gauges) {
-        Gauge.builder(PREFIX + sample.name(), sample::value).description(sample.description()).tags(sample.labels()).register(registry);
+        Gauge.builder(PREFIX + sample.name(), sample::value)
+            .description(sample.description())
+            .tags(sample.labels())
+            .register(registry);
       }
       for (Sample sample : counters) {
-        FunctionCounter.builder(PREFIX + sample.name(), sample, Sample::value).description(sample.description()).tags(sample.labels()).register(registry);
+        FunctionCounter.builder(PREFIX + sample.name(), sample, Sample::value)
+            .description(sample.description())
+            .tags(sample.labels())
+            .register(registry);
       }
       // Micrometer has no histogram over existing counts, so these go to its Prometheus registry.
       histogramsByName.forEach(
-          (name, histograms) -> registry.getPrometheusRegistry().register((io.prometheus.metrics.model.registry.Collector) () -> createSnapshot(name, histograms)));
+          (name, histograms) ->
+              registry
+                  .getPrometheusRegistry()
+                  .register(
+                      (io.prometheus.metrics.model.registry.Collector)
+                          () -> createSnapshot(name, histograms)));
       return registry.scrape();
     } finally {
       // The registry refers to the counters weakly.
@@ -80,10 +92,16 @@ final class Scrape implements MetricSink {
   }
 
   private static void bindJvmMetrics(PrometheusMeterRegistry registry) {
-    Stream.of(new JvmMemoryMetrics(), new JvmThreadMetrics(), new ProcessorMetrics(), new UptimeMetrics(), new FileDescriptorMetrics())
+    Stream.of(
+            new JvmMemoryMetrics(),
+            new JvmThreadMetrics(),
+            new ProcessorMetrics(),
+            new UptimeMetrics(),
+            new FileDescriptorMetrics())
         .forEach(binder -> binder.bindTo(registry));
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-      FunctionCounter.builder("jvm.gc.collection.seconds", collector, bean -> bean.getCollectionTime() / 1e3)
+      FunctionCounter.builder(
+              "jvm.gc.collection.seconds", collector, bean -> bean.getCollectionTime() / 1e3)
           .description("Time spent in garbage collection")
           .tag("collector", collector.getName())
           .register(registry);
@@ -92,12 +110,16 @@ final class Scrape implements MetricSink {
 
   private static HistogramSnapshot createSnapshot(String name, List<Histogram> histograms) {
     HistogramSnapshot.Builder snapshot =
-        HistogramSnapshot.builder().name((PREFIX + name).replace('.', '_')).help(histograms.getFirst().description());
+        HistogramSnapshot.builder()
+            .name((PREFIX + name).replace('.', '_'))
+            .help(histograms.getFirst().description());
     for (Histogram histogram : histograms) {
       snapshot.dataPoint(
           HistogramDataPointSnapshot.builder()
               .labels(Labels.of(histogram.labels()))
-              .classicHistogramBuckets(ClassicHistogramBuckets.of(LatencyHistogram.getUpperBoundsSeconds(), histogram.counts()))
+              .classicHistogramBuckets(
+                  ClassicHistogramBuckets.of(
+                      LatencyHistogram.getUpperBoundsSeconds(), histogram.counts()))
               .sum(histogram.sumSeconds())
               .build());
     }

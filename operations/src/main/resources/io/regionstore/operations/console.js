@@ -173,9 +173,8 @@ function renderNotice(...children) {
 
 function renderStandby({ masterName, activeConsole }) {
   getElement("master").textContent = `${masterName}, standby`;
-  renderNotice(`${masterName} is a standby. `, activeConsole
-    ? createElement("a", { href: `//${activeConsole}/${location.hash}` }, "Open the console of the active master.")
-    : "No master is active.");
+  renderNotice(`${masterName} is a standby, and waits for an active master.`);
+  if (activeConsole && activeConsole !== location.host) location.replace(`//${activeConsole}/${location.hash}`);
 }
 
 function renderCluster(view) {

@@ -1,6 +1,4 @@
 package io.regionstore.regionserver;
-import java.util.Optional;
-import io.regionstore.runtime.MetricSink;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -27,11 +25,13 @@ import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -129,13 +129,19 @@ public final class RegionServer implements Service {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    if (isDraining) { return Optional.of("it is draining"); }
-    return membership instanceof Joined && cluster.getMapVersion() > 0 ? Optional.empty() : Optional.of("it is joining the cluster");
+    if (isDraining) {
+      return Optional.of("it is draining");
+    }
+    return membership instanceof Joined && cluster.getMapVersion() > 0
+        ? Optional.empty()
+        : Optional.of("it is joining the cluster");
   }
 
   @Override
   public void reportMetrics(MetricSink sink) {
-    if (membership instanceof Joined joined) { joined.host.reportMetrics(sink); }
+    if (membership instanceof Joined joined) {
+      joined.host.reportMetrics(sink);
+    }
   }
 
   private void joinCluster() {
@@ -194,7 +200,7 @@ public final class RegionServer implements Service {
         .setLogStallMillis(
             Math.clamp(incarnation.log.getStallDuration().toMillis(), 0, Integer.MAX_VALUE))
         .setIsDraining(isDraining)
-.addAllSplits(request.getIsReportRequested() ? incarnation.host.reportSplits() : List.of())
+        .addAllSplits(request.getIsReportRequested() ? incarnation.host.reportSplits() : List.of())
         .addAllRegions(
             request.getIsReportRequested() ? incarnation.host.reportRegions() : List.of())
         .build();

@@ -1,6 +1,4 @@
 package io.regionstore.region;
-import io.regionstore.protocol.SplitReport;
-import io.regionstore.runtime.MetricSink;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.coordination.ProcessContext;
@@ -15,12 +13,14 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionReport;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.UpdateResponse;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.LsmStorageEngine;
 import java.util.List;
@@ -164,14 +164,25 @@ public final class RegionHost {
         .toList();
   }
 
-  public List<SplitReport> reportSplits() { return splitter.getTracker().reportSplits(); }
+  public List<SplitReport> reportSplits() {
+    return splitter.getTracker().reportSplits();
+  }
 
   public void reportMetrics(MetricSink sink) {
     List<Region> regions = host.regions().listAll();
     sink.addGauge("hosted.regions", "Regions on this server", regions.size());
-    sink.addGauge("memtable.bytes", "The heap that memtables use", regions.stream().mapToDouble(Region::getMemtableBytes).sum());
-    sink.addGauge("log.retained.bytes", "The log that a recovery would replay", (double) host.log().getRetainedBytes());
-    sink.addGauge("log.stall.seconds", "How long the oldest log append has waited", host.log().getStallDuration().toMillis() / 1e3);
+    sink.addGauge(
+        "memtable.bytes",
+        "The heap that memtables use",
+        regions.stream().mapToDouble(Region::getMemtableBytes).sum());
+    sink.addGauge(
+        "log.retained.bytes",
+        "The log that a recovery would replay",
+        (double) host.log().getRetainedBytes());
+    sink.addGauge(
+        "log.stall.seconds",
+        "How long the oldest log append has waited",
+        host.log().getStallDuration().toMillis() / 1e3);
     sink.addGauge("running.flushes", "Running flushes", flusher.getRunningCount());
     sink.addGauge("running.compactions", "Running compactions", compactor.getRunningCount());
     splitter.getTracker().reportMetrics(sink);

@@ -1,20 +1,21 @@
 package io.regionstore.region;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.protocol.SplitInTransition;
+import io.regionstore.protocol.SplitReport;
+import io.regionstore.protocol.SplitStep;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.LatencyHistogram;
+import io.regionstore.runtime.MetricSink;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.regionstore.runtime.MetricSink;
 import java.util.OptionalLong;
-import io.regionstore.protocol.SplitInTransition;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-import io.regionstore.protocol.SplitReport;
-import io.regionstore.protocol.SplitStep;
 
 /** Observes one host's splits for heartbeats and metrics. No decision depends on it. */
 final class SplitTracker {
@@ -103,7 +104,9 @@ final class SplitTracker {
 
     Progress(Region parent) {
       report.setSplit(
-          SplitInTransition.newBuilder().setTableId(parent.getTableId()).setParentId(parent.getId()));
+          SplitInTransition.newBuilder()
+              .setTableId(parent.getTableId())
+              .setParentId(parent.getId()));
     }
 
     SplitReport createReport() {

@@ -1,5 +1,4 @@
 package io.regionstore.region;
-import io.regionstore.protocol.SplitStep;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +8,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.SplitInTransition;
+import io.regionstore.protocol.SplitStep;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
@@ -44,10 +44,12 @@ final class Splitter {
     this.host = host;
     this.journal = journal;
     this.commitQueue = commitQueue;
- tracker = new SplitTracker(host.environment().getEventLoop());
+    tracker = new SplitTracker(host.environment().getEventLoop());
   }
 
- SplitTracker getTracker() { return tracker; }
+  SplitTracker getTracker() {
+    return tracker;
+  }
 
   int getRunningCount() {
     return runningCount;
@@ -68,7 +70,7 @@ final class Splitter {
     var job = new Job();
     parent.beginTransition(RegionState.SPLITTING, job);
     runningCount++;
-tracker.recordStart(parent);
+    tracker.recordStart(parent);
     return job.endWith(
         Futures.invoke(splitKey)
             .thenCompose(key -> runJournaledSplit(parent, describeSplit(parent, key)))
@@ -78,7 +80,7 @@ tracker.recordStart(parent);
                   // so.
                   parent.goOnline();
                   runningCount--;
-tracker.recordEnd(parent, failure == null);
+                  tracker.recordEnd(parent, failure == null);
                 }));
   }
 
@@ -96,11 +98,11 @@ tracker.recordEnd(parent, failure == null);
 
   /** Step 2, and the first half of step 3: do not go offline unless the master answers. */
   private CompletableFuture<Void> runJournaledSplit(Region parent, SplitInTransition split) {
-tracker.recordPlan(split);
+    tracker.recordPlan(split);
     reach(Failpoint.SPLIT_KEY_CHOSEN);
     return journal
         .add(split)
-.thenRun(() -> tracker.recordStep(parent, SplitStep.PREPARING))
+        .thenRun(() -> tracker.recordStep(parent, SplitStep.PREPARING))
         .thenRun(() -> reach(Failpoint.SPLIT_JOURNALED))
         .thenCompose(_ -> commitQueue.probe())
         .thenCompose(_ -> commitQueue.runExclusively(() -> prepareDaughters(parent, split)))
@@ -131,7 +133,7 @@ tracker.recordPlan(split);
     }
     // Every admitted write is in the memtable and the log buffer already, so nothing has to drain.
     parent.goOffline();
-tracker.recordStep(parent, SplitStep.COMMITTING);
+    tracker.recordStep(parent, SplitStep.COMMITTING);
     reach(Failpoint.SPLIT_PARENT_OFFLINE);
     List<RegionRecord> daughters =
         RecordTransitions.split(parent.getRecord(), split, lowerFiles, upperFiles);

@@ -1,6 +1,7 @@
 package io.regionstore.runtime;
 
 import java.util.stream.IntStream;
+
 /** Counts durations in buckets whose bounds double from 125 µs to 16.384 s. Not thread-safe. */
 public final class LatencyHistogram {
   private static final long FIRST_BOUND_NANOS = 125_000;
@@ -12,7 +13,11 @@ public final class LatencyHistogram {
   /** Returns the inclusive upper bound of each bucket. The last is infinite. */
   public static double[] getUpperBoundsSeconds() {
     return IntStream.rangeClosed(0, BOUNDED_BUCKET_COUNT)
-        .mapToDouble(index -> index == BOUNDED_BUCKET_COUNT ? Double.POSITIVE_INFINITY : (FIRST_BOUND_NANOS << index) / 1e9)
+        .mapToDouble(
+            index ->
+                index == BOUNDED_BUCKET_COUNT
+                    ? Double.POSITIVE_INFINITY
+                    : (FIRST_BOUND_NANOS << index) / 1e9)
         .toArray();
   }
 

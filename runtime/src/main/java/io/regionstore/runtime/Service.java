@@ -1,6 +1,6 @@
 package io.regionstore.runtime;
-import java.util.Optional;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A server role. Its methods run on the event loop, {@link #start} and {@link #stop} only once. */
@@ -12,7 +12,9 @@ public interface Service {
   CompletableFuture<Void> stop();
 
   /** Says why the role cannot do its work now. Empty if it is ready. */
-  default Optional<String> findUnreadyReason() { return Optional.empty(); }
+  default Optional<String> findUnreadyReason() {
+    return Optional.empty();
+  }
 
   /** Reports the role's own metrics. */
   default void reportMetrics(MetricSink sink) {}

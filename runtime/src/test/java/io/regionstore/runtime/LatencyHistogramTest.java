@@ -1,8 +1,10 @@
 package io.regionstore.runtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class LatencyHistogramTest {
   @Test
   void upperBoundsAreInclusive() {
@@ -13,7 +15,8 @@ class LatencyHistogramTest {
       histogram.recordNanos(boundNanos);
       histogram.recordNanos(boundNanos + 1);
 
-      assertThat(Arrays.copyOfRange(histogram.copyCounts(), index, index + 2)).containsExactly(1, 1);
+      assertThat(Arrays.copyOfRange(histogram.copyCounts(), index, index + 2))
+          .containsExactly(1, 1);
     }
   }
 
