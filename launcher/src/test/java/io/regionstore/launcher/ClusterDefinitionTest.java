@@ -36,7 +36,7 @@ class ClusterDefinitionTest {
     assertThat(grown.processes()).containsAll(definition.processes());
     assertThat(grown.getProcesses(Role.REGION_SERVER))
         .extracting(ProcessDefinition::port)
-        .containsExactly(1002, 1003, 1004, 1021);
+        .containsExactly(1004, 1006, 1008, 1033);
   }
 
   @Test

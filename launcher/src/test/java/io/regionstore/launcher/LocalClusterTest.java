@@ -43,7 +43,7 @@ class LocalClusterTest {
 
   @Test
   void busyPortFailsBeforeAnythingIsStored() throws IOException {
-    try (var socket = new ServerSocket(basePort + 20, 1, InetAddress.getLoopbackAddress())) {
+    try (var socket = new ServerSocket(basePort + 32, 1, InetAddress.getLoopbackAddress())) {
       assertThatThrownBy(() -> cluster.start(options))
           .hasMessageContainingAll("coordinator-3", "port " + socket.getLocalPort(), "--base-port");
     }
