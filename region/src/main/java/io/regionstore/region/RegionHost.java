@@ -172,9 +172,7 @@ public final class RegionHost {
     List<Region> regions = host.regions().listAll();
     sink.addGauge("hosted.regions", "Regions on this server", regions.size());
     sink.addGauge(
-        "memtable.bytes",
-        "The heap that memtables use",
-        regions.stream().mapToDouble(Region::getMemtableBytes).sum());
+        "memtable.bytes", "The heap that memtables use", (double) host.engine().getMemtableBytes());
     sink.addGauge(
         "log.retained.bytes",
         "The log that a recovery would replay",
