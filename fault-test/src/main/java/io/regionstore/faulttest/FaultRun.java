@@ -3,6 +3,7 @@ package io.regionstore.faulttest;
 import io.regionstore.faulttest.history.Event;
 import io.regionstore.faulttest.history.History;
 import io.regionstore.launcher.ClusterOptions;
+import io.regionstore.launcher.Role;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,6 +77,7 @@ final class FaultRun {
       } while (history.getNanos() < endNanos);
       workload.stop();
       workload.awaitCleanup();
+      CoordinatorComparison.awaitEqualData(cluster.listProcesses(Role.COORDINATOR));
       // The audit then reads from the disks alone, after all deletions.
       checkForCrashes();
       cluster.cutPower(cluster.listProcesses(), random.nextLong());
