@@ -7,6 +7,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PendingFutures;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;

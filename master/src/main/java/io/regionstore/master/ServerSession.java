@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.PendingFutures;
 import java.util.List;
 
 /** What this term knows of one live region server. Only {@link ServerMonitor} changes it. */

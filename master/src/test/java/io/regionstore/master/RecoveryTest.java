@@ -15,6 +15,7 @@ import io.regionstore.protocol.SplitInTransition;
 import io.regionstore.region.SplitJournal;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedCoordination.UnknownOutcome;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
@@ -68,6 +69,20 @@ class RecoveryTest {
   void recoversServerThatIsCutOffFromTheFileServers() {
     List.of("files-0", "files-1", "files-2").forEach(name -> partition("server-0", name));
     assertThat(measureRecovery()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void recoversWhileEveryAnswerOfTheMasterIsSlow() {
+    simulation
+        .getNetwork()
+        .delayMessages(
+            NetworkRule.matchReplies(ClusterMethods.COMMIT)
+                .or(NetworkRule.matchReplies(ClusterMethods.REGISTER)),
+            Duration.ofMillis(600));
+    cluster.getProcess("server-0").kill();
+    assertThat(measureRecovery()).isLessThan(Duration.ofSeconds(3));
+    cluster.start("server-0");
+    cluster.waitUntil(() -> cluster.countRegionsPerServer().size() == 3);
   }
 
   @Test

@@ -13,6 +13,8 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PendingFutures;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -20,14 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the active master, wherever it is now. Each call makes one attempt. */
 final class MasterConnection implements MetadataCommitter {
-  /** Short, so that a commit that went to a paused master soon goes to its successor. */
-  private static final Duration CALL_TIMEOUT = Duration.ofMillis(400);
+  /**
+   * Above the round trip at which heartbeats count as silence, so that a server which the master
+   * keeps alive can also commit. A call to a paused master ends sooner, with its successor's term.
+   */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration MIN_LOOKUP_INTERVAL = Duration.ofMillis(100);
 
   private final Transport transport;
   private final EventLoop loop;
   private final MasterRegistry registry;
+  private final PendingFutures pendingCalls = new PendingFutures();
   private long term;
   private @Nullable Address address;
   private CompletableFuture<Void> lookup = Futures.completedVoid();
@@ -43,6 +49,8 @@ final class MasterConnection implements MetadataCommitter {
     if (masterTerm > term && !masterAddress.isEmpty()) {
       term = masterTerm;
       address = Address.parse(masterAddress);
+      pendingCalls.failAll(
+          new StoreException(ErrorCode.OUTCOME_UNKNOWN, "a master has claimed term " + masterTerm));
     }
   }
 
@@ -55,7 +63,7 @@ final class MasterConnection implements MetadataCommitter {
     CompletableFuture<R> response =
         address == null
             ? Futures.fail(ErrorCode.UNAVAILABLE, "no active master is known")
-            : transport.call(address, method, request, CALL_TIMEOUT);
+            : pendingCalls.track(transport.call(address, method, request, CALL_TIMEOUT));
     return response.whenComplete(
         (value, failure) -> {
           if (failure != null && Futures.isTransient(failure)) {
