@@ -23,6 +23,7 @@ final class AdminMessages {
     TableSchema.Builder schema =
         TableSchema.newBuilder()
             .setName(table.name())
+            .setHasMillisecondTimestamps(table.hasMillisecondTimestamps())
             .setMaxRegionSizeBytes(table.maxRegionSizeBytes())
             .setSeriesPrefixLength(table.seriesPrefixLength());
     table
@@ -40,7 +41,8 @@ final class AdminMessages {
                     new FamilyDefinition(family.getName(), decodeRetention(family.getRetention())))
             .toList(),
         schema.getMaxRegionSizeBytes(),
-        schema.getSeriesPrefixLength());
+        schema.getSeriesPrefixLength(),
+        schema.getHasMillisecondTimestamps());
   }
 
   static void addChange(AlterTableRequest.Builder request, TableChange change) {

@@ -16,11 +16,7 @@ final class Arguments {
 
   /** Returns a copy of {@code key}, so that the caller may reuse the array. */
   static byte[] copyKey(byte[] key) {
-    try {
-      Limits.checkKeyLength(key.length);
-    } catch (StoreException violation) {
-      throw new InvalidRequestException(String.valueOf(violation.getMessage()));
-    }
+    runCheck(() -> Limits.checkKeyLength(key.length));
     return key.clone();
   }
 
@@ -33,8 +29,13 @@ final class Arguments {
   }
 
   static void checkLength(String subject, long length, int maxLength) {
+    runCheck(() -> Limits.checkLength(subject, length, maxLength));
+  }
+
+  /** Runs a check that the client shares with the servers. */
+  static void runCheck(Runnable check) {
     try {
-      Limits.checkLength(subject, length, maxLength);
+      check.run();
     } catch (StoreException violation) {
       throw new InvalidRequestException(String.valueOf(violation.getMessage()));
     }

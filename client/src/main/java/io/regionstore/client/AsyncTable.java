@@ -12,6 +12,8 @@ import java.util.function.Consumer;
  * <p>Operations ride out splits, moves and failovers, and a retry never applies twice. Futures fail
  * with a {@link RegionStoreException}. They complete on the client's event loop, so a dependent
  * action must not block. Operations that are outstanding at the same time have no defined order.
+ * Cancelling the future of a mutation, batch, check-and-mutate or update ends its retries, and
+ * leaves its outcome unknown.
  */
 public interface AsyncTable {
   String getName();
@@ -103,6 +105,9 @@ public interface AsyncTable {
 
   /** Returns a scanner that has not sent a request yet. */
   AsyncScanner newScanner(Scan scan);
+
+  /** Returns a reader of the unmerged pages of {@code scan}, for a caller that tracks progress. */
+  PageReader newPageReader(Scan scan);
 
   /** Collects all rows of a short scan in memory. */
   CompletableFuture<List<Row>> scanToList(Scan scan);

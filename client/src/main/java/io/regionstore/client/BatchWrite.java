@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,9 @@ final class BatchWrite implements OutcomeListener {
   }
 
   static CompletableFuture<BatchResult> start(
-      TableWriter writer, List<MutationSnapshot> mutations) {
+      TableWriter writer, List<MutationSnapshot> mutations, BooleanSupplier cancellation) {
     var batch = new BatchWrite(mutations.size());
-    var sequencer = new RowSequencer(writer, batch);
+    var sequencer = new RowSequencer(writer, batch, cancellation);
     for (int index = 0; index < mutations.size(); index++) {
       sequencer.add(mutations.get(index), index);
     }

@@ -7,8 +7,18 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One version of one column. It is equal to another by content. Do not modify its arrays. */
-public record Cell(String family, byte[] qualifier, long timestampMicros, byte[] value) {
+/**
+ * One version of one column. It is equal to another by content. Do not modify its arrays.
+ *
+ * @param label what {@link RowFilter#applyLabel} attached to the cell, or empty
+ */
+public record Cell(
+    String family, byte[] qualifier, long timestampMicros, byte[] value, String label) {
+  /** Creates a cell without a label. */
+  public Cell(String family, byte[] qualifier, long timestampMicros, byte[] value) {
+    this(family, qualifier, timestampMicros, value, "");
+  }
+
   /** Decodes the value as UTF-8. */
   public String getValueAsString() {
     return new String(value, StandardCharsets.UTF_8);
@@ -29,18 +39,24 @@ public record Cell(String family, byte[] qualifier, long timestampMicros, byte[]
         && family.equals(cell.family)
         && Arrays.equals(qualifier, cell.qualifier)
         && timestampMicros == cell.timestampMicros
-        && Arrays.equals(value, cell.value);
+        && Arrays.equals(value, cell.value)
+        && label.equals(cell.label);
   }
 
   @Override
   public int hashCode() {
     return Objects.hash(
-        family, Arrays.hashCode(qualifier), timestampMicros, Arrays.hashCode(value));
+        family, Arrays.hashCode(qualifier), timestampMicros, Arrays.hashCode(value), label);
   }
 
   @Override
   public String toString() {
-    return "%s:%s@%d=%s"
-        .formatted(family, ByteText.format(qualifier), timestampMicros, ByteText.format(value));
+    return "%s:%s@%d=%s%s"
+        .formatted(
+            family,
+            ByteText.format(qualifier),
+            timestampMicros,
+            ByteText.format(value),
+            label.isEmpty() ? "" : " [" + label + "]");
   }
 }

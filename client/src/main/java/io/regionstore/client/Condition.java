@@ -22,6 +22,11 @@ public final class Condition {
     return new Condition(selection, null, false);
   }
 
+  /** Holds if {@code filter}, applied to every version of every column, outputs a cell. */
+  public static Condition filterMatches(RowFilter filter) {
+    return cellExists(Selection.NEWEST.withAllVersions().withFilter(filter));
+  }
+
   public static Condition rowExists() {
     return cellExists(Selection.NEWEST);
   }

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Takes snapshots of the arguments on the caller's thread, and starts operations on the loop. */
 final class DefaultAsyncTable implements AsyncTable {
@@ -33,7 +35,8 @@ final class DefaultAsyncTable implements AsyncTable {
   @Override
   public CompletableFuture<Void> mutate(RowMutation mutation) {
     MutationSnapshot snapshot = mutation.takeSnapshot();
-    return context.submit(snapshot.estimateHeapBytes(), () -> startWrite(snapshot));
+    return submitWrite(
+        snapshot.estimateHeapBytes(), cancellation -> startWrite(snapshot, cancellation));
   }
 
   @Override
@@ -45,13 +48,17 @@ final class DefaultAsyncTable implements AsyncTable {
       snapshots.add(snapshot);
       sizeBytes += snapshot.estimateHeapBytes();
     }
-    return context
-        .submit(sizeBytes, () -> BatchWrite.start(writer, snapshots))
-        .exceptionallyCompose(
-            failure ->
-                failure instanceof RequestRefusedException refusal
-                    ? completedFuture(BatchWrite.refuseAll(snapshots, refusal))
-                    : failedFuture(failure));
+    var result = new CompletableFuture<BatchResult>();
+    Futures.forward(
+        context
+            .submit(sizeBytes, () -> BatchWrite.start(writer, snapshots, result::isCancelled))
+            .exceptionallyCompose(
+                failure ->
+                    failure instanceof RequestRefusedException refusal
+                        ? completedFuture(BatchWrite.refuseAll(snapshots, refusal))
+                        : failedFuture(failure)),
+        result);
+    return result;
   }
 
   @Override
@@ -81,20 +88,29 @@ final class DefaultAsyncTable implements AsyncTable {
       Condition condition, RowMutation ifTrue, RowMutation ifFalse) {
     MutationSnapshot trueSnapshot = ifTrue.takeSnapshot();
     MutationSnapshot falseSnapshot = ifFalse.takeSnapshot();
-    return context.submit(
+    return submitWrite(
         trueSnapshot.estimateHeapBytes() + falseSnapshot.estimateHeapBytes(),
-        () -> UpdateOperation.startCheckAndMutate(router, condition, trueSnapshot, falseSnapshot));
+        cancellation ->
+            UpdateOperation.startCheckAndMutate(
+                router, condition, trueSnapshot, falseSnapshot, cancellation));
   }
 
   @Override
   public CompletableFuture<Row> update(RowUpdate update) {
-    return context.submit(
-        update.getPayloadBytes(), () -> UpdateOperation.startReadModifyWrite(router, update));
+    return submitWrite(
+        update.getPayloadBytes(),
+        cancellation -> UpdateOperation.startReadModifyWrite(router, update, cancellation));
   }
 
   @Override
   public AsyncScanner newScanner(Scan scan) {
     return new PrefetchingScanner(context, new ScanCursor(router, scan));
+  }
+
+  @Override
+  public PageReader newPageReader(Scan scan) {
+    var cursor = new ScanCursor(router, scan);
+    return () -> context.submit(0, cursor::readPage);
   }
 
   @Override
@@ -117,13 +133,22 @@ final class DefaultAsyncTable implements AsyncTable {
     router.abortOperations();
   }
 
-  private CompletableFuture<Void> startWrite(MutationSnapshot mutation) {
+  /** Submits {@code action}, whose argument tells whether the returned future is cancelled. */
+  private <T> CompletableFuture<T> submitWrite(
+      long payloadBytes, Function<BooleanSupplier, CompletableFuture<T>> action) {
+    var result = new CompletableFuture<T>();
+    Futures.forward(context.submit(payloadBytes, () -> action.apply(result::isCancelled)), result);
+    return result;
+  }
+
+  private CompletableFuture<Void> startWrite(
+      MutationSnapshot mutation, BooleanSupplier cancellation) {
     var result = new CompletableFuture<Void>();
     TableWriter.OutcomeListener listener =
         (write, failure) ->
             Futures.forward(
                 failure == null ? Futures.completedVoid() : failedFuture(failure), result);
-    writer.createWrite(mutation, 0, listener).start();
+    writer.createWrite(mutation, 0, listener, cancellation).start();
     return result;
   }
 

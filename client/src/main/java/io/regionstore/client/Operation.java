@@ -53,6 +53,11 @@ abstract class Operation {
   /** Reports the final failure. Only {@link TableRouter} calls it, at most once. */
   abstract void reportFailure(RegionStoreException failure);
 
+  /** Returns whether the caller has given up, so that no further attempt may be sent. */
+  boolean isCancelled() {
+    return false;
+  }
+
   /** Returns whether the operation must fail instead of going to a new table of the same name. */
   boolean isBoundToTable() {
     return mayHaveTakenEffect();

@@ -2,6 +2,7 @@ package io.regionstore.client;
 
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.PackedMutations;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,20 +41,17 @@ public final class Row {
   /** Returns the cells by family in order of creation, then by qualifier, newest version first. */
   public List<Cell> getCells() {
     var cells = new ArrayList<Cell>();
-    for (MutationCursor cursor = openCursor(); cursor.advance(); ) {
-      cells.add(decodeCell(cursor));
+    for (var reader = new CellReader(); reader.advance(); ) {
+      cells.add(reader.decodeCell());
     }
     return Collections.unmodifiableList(cells);
   }
 
   /** Returns the newest selected version of a column. */
   public Optional<Cell> getCell(String family, byte[] qualifier) {
-    for (MutationCursor cursor = openCursor(); cursor.advance(); ) {
-      int start = cursor.getQualifierOffset();
-      int end = start + cursor.getQualifierLength();
-      if (Arrays.equals(buffer, start, end, qualifier, 0, qualifier.length)
-          && schema.getFamilyName(cursor.getFamilyId()).equals(family)) {
-        return Optional.of(decodeCell(cursor));
+    for (var reader = new CellReader(); reader.advance(); ) {
+      if (reader.isAtColumn(family, qualifier)) {
+        return Optional.of(reader.decodeCell());
       }
     }
     return Optional.empty();
@@ -63,22 +61,45 @@ public final class Row {
     return getCell(family, Arguments.encodeUtf8(qualifier));
   }
 
-  private MutationCursor openCursor() {
-    var cursor = new MutationCursor();
-    cursor.reset(buffer, cellsOffset, cellsLength);
-    return cursor;
-  }
-
-  private Cell decodeCell(MutationCursor cursor) {
-    return new Cell(
-        schema.getFamilyName(cursor.getFamilyId()),
-        cursor.copyQualifier(),
-        cursor.getTimestampMicros(),
-        cursor.copyValue());
-  }
-
   @Override
   public String toString() {
     return ByteText.format(key) + " " + getCells();
+  }
+
+  /** Iterates over the packed cells, and joins each label to the cell after it. */
+  private final class CellReader {
+    private final MutationCursor cursor = new MutationCursor();
+    private String label = "";
+
+    CellReader() {
+      cursor.reset(buffer, cellsOffset, cellsLength);
+    }
+
+    boolean advance() {
+      label = "";
+      while (cursor.advance()) {
+        if (cursor.getFamilyId() != PackedMutations.LABEL_FAMILY_ID) {
+          return true;
+        }
+        label = new String(cursor.copyQualifier(), StandardCharsets.UTF_8);
+      }
+      return false;
+    }
+
+    boolean isAtColumn(String family, byte[] qualifier) {
+      int start = cursor.getQualifierOffset();
+      int end = start + cursor.getQualifierLength();
+      return Arrays.equals(buffer, start, end, qualifier, 0, qualifier.length)
+          && schema.getFamilyName(cursor.getFamilyId()).equals(family);
+    }
+
+    Cell decodeCell() {
+      return new Cell(
+          schema.getFamilyName(cursor.getFamilyId()),
+          cursor.copyQualifier(),
+          cursor.getTimestampMicros(),
+          cursor.copyValue(),
+          label);
+    }
   }
 }

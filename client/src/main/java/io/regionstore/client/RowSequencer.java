@@ -6,6 +6,7 @@ import io.regionstore.runtime.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class RowSequencer implements OutcomeListener {
   private final TableWriter writer;
   private final OutcomeListener listener;
+  private final BooleanSupplier cancellation;
   private final Map<ByteBuffer, RowWrite> lastWritesByKey = new HashMap<>();
 
-  RowSequencer(TableWriter writer, OutcomeListener listener) {
+  RowSequencer(TableWriter writer, OutcomeListener listener, BooleanSupplier cancellation) {
     this.writer = writer;
     this.listener = listener;
+    this.cancellation = cancellation;
   }
 
   void add(MutationSnapshot mutation, long index) {
-    RowWrite write = writer.createWrite(mutation, index, this);
+    RowWrite write = writer.createWrite(mutation, index, this, cancellation);
     RowWrite predecessor = lastWritesByKey.put(ByteBuffer.wrap(write.key), write);
     if (predecessor == null) {
       write.start();

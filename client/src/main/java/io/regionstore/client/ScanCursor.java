@@ -25,6 +25,7 @@ final class ScanCursor {
   private final Scan scan;
   private KeyRange remainingRange;
   private long remainingRowCount;
+  private CompletableFuture<Void> latestRead = Futures.completedVoid();
 
   /** The schema of the latest page. All pages come from the same table. */
   private @Nullable Schema pageSchema;
@@ -45,9 +46,31 @@ final class ScanCursor {
    * scan ends. Only one read may be outstanding.
    */
   CompletableFuture<Void> readPagesWhile(Predicate<List<Row>> consumer) {
+    if (!latestRead.isDone()) {
+      throw new InvalidRequestException("the previous read of the scan has not completed");
+    }
     var result = new CompletableFuture<Void>();
+    latestRead = result;
     continueRead(/* needsPage= */ true, consumer, result);
     return result;
+  }
+
+  /** Reads exactly one page, unless the scan has ended. */
+  CompletableFuture<ScanPage> readPage() {
+    var rows = new ArrayList<Row>();
+    return readPagesWhile(
+            page -> {
+              rows.addAll(page);
+              return false;
+            })
+        .thenApply(unused -> new ScanPage(rows, getResumeKey().toByteArray()));
+  }
+
+  private ByteString getResumeKey() {
+    if (isFinished()) {
+      return ByteString.EMPTY;
+    }
+    return scan.isReverse ? remainingRange.end() : remainingRange.start();
   }
 
   private void continueRead(
@@ -93,9 +116,7 @@ final class ScanCursor {
     private final CompletableFuture<Void> result;
 
     PageRead(Predicate<List<Row>> consumer, CompletableFuture<Void> result) {
-      super(
-          (scan.isReverse ? remainingRange.end() : remainingRange.start()).toByteArray(),
-          scan.isReverse);
+      super(getResumeKey().toByteArray(), scan.isReverse);
       this.consumer = consumer;
       this.result = result;
       this.attemptSchema = pageSchema;

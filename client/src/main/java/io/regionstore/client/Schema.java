@@ -95,6 +95,9 @@ final class Schema {
       }
       encoded.addColumns(selector);
     }
+    if (selection.filter != null) {
+      encoded.setFilter(selection.filter.expression);
+    }
     return encoded.build();
   }
 

@@ -1,12 +1,13 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.FilterRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Which cells of a row a read returns. A row with no selected cell is left out. Immutable. */
 public final class Selection {
   /** The newest version of every column: the default of every read. */
-  public static final Selection NEWEST = new Selection(List.of(), 0, 0, 1, false);
+  public static final Selection NEWEST = new Selection(List.of(), 0, 0, 1, false, null);
 
   /** One column, or a whole family if {@code qualifier} is null. */
   record Column(String family, byte @Nullable [] qualifier) {}
@@ -17,14 +18,21 @@ public final class Selection {
   final long endMicros;
   final int maxVersions;
   final boolean isKeysOnly;
+  final @Nullable RowFilter filter;
 
   private Selection(
-      List<Column> columns, long startMicros, long endMicros, int maxVersions, boolean isKeysOnly) {
+      List<Column> columns,
+      long startMicros,
+      long endMicros,
+      int maxVersions,
+      boolean isKeysOnly,
+      @Nullable RowFilter filter) {
     this.columns = columns;
     this.startMicros = startMicros;
     this.endMicros = endMicros;
     this.maxVersions = maxVersions;
     this.isKeysOnly = isKeysOnly;
+    this.filter = filter;
   }
 
   /** Adds a family. Once a family or column is named, only the named ones are selected. */
@@ -44,27 +52,41 @@ public final class Selection {
 
   private Selection withColumn(Column column) {
     return new Selection(
-        Arguments.appendElement(columns, column), startMicros, endMicros, maxVersions, isKeysOnly);
+        Arguments.appendElement(columns, column),
+        startMicros,
+        endMicros,
+        maxVersions,
+        isKeysOnly,
+        filter);
   }
 
   /** Selects only timestamps in [startMicros, endMicros), before versions are counted. */
   public Selection withTimeRange(long startMicros, long endMicros) {
     Arguments.checkTimeRange(startMicros, endMicros);
-    return new Selection(columns, startMicros, endMicros, maxVersions, isKeysOnly);
+    return new Selection(columns, startMicros, endMicros, maxVersions, isKeysOnly, filter);
   }
 
   /** Selects the newest {@code maxVersions} versions of each column. */
   public Selection withMaxVersions(int maxVersions) {
     Arguments.checkRange("maxVersions", maxVersions, 1, Integer.MAX_VALUE);
-    return new Selection(columns, startMicros, endMicros, maxVersions, isKeysOnly);
+    return new Selection(columns, startMicros, endMicros, maxVersions, isKeysOnly, filter);
   }
 
   public Selection withAllVersions() {
-    return new Selection(columns, startMicros, endMicros, 0, isKeysOnly);
+    return new Selection(columns, startMicros, endMicros, 0, isKeysOnly, filter);
+  }
+
+  /**
+   * Passes the selected cells of each row through {@code newFilter}, in the region server. Use
+   * {@link #withAllVersions} to let it see more than the newest versions.
+   */
+  public Selection withFilter(RowFilter newFilter) {
+    Arguments.runCheck(() -> FilterRules.checkExpression(newFilter.expression));
+    return new Selection(columns, startMicros, endMicros, maxVersions, isKeysOnly, newFilter);
   }
 
   /** Returns the selected rows without their cells. */
   public Selection withKeysOnly() {
-    return new Selection(columns, startMicros, endMicros, maxVersions, true);
+    return new Selection(columns, startMicros, endMicros, maxVersions, true, filter);
   }
 }

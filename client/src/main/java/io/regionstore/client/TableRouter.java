@@ -50,6 +50,8 @@ final class TableRouter {
     Address owner = locator.findOwner(operation);
     if (context.isClosed()) {
       fail(operation, ErrorCode.UNAVAILABLE, ClientContext.CLOSED_MESSAGE);
+    } else if (operation.isCancelled()) {
+      fail(operation, ErrorCode.UNAVAILABLE, "the operation was cancelled");
     } else if (schema == null || owner == null) {
       locator.awaitLookup(operation);
     } else if (operation.attemptSchema != null

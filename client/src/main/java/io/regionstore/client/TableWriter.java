@@ -12,6 +12,7 @@ import io.regionstore.protocol.WriteResponse;
 import io.regionstore.rpc.Address;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a table's row mutations. Those for one server in one turn of the loop share a request. */
@@ -31,13 +32,19 @@ final class TableWriter {
     @Nullable RowWrite successor;
 
     private final OutcomeListener listener;
+    private final BooleanSupplier cancellation;
     private @Nullable ByteBuffer encodedMutations;
 
-    private RowWrite(MutationSnapshot mutation, long index, OutcomeListener listener) {
+    private RowWrite(
+        MutationSnapshot mutation,
+        long index,
+        OutcomeListener listener,
+        BooleanSupplier cancellation) {
       super(mutation.key(), /* isReverse= */ false);
       this.mutation = mutation;
       this.index = index;
       this.listener = listener;
+      this.cancellation = cancellation;
     }
 
     void start() {
@@ -47,6 +54,11 @@ final class TableWriter {
     @Override
     boolean isWrite() {
       return true;
+    }
+
+    @Override
+    boolean isCancelled() {
+      return cancellation.getAsBoolean();
     }
 
     @Override
@@ -76,8 +88,12 @@ final class TableWriter {
     this.grouper = new RequestGrouper<>(router.context.loop, this::sendRequest);
   }
 
-  RowWrite createWrite(MutationSnapshot mutation, long index, OutcomeListener listener) {
-    return new RowWrite(mutation, index, listener);
+  RowWrite createWrite(
+      MutationSnapshot mutation,
+      long index,
+      OutcomeListener listener,
+      BooleanSupplier cancellation) {
+    return new RowWrite(mutation, index, listener, cancellation);
   }
 
   private void sendRequest(Schema schema, Address server, List<RowWrite> writes, int sizeBytes) {

@@ -17,27 +17,35 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /** A check-and-mutate or a read-modify-write of one row, with a result of type {@code T}. */
 final class UpdateOperation<T> extends Operation {
   private final TableRouter router;
   private final BiConsumer<Schema, UpdateRequest.Builder> updateEncoder;
   private final BiFunction<Schema, ByteString, T> resultDecoder;
+  private final BooleanSupplier cancellation;
   private final CompletableFuture<T> result = new CompletableFuture<>();
 
   private UpdateOperation(
       TableRouter router,
       byte[] key,
+      BooleanSupplier cancellation,
       BiConsumer<Schema, UpdateRequest.Builder> updateEncoder,
       BiFunction<Schema, ByteString, T> resultDecoder) {
     super(key, /* isReverse= */ false);
     this.router = router;
+    this.cancellation = cancellation;
     this.updateEncoder = updateEncoder;
     this.resultDecoder = resultDecoder;
   }
 
   static CompletableFuture<Boolean> startCheckAndMutate(
-      TableRouter router, Condition condition, MutationSnapshot ifTrue, MutationSnapshot ifFalse) {
+      TableRouter router,
+      Condition condition,
+      MutationSnapshot ifTrue,
+      MutationSnapshot ifFalse,
+      BooleanSupplier cancellation) {
     if (!Arrays.equals(ifTrue.key(), ifFalse.key())) {
       throw new InvalidRequestException(
           "ifTrue is for row '%s' and ifFalse for row '%s', expected the same row"
@@ -49,6 +57,7 @@ final class UpdateOperation<T> extends Operation {
     return new UpdateOperation<Boolean>(
             router,
             ifTrue.key(),
+            cancellation,
             (schema, request) ->
                 request.setCheckAndMutate(
                     encodeCondition(schema, condition)
@@ -58,7 +67,8 @@ final class UpdateOperation<T> extends Operation {
         .start();
   }
 
-  static CompletableFuture<Row> startReadModifyWrite(TableRouter router, RowUpdate update) {
+  static CompletableFuture<Row> startReadModifyWrite(
+      TableRouter router, RowUpdate update, BooleanSupplier cancellation) {
     if (update.rules.isEmpty()) {
       throw new InvalidRequestException(
           "the update of row '" + ByteText.format(update.key) + "' has no increment or append");
@@ -67,6 +77,7 @@ final class UpdateOperation<T> extends Operation {
     return new UpdateOperation<Row>(
             router,
             update.key,
+            cancellation,
             (schema, request) -> request.setReadModifyWrite(encodeRules(schema, update)),
             (schema, encoded) -> schema.decodeRow(update.key, encoded))
         .start();
@@ -75,6 +86,11 @@ final class UpdateOperation<T> extends Operation {
   @Override
   boolean isWrite() {
     return true;
+  }
+
+  @Override
+  boolean isCancelled() {
+    return cancellation.getAsBoolean();
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,24 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryTest extends SimulatedClientTest {
+  @Test
+  void endsRetriesOfCancelledWrites() {
+    writeRows(1);
+    cluster.servers.forEach(server -> server.refusalInjector = key -> Refusal.Reason.OFFLINE);
+    List<CompletableFuture<?>> writes =
+        List.of(
+            putValue("row", "single"),
+            table.mutateBatch(List.of(createMutation("row", "batched"))),
+            table.update(RowUpdate.create("row").withIncrement("f", encodeUtf8("q"), 1)));
+    runForMillis(100);
+    writes.forEach(write -> write.cancel(false));
+    runForMillis(100);
+    cluster.servers.forEach(server -> server.refusalInjector = key -> null);
+    await(putValue("row", "later"));
+    runForMillis(1000);
+    assertThat(cluster.listValues("row")).containsExactly("later");
+  }
+
   @Test
   void appliesIncrementOnceWhenRepliesAreLost() {
     NetworkRule loss = network.dropMessages(matchReplies(DataMethods.UPDATE)).limitTo(2);

@@ -33,7 +33,6 @@ final class SchemaRules {
   /** Returns the first version of a table, with the ids that the master assigns. */
   static TableSchema createSchema(TableSchema requested, long tableId) {
     checkTableName(requested.getName());
-    checkArgument(requested.getFamiliesCount() > 0, "a table needs at least one column family");
     checkArgument(
         Integer.toUnsignedLong(requested.getSeriesPrefixLength()) <= Limits.MAX_KEY_BYTES,
         "the series prefix length exceeds the longest row key of "
@@ -44,6 +43,7 @@ final class SchemaRules {
             .setTableId(tableId)
             .setName(requested.getName())
             .setVersion(1)
+            .setHasMillisecondTimestamps(requested.getHasMillisecondTimestamps())
             .setSeriesPrefixLength(requested.getSeriesPrefixLength());
     setMaxRegionSize(schema, requested.getMaxRegionSizeBytes());
     requested.getFamiliesList().forEach(family -> addFamily(schema, family));
@@ -64,9 +64,6 @@ final class SchemaRules {
         case CHANGE_NOT_SET -> throw createError("a family change must add, update or drop");
       }
     }
-    checkArgument(
-        schema.getFamiliesCount() > 0,
-        "cannot drop the last column family; drop the table instead");
     if (request.hasMaxRegionSizeBytes()) {
       setMaxRegionSize(schema, request.getMaxRegionSizeBytes());
     }

@@ -37,7 +37,6 @@ class SchemaRulesTest {
   void namesTheCauseOfAnInvalidSchema() {
     assertInvalid(REQUESTED.toBuilder().setName("a b"), "invalid table name 'a b'");
     assertInvalid(REQUESTED.toBuilder().setName("regionstore.metadata"), "reserved");
-    assertInvalid(REQUESTED.toBuilder().clearFamilies(), "at least one column family");
     assertInvalid(REQUESTED.toBuilder().addFamilies(FAMILY), "already has a column family 'f'");
     assertInvalid(
         REQUESTED.toBuilder().addFamilies(FAMILY.toBuilder().setName("a:b")),

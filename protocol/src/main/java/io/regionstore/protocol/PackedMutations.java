@@ -14,7 +14,8 @@ package io.regionstore.protocol;
  * <p>A family is a varint id, a timestamp has 8 bytes, and a qualifier or value is a varint length
  * and that many bytes. A delete removes the cells that exist when it is applied, and never a later
  * one. "Packed cells" are only SET_CELL mutations, ordered by family id, qualifier and descending
- * timestamp.
+ * timestamp. In the output of a filter, a cell may be preceded by its label, which is encoded as
+ * the qualifier of a cell in {@link #LABEL_FAMILY_ID}.
  */
 public final class PackedMutations {
   /** The timestamp that asks the server to assign one. Stored timestamps are never negative. */
@@ -22,6 +23,9 @@ public final class PackedMutations {
 
   /** The end of a delete that has no upper bound. Every cell's timestamp is lower. */
   public static final long END_OF_TIME = Long.MAX_VALUE;
+
+  /** The family id that marks a label. No family has it, so it is never stored. */
+  public static final int LABEL_FAMILY_ID = 0;
 
   static final int DELETE_ROW_TAG = 1;
   static final int DELETE_FAMILY_TAG = 2;

@@ -58,7 +58,7 @@ final class MutationResolver {
       if (mutations.getType() == MutationType.SET_CELL
           && mutations.getTimestampMicros() == PackedMutations.SERVER_TIMESTAMP) {
         if (assignedTimestampMicros == PackedMutations.SERVER_TIMESTAMP) {
-          assignedTimestampMicros = host.timestamps().assignTimestampMicros();
+          assignedTimestampMicros = host.timestamps().assignTimestampMicros(schema);
         }
         mutations.setTimestampMicros(assignedTimestampMicros);
       } else if (canUncoverOldVersions(schema)) {
@@ -98,6 +98,12 @@ final class MutationResolver {
           || timestampMicros == PackedMutations.END_OF_TIME) {
         throw new StoreException(
             ErrorCode.INVALID_ARGUMENT, "timestamp=" + timestampMicros + " is out of range");
+      }
+      if (TimestampSource.getExcessMicros(schema, timestampMicros) > 0) {
+        throw new StoreException(
+            ErrorCode.INVALID_ARGUMENT,
+            "table '%s' has millisecond granularity, and timestamp=%d is not a multiple of 1000"
+                .formatted(schema.getName(), timestampMicros));
       }
     } else if (type == MutationType.DELETE_COLUMN
         && (timestampMicros < 0 || timestampMicros > mutations.getEndTimestampMicros())) {

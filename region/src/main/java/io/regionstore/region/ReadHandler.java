@@ -89,7 +89,7 @@ final class ReadHandler {
         }
       }
       response.addRows(cells);
-      responseBytes += cells.size();
+      responseBytes += cells.size() + context.takeFilterCostBytes();
     }
     if (!loads.isEmpty()) {
       throw new BlockMissException(Futures.awaitAll(loads));

@@ -1,5 +1,7 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.TableSchema;
+
 /** Assigns cell timestamps. They never go backwards for a key, whoever owned it before. */
 final class TimestampSource {
   private final ClusterView cluster;
@@ -9,9 +11,17 @@ final class TimestampSource {
     this.cluster = cluster;
   }
 
-  long assignTimestampMicros() {
+  /** Returns a timestamp that is rounded down to the granularity of {@code schema}. */
+  long assignTimestampMicros(TableSchema schema) {
     lastTimestampMicros = Math.max(lastTimestampMicros + 1, cluster.getClusterTimeMicros());
-    return lastTimestampMicros;
+    return lastTimestampMicros - getExcessMicros(schema, lastTimestampMicros);
+  }
+
+  /**
+   * Returns the part of {@code timestampMicros} that the granularity of {@code schema} excludes.
+   */
+  static long getExcessMicros(TableSchema schema, long timestampMicros) {
+    return schema.getHasMillisecondTimestamps() ? timestampMicros % 1000 : 0;
   }
 
   long getLastTimestampMicros() {

@@ -84,7 +84,7 @@ final class UpdateHandler {
         RowUpdates.evaluate(
             request,
             selection -> region.getStore().readRow(key, selection, schema, nowMicros, context),
-            host.timestamps()::assignTimestampMicros);
+            () -> host.timestamps().assignTimestampMicros(schema));
     var encoded =
         new ByteWriter(key.length + effect.result().length + effect.mutations().getLength() + 32);
     RowEntryCursor.writeEntry(

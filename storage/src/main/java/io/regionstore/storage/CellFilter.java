@@ -16,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param spans disjoint and in column order
  * @param isRead whether the output goes to a client, and not into a memtable or file
+ * @param program what a read applies to the output of the merge, if anything
  */
-record CellFilter(Retention retention, CellSelection selection, List<Span> spans, boolean isRead) {
+record CellFilter(
+    Retention retention,
+    CellSelection selection,
+    List<Span> spans,
+    boolean isRead,
+    @Nullable FilterProgram program) {
   private static final List<Span> WHOLE_ROW =
       List.of(new Span(Column.of(0, Bytes.EMPTY), Extent.ROW));
   private static final Comparator<ColumnSelector> SELECTOR_ORDER =
@@ -49,12 +55,22 @@ record CellFilter(Retention retention, CellSelection selection, List<Span> spans
         new Retention(schema, nowMicros),
         CellSelection.getDefaultInstance(),
         WHOLE_ROW,
-        /* isRead= */ false);
+        /* isRead= */ false,
+        null);
   }
 
   static CellFilter forRead(TableSchema schema, long nowMicros, CellSelection selection) {
+    return forRead(schema, nowMicros, selection, null);
+  }
+
+  static CellFilter forRead(
+      TableSchema schema,
+      long nowMicros,
+      CellSelection selection,
+      @Nullable FilterProgram program) {
     List<Span> spans = selection.getColumnsCount() == 0 ? WHOLE_ROW : createSpans(selection);
-    return new CellFilter(new Retention(schema, nowMicros), selection, spans, /* isRead= */ true);
+    return new CellFilter(
+        new Retention(schema, nowMicros), selection, spans, /* isRead= */ true, program);
   }
 
   /** Returns the rule of a family, or null if none of its cells is output. */

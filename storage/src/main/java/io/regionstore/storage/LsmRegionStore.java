@@ -68,7 +68,10 @@ final class LsmRegionStore implements RegionStore {
       long nowMicros,
       ReadContext context) {
     return rowReader.readRow(
-        sources, key, CellFilter.forRead(schema, nowMicros, selection), (RequestContext) context);
+        sources,
+        key,
+        rowReader.createFilter(schema, nowMicros, selection),
+        (RequestContext) context);
   }
 
   @Override
@@ -77,7 +80,7 @@ final class LsmRegionStore implements RegionStore {
     return rowReader.scanPage(
         sources,
         request,
-        CellFilter.forRead(schema, nowMicros, request.getSelection()),
+        rowReader.createFilter(schema, nowMicros, request.getSelection()),
         (RequestContext) context);
   }
 

@@ -7,4 +7,10 @@ package io.regionstore.storage;
 public interface ReadContext {
   /** Returns the highest LSN among the memtable entries that were consulted, or 0. */
   long getNewestLsn();
+
+  /**
+   * Returns the work of row filters since the last call, in bytes of output that take as long to
+   * produce.
+   */
+  long takeFilterCostBytes();
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The engine's {@link ReadContext}. It is confined to the event loop. */
 final class RequestContext implements ReadContext {
   private long newestLsn;
+  private long filterCostBytes;
   private @Nullable Map<BlockId, Cacheable> loadedBlocks;
 
   /** Completes when the loads that the current attempt lacks have. */
@@ -21,6 +22,17 @@ final class RequestContext implements ReadContext {
   @Override
   public long getNewestLsn() {
     return newestLsn;
+  }
+
+  @Override
+  public long takeFilterCostBytes() {
+    long costBytes = filterCostBytes;
+    filterCostBytes = 0;
+    return costBytes;
+  }
+
+  void addFilterCostBytes(long costBytes) {
+    filterCostBytes += costBytes;
   }
 
   void observeLsn(long lsn) {

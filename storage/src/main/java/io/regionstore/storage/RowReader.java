@@ -2,8 +2,10 @@ package io.regionstore.storage;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.storage.SourceCursor.Step;
 
 /** Executes row reads and scan pages. It owns their buffers, and is confined to the event loop. */
@@ -24,12 +26,22 @@ final class RowReader {
 
   private final long pageBytes;
   private final DeltaMerger merger = new DeltaMerger();
+  private final FilterProgramCache programs = new FilterProgramCache();
   private final Slice lastKey = new Slice();
   private ByteWriter cells = new ByteWriter(0);
   private ByteWriter page = new ByteWriter(0);
 
   RowReader(long pageBytes) {
     this.pageBytes = pageBytes;
+  }
+
+  CellFilter createFilter(TableSchema schema, long nowMicros, CellSelection selection) {
+    if (!selection.hasFilter()) {
+      return CellFilter.forRead(schema, nowMicros, selection);
+    }
+    FilterProgram program = programs.getOrCompile(selection.getFilter());
+    return CellFilter.forRead(
+        schema, nowMicros, program.narrowSelection(selection, schema), program);
   }
 
   byte[] readRow(SourceSet sources, byte[] key, CellFilter filter, RequestContext context) {
@@ -50,6 +62,9 @@ final class RowReader {
     context.throwIfBlocked();
     cells = resetBuffer(cells);
     merger.writeCells(cells, filter);
+    if (filter.program() != null) {
+      filter.program().filterRow(keySlice, cells, filter.retention(), context);
+    }
     return cells.toByteArray();
   }
 
@@ -107,22 +122,30 @@ final class RowReader {
       }
       lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());
       int previousPageLength = page.getLength();
-      rowCount += appendRow(rows, filter) ? 1 : 0;
+      rowCount += appendRow(rows, filter, context) ? 1 : 0;
       costBytes +=
-          Math.max(
-              page.getLength() - previousPageLength,
-              ROW_COST_BYTES + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR);
+          context.takeFilterCostBytes()
+              + Math.max(
+                  page.getLength() - previousPageLength,
+                  ROW_COST_BYTES + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR);
     } while (rowCount < maxRowCount && costBytes < pageBytes);
     return false;
   }
 
   /** Appends the current row to the page, or returns false if it has no selected cell. */
-  private boolean appendRow(MergingCursor rows, CellFilter filter) {
+  private boolean appendRow(MergingCursor rows, CellFilter filter, RequestContext context) {
     merger.clear();
     rows.emitValues(merger);
     cells = resetBuffer(cells);
     boolean isSelected;
-    if (filter.selection().getIsKeysOnly()) {
+    if (filter.program() != null) {
+      merger.writeCells(cells, filter);
+      filter.program().filterRow(rows.key, cells, filter.retention(), context);
+      isSelected = cells.getLength() > 0;
+      if (filter.selection().getIsKeysOnly()) {
+        cells.truncate(0);
+      }
+    } else if (filter.selection().getIsKeysOnly()) {
       isSelected = merger.hasSelectedCell(filter);
     } else {
       merger.writeCells(cells, filter);

@@ -1,0 +1,16 @@
+package io.regionstore.client;
+
+import java.util.List;
+
+/**
+ * One page of a scan.
+ *
+ * @param rows in scan order. A selective filter may leave none, although the scan goes on
+ * @param resumeKey the inclusive start of the keys that remain, or their exclusive end in a reverse
+ *     scan. Empty if the scan has ended
+ */
+public record ScanPage(List<Row> rows, byte[] resumeKey) {
+  public boolean isLast() {
+    return resumeKey.length == 0;
+  }
+}
