@@ -33,6 +33,9 @@ final class ClusterArguments {
       description = "The number of file servers, at least 3. Default: 4.")
   private @Nullable Integer fileServerCount;
 
+  @Option(names = "--gateway", description = "Also run a Cloud Bigtable gateway, on one more port.")
+  private boolean hasGateway;
+
   @Option(
       names = "--secure",
       description =
@@ -74,6 +77,9 @@ final class ClusterArguments {
     Optional.ofNullable(cpuList).ifPresent(options::setCpuList);
     Optional.ofNullable(jvmOptions).ifPresent(options::setJvmOptions);
     Optional.ofNullable(startTimeout).ifPresent(options::setStartTimeout);
+    if (hasGateway) {
+      options.addGateway();
+    }
     settings.forEach(options::putSetting);
     if (isSecure) {
       options.enableTls();

@@ -5,6 +5,7 @@ import io.regionstore.commandsupport.ResultFormats;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.ProcessStatus;
+import io.regionstore.rpc.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -82,6 +83,10 @@ final class ClusterCommands {
                               " REGIONSTORE_CREDENTIAL='"
                                   + path.toString().replace("'", "'\\''")
                                   + "'")
+                      .orElse("")
+                  + cluster
+                      .findGateway()
+                      .map(address -> "\nexport BIGTABLE_EMULATOR_HOST=" + address)
                       .orElse(""));
       return ExitCode.OK;
     }
@@ -120,13 +125,13 @@ final class ClusterCommands {
     }
   }
 
-  /** {@code gateway} is null because a local cluster has no gateway. */
+  /** {@code gateway} is null if the cluster has none. */
   record ClusterResult(
       String seeds, @Nullable String gateway, String console, List<ProcessResult> processes) {
     static ClusterResult fromCluster(LocalCluster cluster) {
       return new ClusterResult(
           cluster.formatSeeds(),
-          null,
+          cluster.findGateway().map(Address::toString).orElse(null),
           cluster.formatConsoleUrl(),
           cluster.listProcesses().stream().map(ProcessResult::fromStatus).toList());
     }

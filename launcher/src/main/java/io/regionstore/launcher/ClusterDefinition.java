@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.gateway.GatewaySettings;
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * What a local cluster consists of. It is stored as a properties file:
@@ -50,9 +53,19 @@ record ClusterDefinition(
   private static final String JVM_OPTION_PREFIX = "jvm-option.";
   private static final int MAX_PORT = 65_535;
   private static final Map<Role, Integer> DEFAULT_COUNTS =
-      Map.of(Role.MASTER, 2, Role.REGION_SERVER, 3, Role.FILE_SERVER, 4, Role.COORDINATOR, 3);
+      Map.of(
+          Role.MASTER,
+          2,
+          Role.REGION_SERVER,
+          3,
+          Role.FILE_SERVER,
+          4,
+          Role.COORDINATOR,
+          3,
+          Role.GATEWAY,
+          0);
   private static final Map<Role, Integer> MIN_COUNTS =
-      Map.of(Role.REGION_SERVER, 1, Role.FILE_SERVER, 3);
+      Map.of(Role.REGION_SERVER, 1, Role.FILE_SERVER, 3, Role.GATEWAY, 1);
   private static final List<Setting<?>> ASSIGNED_SETTINGS =
       List.of(
           ServerSettings.NAME,
@@ -60,7 +73,8 @@ record ClusterDefinition(
           ServerSettings.DATA_DIRECTORY,
           SecuritySettings.CREDENTIAL,
           CoordinatorSettings.COORDINATORS,
-          FileServiceSettings.FAILURE_DOMAIN);
+          FileServiceSettings.FAILURE_DOMAIN,
+          GatewaySettings.SEEDS);
 
   static ClusterDefinition readFile(Path file) {
     Map<String, String> entries = PropertiesFiles.readFile(file);
@@ -71,6 +85,9 @@ record ClusterDefinition(
     }
     var processes = new ArrayList<ProcessDefinition>();
     for (Role role : Role.values()) {
+      if (role == Role.GATEWAY && !entries.containsKey("ports." + role)) {
+        continue;
+      }
       String[] ports = entries.getOrDefault("ports." + role, "").split(",", -1);
       for (int index = 0; index < ports.length; index++) {
         if (!ports[index].matches("[0-9]{1,5}")) {
@@ -124,6 +141,18 @@ record ClusterDefinition(
 
   List<ProcessDefinition> getProcesses(Role role) {
     return processes.stream().filter(process -> process.role() == role).toList();
+  }
+
+  /** Returns the addresses of the masters and region servers. */
+  List<Address> getSeeds() {
+    return processes.stream()
+        .filter(process -> process.role().hostsRegions())
+        .map(ProcessDefinition::getAddress)
+        .toList();
+  }
+
+  String formatSeeds() {
+    return getSeeds().stream().map(Address::toString).collect(Collectors.joining(","));
   }
 
   /** Gives new processes the next ports, so that no existing address ever changes. */

@@ -42,6 +42,12 @@ public final class ClusterOptions {
     return this;
   }
 
+  /** Adds a Cloud Bigtable gateway, unless the cluster has one. */
+  public ClusterOptions addGateway() {
+    processCounts.put(Role.GATEWAY, 1);
+    return this;
+  }
+
   /** Sets a key for every process. An empty {@code value} restores the default. */
   public ClusterOptions putSetting(String key, String value) {
     settings.put(key, value);

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 
 /**
  * A whole cluster on this machine, with each process in a subdirectory of one directory. The
@@ -62,15 +61,19 @@ public final class LocalCluster {
 
   /** Returns the addresses of the masters and region servers. */
   public List<Address> getSeeds() {
-    return readDefinition().processes().stream()
-        .filter(process -> process.role().hostsRegions())
-        .map(ProcessDefinition::getAddress)
-        .toList();
+    return readDefinition().getSeeds();
   }
 
   /** Returns {@link #getSeeds} as a value for {@code --seeds}. */
   public String formatSeeds() {
-    return getSeeds().stream().map(Address::toString).collect(Collectors.joining(","));
+    return readDefinition().formatSeeds();
+  }
+
+  /** Returns the address of the Cloud Bigtable gateway, if the cluster has one. */
+  public Optional<Address> findGateway() {
+    return readDefinition().getProcesses(Role.GATEWAY).stream()
+        .map(ProcessDefinition::getAddress)
+        .findFirst();
   }
 
   /** Returns the directory of the credential of the client {@code admin}. Empty without TLS. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.gateway.GatewaySettings;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
@@ -205,6 +206,9 @@ final class LocalProcess {
     }
     if (ServerSettings.usesTls(cluster.settings())) {
       values.put(SecuritySettings.CREDENTIAL.key(), credentialDirectory.toString());
+    }
+    if (definition.role() == Role.GATEWAY) {
+      values.put(GatewaySettings.SEEDS.key(), cluster.formatSeeds());
     }
     return new Settings(values);
   }

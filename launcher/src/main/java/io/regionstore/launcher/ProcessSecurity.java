@@ -65,6 +65,14 @@ final class ProcessSecurity {
   static Optional<AccessControl> listen(ServerConfiguration configuration, NettyRuntime runtime) {
     Address address = configuration.role().getRpcAddress(configuration.address());
     Credential credential = configuration.credential();
+    if (configuration.role() == Role.GATEWAY) {
+      if (credential != null) {
+        throw createError(
+            "a gateway cannot run with security.mode=tls: it would let unauthenticated callers use its credential");
+      }
+      // The gateway binds its gRPC port itself.
+      return Optional.empty();
+    }
     if (credential == null) {
       runtime.listen(address);
       return Optional.empty();

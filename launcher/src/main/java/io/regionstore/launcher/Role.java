@@ -8,7 +8,8 @@ public enum Role {
   MASTER("master", 1),
   REGION_SERVER("region-server", 1),
   FILE_SERVER("file-server", 1),
-  COORDINATOR("coordinator", 4);
+  COORDINATOR("coordinator", 4),
+  GATEWAY("gateway", 1);
 
   private final String label;
 

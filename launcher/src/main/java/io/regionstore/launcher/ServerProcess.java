@@ -6,6 +6,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.fileservice.FileServer;
 import io.regionstore.fileservice.LocalDisk;
+import io.regionstore.gateway.Gateway;
 import io.regionstore.master.Master;
 import io.regionstore.operations.MeteredTransport;
 import io.regionstore.operations.Monitoring;
@@ -76,11 +77,11 @@ public final class ServerProcess {
     Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
 
     EventLoop loop = environment.getEventLoop();
-    Service service = createService(configuration, environment, transport, hooks);
+    Service service = createService(configuration, runtime, environment, transport, hooks);
     if (service instanceof RegionServer regionServer) {
       accessControl.ifPresent(control -> control.setTableNameFinder(regionServer::findTableName));
     }
-    if (configuration.role() != Role.COORDINATOR) {
+    if (configuration.role() != Role.COORDINATOR && configuration.role() != Role.GATEWAY) {
       Futures.handleOutcome(
           callOnLoop(
               loop, () -> ProcessSecurity.probeCoordinators(settings, runtime.getTransport())),
@@ -102,6 +103,7 @@ public final class ServerProcess {
 
   private static Service createService(
       ServerConfiguration configuration,
+      NettyRuntime runtime,
       Environment environment,
       Transport transport,
       ProcessHooks hooks)
@@ -124,6 +126,7 @@ public final class ServerProcess {
       case FILE_SERVER ->
           new FileServer(
               contextFactory.get(), hooks.wrapDisk(LocalDisk.open(configuration.dataDirectory())));
+      case GATEWAY -> new Gateway(settings, configuration.address(), runtime, transport);
       case COORDINATOR ->
           new Coordinator(
               settings,

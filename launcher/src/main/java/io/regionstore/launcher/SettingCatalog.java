@@ -2,6 +2,7 @@ package io.regionstore.launcher;
 
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.gateway.GatewaySettings;
 import io.regionstore.log.LogSettings;
 import io.regionstore.master.MasterSettings;
 import io.regionstore.region.RegionSettings;
@@ -28,7 +29,8 @@ public final class SettingCatalog {
           new Section("Write-ahead log", LogSettings.ALL),
           new Section("Storage engine", StorageSettings.ALL),
           new Section("Regions", RegionSettings.ALL),
-          new Section("Master", MasterSettings.ALL));
+          new Section("Master", MasterSettings.ALL),
+          new Section("Gateway", GatewaySettings.ALL));
 
   private static final String REFERENCE_INTRODUCTION =
       """

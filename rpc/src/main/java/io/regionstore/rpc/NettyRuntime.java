@@ -2,6 +2,7 @@ package io.regionstore.rpc;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
@@ -72,6 +73,16 @@ public final class NettyRuntime implements AutoCloseable {
 
   public Transport getTransport() {
     return transport;
+  }
+
+  /** Returns Netty's view of the event loop, for a server of another protocol that shares it. */
+  public EventLoop getNettyEventLoop() {
+    return loop;
+  }
+
+  /** Returns the class of the listening channels that the event loop accepts. */
+  public Class<? extends ServerChannel> getServerChannelClass() {
+    return sockets.getServerChannelClass();
   }
 
   /**

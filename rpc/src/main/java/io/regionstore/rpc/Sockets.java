@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -54,6 +55,10 @@ final class Sockets {
     return loop;
   }
 
+  Class<? extends ServerChannel> getServerChannelClass() {
+    return usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
   /** Returns an unconnected channel that is registered with the loop. Called on the loop. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, so connect fails.
   Channel openChannel() {
@@ -67,7 +72,7 @@ final class Sockets {
   ChannelFuture bind(InetSocketAddress address, Consumer<Channel> acceptor) {
     return new ServerBootstrap()
         .group(loop)
-        .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .channel(getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
         .childHandler(
             new ChannelInitializer<>() {

@@ -137,8 +137,9 @@ class RowFilterTest {
   void endsPageAfterBoundedFilterWork() throws Exception {
     IntStream.range(0, 100)
         .forEach(index -> region.writeRow("key" + index, new Cell(1, "a", 1, "a".repeat(1000))));
-    assertThat(region.scanPage(ScanRequest.getDefaultInstance()).getResumeKey()).isEmpty();
-    var scan = ScanRequest.newBuilder().setSelection(parseSelection("value_pattern: '.*b{100}'"));
+    ScanRequest.Builder scan = TestData.createScan("key", "kez", false);
+    assertThat(region.scanPage(scan.build()).getResumeKey()).isEmpty();
+    scan.setSelection(parseSelection("value_pattern: '.*b{100}'"));
     ScanResponse page = region.scanPage(scan.build());
     assertThat(page.getRows()).isEmpty();
     assertThat(page.getResumeKey()).isNotEmpty();

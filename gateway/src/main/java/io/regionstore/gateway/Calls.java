@@ -1,0 +1,43 @@
+package io.regionstore.gateway;
+
+import io.grpc.Context;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.regionstore.runtime.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Connects futures to gRPC calls. Its methods are called from the handler of a call. */
+final class Calls {
+  private Calls() {}
+
+  /** Ends the call with the response or the failure of {@code handler}. */
+  static <R> void sendResponse(StreamObserver<R> observer, Supplier<CompletableFuture<R>> handler) {
+    sendResponses(observer, () -> handler.get().thenApply(List::of));
+  }
+
+  /** As {@link #sendResponse}, for a stream that is small enough to need no flow control. */
+  static <R> void sendResponses(
+      StreamObserver<R> observer, Supplier<CompletableFuture<List<R>>> handler) {
+    // With a handler, sending to a cancelled call is a no-op instead of an exception.
+    ((ServerCallStreamObserver<R>) observer).setOnCancelHandler(() -> {});
+    Futures.handleOutcome(
+        Futures.invoke(handler),
+        responses -> {
+          responses.forEach(observer::onNext);
+          observer.onCompleted();
+        },
+        failure -> sendFailure(observer, failure));
+  }
+
+  static void sendFailure(StreamObserver<?> observer, Throwable failure) {
+    observer.onError(Statuses.convertFailure(failure).asRuntimeException());
+  }
+
+  /** Ends the retries of {@code write} at the caller's deadline, or when the caller disconnects. */
+  static <T> CompletableFuture<T> cancelWithCall(CompletableFuture<T> write) {
+    Context.current().addListener(_ -> write.cancel(false), Runnable::run);
+    return write;
+  }
+}

@@ -1,0 +1,126 @@
+package io.regionstore.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.CheckAndMutateRowResponse;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowResponse;
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.MutateRowsResponse;
+import com.google.bigtable.v2.PingAndWarmRequest;
+import com.google.bigtable.v2.PingAndWarmResponse;
+import com.google.bigtable.v2.ReadModifyWriteRowRequest;
+import com.google.bigtable.v2.ReadModifyWriteRowResponse;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.bigtable.v2.SampleRowKeysRequest;
+import com.google.bigtable.v2.SampleRowKeysResponse;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.regionstore.client.AsyncTable;
+import io.regionstore.client.Condition;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.RowMutation;
+import java.util.concurrent.CompletableFuture;
+
+/** The service {@code google.bigtable.v2.Bigtable}. Inherited methods return UNIMPLEMENTED. */
+final class DataService extends BigtableGrpc.BigtableImplBase {
+  private final RegionStoreClient client;
+
+  DataService(RegionStoreClient client) {
+    this.client = client;
+  }
+
+  @Override
+  public void readRows(ReadRowsRequest request, StreamObserver<ReadRowsResponse> observer) {
+    try {
+      var plan = new ReadPlan(getTable(request.getTableName()), request);
+      new ReadRowsCall(plan, request, (ServerCallStreamObserver<ReadRowsResponse>) observer)
+          .start();
+    } catch (RuntimeException failure) {
+      Calls.sendFailure(observer, failure);
+    }
+  }
+
+  @Override
+  public void mutateRow(MutateRowRequest request, StreamObserver<MutateRowResponse> observer) {
+    Calls.sendResponse(
+        observer,
+        () -> {
+          RowMutation mutation =
+              DataMessages.decodeMutations(request.getRowKey(), request.getMutationsList());
+          return Calls.cancelWithCall(getTable(request.getTableName()).mutate(mutation))
+              .thenApply(_ -> MutateRowResponse.getDefaultInstance());
+        });
+  }
+
+  @Override
+  public void mutateRows(MutateRowsRequest request, StreamObserver<MutateRowsResponse> observer) {
+    Calls.sendResponses(
+        observer, () -> MutateRowsCall.applyEntries(getTable(request.getTableName()), request));
+  }
+
+  @Override
+  public void checkAndMutateRow(
+      CheckAndMutateRowRequest request, StreamObserver<CheckAndMutateRowResponse> observer) {
+    Calls.sendResponse(
+        observer,
+        () -> {
+          Statuses.checkArgument(
+              request.getTrueMutationsCount() + request.getFalseMutationsCount() > 0,
+              "true_mutations and false_mutations are both empty");
+          CompletableFuture<Boolean> write =
+              getTable(request.getTableName())
+                  .checkAndMutate(
+                      request.hasPredicateFilter()
+                          ? Condition.filterMatches(
+                              DataMessages.decodeFilter(request.getPredicateFilter()))
+                          : Condition.rowExists(),
+                      DataMessages.decodeMutations(
+                          request.getRowKey(), request.getTrueMutationsList()),
+                      DataMessages.decodeMutations(
+                          request.getRowKey(), request.getFalseMutationsList()));
+          return Calls.cancelWithCall(write)
+              .thenApply(
+                  isMatched ->
+                      CheckAndMutateRowResponse.newBuilder()
+                          .setPredicateMatched(isMatched)
+                          .build());
+        });
+  }
+
+  @Override
+  public void readModifyWriteRow(
+      ReadModifyWriteRowRequest request, StreamObserver<ReadModifyWriteRowResponse> observer) {
+    Calls.sendResponse(
+        observer,
+        () ->
+            Calls.cancelWithCall(
+                    getTable(request.getTableName()).update(DataMessages.decodeUpdate(request)))
+                .thenApply(DataMessages::encodeUpdatedRow));
+  }
+
+  @Override
+  public void sampleRowKeys(
+      SampleRowKeysRequest request, StreamObserver<SampleRowKeysResponse> observer) {
+    Calls.sendResponses(
+        observer,
+        () ->
+            client
+                .getAsyncAdmin()
+                .listRegions(ResourceNames.parseTableName(request.getTableName()))
+                .thenApply(DataMessages::encodeSamples));
+  }
+
+  @Override
+  public void pingAndWarm(
+      PingAndWarmRequest request, StreamObserver<PingAndWarmResponse> observer) {
+    Calls.sendResponse(observer, () -> completedFuture(PingAndWarmResponse.getDefaultInstance()));
+  }
+
+  private AsyncTable getTable(String resourceName) {
+    return client.getAsyncTable(ResourceNames.parseTableName(resourceName));
+  }
+}

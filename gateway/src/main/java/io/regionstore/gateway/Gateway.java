@@ -1,0 +1,112 @@
+package io.regionstore.gateway;
+
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.regionstore.client.ClientOptions;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.protocol.Limits;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The gateway role: Cloud Bigtable's data and table administration services over the Java client.
+ * It keeps no state between calls.
+ *
+ * <p>gRPC's sockets and handlers share the client's event loop, so a call crosses no thread. All
+ * mutable state in this package is confined to that loop.
+ */
+public final class Gateway implements Service {
+  /** Twice the largest mutation of one row. The batches of Google's Java client reach 20 MiB. */
+  private static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_MUTATION_BYTES;
+
+  private static final int MAX_CALLS_PER_CONNECTION = 1_000;
+
+  /** Google's clients ping every 30 s, and gRPC by default disconnects them for that. */
+  private static final long MIN_PING_INTERVAL_SECONDS = 10;
+
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final Address address;
+  private final Executor blockingExecutor;
+  private final RegionStoreClient client;
+  private final Server server;
+
+  public Gateway(Settings settings, Address address, NettyRuntime runtime, Transport transport) {
+    this(settings, address, runtime, transport, AccessPolicy.ALLOW_ALL);
+  }
+
+  Gateway(
+      Settings settings,
+      Address address,
+      NettyRuntime runtime,
+      Transport transport,
+      AccessPolicy accessPolicy) {
+    this.address = address;
+    this.blockingExecutor = runtime.getEnvironment().getBackgroundExecutor();
+    this.client =
+        RegionStoreClient.create(
+            runtime.getEnvironment(),
+            transport,
+            ClientOptions.forSeeds(settings.get(GatewaySettings.SEEDS))
+                .withOperationTimeout(settings.get(GatewaySettings.OPERATION_TIMEOUT)));
+    this.server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
+            .channelType(runtime.getServerChannelClass())
+            .bossEventLoopGroup(runtime.getNettyEventLoop())
+            .workerEventLoopGroup(runtime.getNettyEventLoop())
+            .directExecutor()
+            .maxInboundMessageSize(MAX_REQUEST_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .permitKeepAliveTime(MIN_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .addService(new DataService(client))
+            .addService(new TableAdminService(client))
+            .intercept(new FeatureInterceptor())
+            .intercept(new AccessInterceptor(accessPolicy))
+            .build();
+  }
+
+  @Override
+  public CompletableFuture<Void> start() {
+    return CompletableFuture.runAsync(this::bindServer, blockingExecutor);
+  }
+
+  /** Refuses new calls, and gives those in progress a few seconds to finish. */
+  @Override
+  public CompletableFuture<Void> stop() {
+    return CompletableFuture.runAsync(this::drainServer, blockingExecutor);
+  }
+
+  private void bindServer() {
+    try {
+      server.start();
+    } catch (IOException failure) {
+      Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "cannot listen on " + address + ": " + cause.getMessage(),
+          failure);
+    }
+  }
+
+  private void drainServer() {
+    try {
+      server.shutdown().awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    } finally {
+      client.close();
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.regionstore.gateway;
+
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.regionstore.client.PageReader;
+import io.regionstore.client.Row;
+import io.regionstore.client.ScanPage;
+import io.regionstore.runtime.Futures;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One call of {@code ReadRows}. It takes the next page only when the transport has accepted all
+ * responses of the previous one, so a slow caller holds a bounded number of pages.
+ */
+final class ReadRowsCall {
+  /**
+   * The parts of a row set that are read concurrently. Each has one page in flight or in memory.
+   */
+  private static final int MAX_OPEN_READER_COUNT = 8;
+
+  private record PendingPage(PageReader reader, CompletableFuture<ScanPage> page) {
+    PendingPage(PageReader reader) {
+      this(reader, reader.readPage());
+    }
+  }
+
+  private final ReadPlan plan;
+  private final boolean isReverse;
+  private final ServerCallStreamObserver<ReadRowsResponse> observer;
+  private final Context context = Context.current();
+  private final Deque<PendingPage> pendingPages = new ArrayDeque<>();
+  private final Deque<ReadRowsResponse> responses = new ArrayDeque<>();
+  private long remainingRowCount;
+  private boolean isAwaitingPage;
+  private boolean isClosed;
+
+  ReadRowsCall(
+      ReadPlan plan, ReadRowsRequest request, ServerCallStreamObserver<ReadRowsResponse> observer) {
+    Statuses.checkArgument(request.getRowsLimit() >= 0, "rows_limit is negative");
+    this.plan = plan;
+    this.isReverse = request.getReversed();
+    this.observer = observer;
+    this.remainingRowCount = request.getRowsLimit() == 0 ? Long.MAX_VALUE : request.getRowsLimit();
+  }
+
+  void start() {
+    observer.setOnCancelHandler(() -> isClosed = true);
+    observer.setOnReadyHandler(this::continueCall);
+    continueCall();
+  }
+
+  /** Runs until the call ends, or has to wait for a page or for the caller. */
+  private void continueCall() {
+    try {
+      while (!isClosed && !isAwaitingPage && (responses.isEmpty() || observer.isReady())) {
+        if (responses.isEmpty()) {
+          takeNextPage();
+        } else {
+          observer.onNext(responses.removeFirst());
+        }
+      }
+    } catch (RuntimeException failure) {
+      isClosed = true;
+      Calls.sendFailure(observer, failure);
+    }
+  }
+
+  private void takeNextPage() {
+    while (remainingRowCount > 0
+        && pendingPages.size() < MAX_OPEN_READER_COUNT
+        && plan.hasNextReader()) {
+      pendingPages.addLast(new PendingPage(plan.openNextReader(remainingRowCount)));
+    }
+    if (remainingRowCount == 0 || pendingPages.isEmpty()) {
+      isClosed = true;
+      observer.onCompleted();
+    } else if (pendingPages.getFirst().page().isDone()) {
+      encodePage(pendingPages.removeFirst());
+    } else {
+      isAwaitingPage = true;
+      Futures.handleOutcome(pendingPages.getFirst().page(), _ -> resumeCall(), _ -> resumeCall());
+    }
+  }
+
+  private void resumeCall() {
+    isAwaitingPage = false;
+    context.run(this::continueCall);
+  }
+
+  private void encodePage(PendingPage completedPage) {
+    ScanPage page = completedPage.page().join();
+    List<Row> rows = page.rows().subList(0, (int) Math.min(page.rows().size(), remainingRowCount));
+    remainingRowCount -= rows.size();
+    if (!page.isLast() && remainingRowCount > 0) {
+      pendingPages.addFirst(new PendingPage(completedPage.reader()));
+    }
+    if (!rows.isEmpty()) {
+      var encoder = new ChunkEncoder(responses::addLast);
+      rows.forEach(row -> encoder.encodeRow(row.getKey(), row.getCells()));
+      encoder.flushResponse();
+    } else if (!page.isLast() && FeatureInterceptor.getFeatures().getLastScannedRowResponses()) {
+      reportProgress(ByteString.copyFrom(page.resumeKey()));
+    }
+  }
+
+  /** Lets a caller that retries skip the rows that the filter has rejected. */
+  private void reportProgress(ByteString resumeKey) {
+    ByteString lastScannedKey = isReverse ? resumeKey : RowSets.findPredecessor(resumeKey);
+    if (!lastScannedKey.isEmpty()) {
+      responses.addLast(ReadRowsResponse.newBuilder().setLastScannedRowKey(lastScannedKey).build());
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.regionstore.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import com.google.bigtable.admin.v2.CheckConsistencyRequest;
+import com.google.bigtable.admin.v2.CheckConsistencyResponse;
+import com.google.bigtable.admin.v2.CreateTableRequest;
+import com.google.bigtable.admin.v2.DeleteTableRequest;
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
+import com.google.bigtable.admin.v2.GenerateConsistencyTokenRequest;
+import com.google.bigtable.admin.v2.GenerateConsistencyTokenResponse;
+import com.google.bigtable.admin.v2.GetTableRequest;
+import com.google.bigtable.admin.v2.ListTablesRequest;
+import com.google.bigtable.admin.v2.ListTablesResponse;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.admin.v2.Table;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import io.grpc.stub.StreamObserver;
+import io.regionstore.client.AsyncAdmin;
+import io.regionstore.client.AsyncTable;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.Scan;
+import io.regionstore.client.TableDefinition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The service {@code google.bigtable.admin.v2.BigtableTableAdmin}. Inherited methods return
+ * UNIMPLEMENTED.
+ */
+final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminImplBase {
+  /**
+   * There is one copy of a table, and it has every acknowledged write, so a token needs no state.
+   */
+  private static final String CONSISTENCY_TOKEN_PREFIX = "consistent:";
+
+  private final RegionStoreClient client;
+  private final AsyncAdmin admin;
+
+  TableAdminService(RegionStoreClient client) {
+    this.client = client;
+    this.admin = client.getAsyncAdmin();
+  }
+
+  @Override
+  public void createTable(CreateTableRequest request, StreamObserver<Table> observer) {
+    String resourceName = ResourceNames.formatTableName(request.getParent(), request.getTableId());
+    List<byte[]> splitKeys =
+        request.getInitialSplitsList().stream()
+            .map(CreateTableRequest.Split::getKey)
+            .distinct()
+            .map(ByteString::toByteArray)
+            .toList();
+    sendTable(
+        observer,
+        resourceName,
+        tableName ->
+            admin.createTable(TableMessages.decodeTable(tableName, request.getTable()), splitKeys));
+  }
+
+  @Override
+  public void getTable(GetTableRequest request, StreamObserver<Table> observer) {
+    sendTable(observer, request.getName(), admin::describeTable);
+  }
+
+  @Override
+  public void modifyColumnFamilies(
+      ModifyColumnFamiliesRequest request, StreamObserver<Table> observer) {
+    sendTable(
+        observer,
+        request.getName(),
+        tableName -> admin.alterTable(tableName, TableMessages.decodeChanges(request)));
+  }
+
+  @Override
+  public void listTables(ListTablesRequest request, StreamObserver<ListTablesResponse> observer) {
+    Calls.sendResponse(
+        observer,
+        () ->
+            admin.listTables().thenApply(tables -> TableMessages.encodeTablePage(request, tables)));
+  }
+
+  @Override
+  public void deleteTable(DeleteTableRequest request, StreamObserver<Empty> observer) {
+    Calls.sendResponse(
+        observer,
+        () ->
+            admin
+                .dropTable(ResourceNames.parseTableName(request.getName()))
+                .thenApply(_ -> Empty.getDefaultInstance()));
+  }
+
+  @Override
+  public void dropRowRange(DropRowRangeRequest request, StreamObserver<Empty> observer) {
+    Calls.sendResponse(
+        observer,
+        () -> {
+          if (request.hasDeleteAllDataFromTable() && !request.getDeleteAllDataFromTable()) {
+            return completedFuture(Empty.getDefaultInstance());
+          }
+          Statuses.checkArgument(
+              request.getDeleteAllDataFromTable() || !request.getRowKeyPrefix().isEmpty(),
+              "expected a non-empty row_key_prefix, or delete_all_data_from_table");
+          AsyncTable table = client.getAsyncTable(ResourceNames.parseTableName(request.getName()));
+          return Calls.cancelWithCall(
+                  RangeDeleter.deleteRows(
+                      table, Scan.forPrefix(request.getRowKeyPrefix().toByteArray())))
+              .thenApply(_ -> Empty.getDefaultInstance());
+        });
+  }
+
+  @Override
+  public void generateConsistencyToken(
+      GenerateConsistencyTokenRequest request,
+      StreamObserver<GenerateConsistencyTokenResponse> observer) {
+    Calls.sendResponse(
+        observer,
+        () ->
+            getConsistencyToken(request.getName())
+                .thenApply(
+                    token ->
+                        GenerateConsistencyTokenResponse.newBuilder()
+                            .setConsistencyToken(token)
+                            .build()));
+  }
+
+  @Override
+  public void checkConsistency(
+      CheckConsistencyRequest request, StreamObserver<CheckConsistencyResponse> observer) {
+    Calls.sendResponse(
+        observer,
+        () ->
+            getConsistencyToken(request.getName())
+                .thenApply(
+                    token -> {
+                      Statuses.checkArgument(
+                          token.equals(request.getConsistencyToken()),
+                          "the consistency token was not generated for this table");
+                      return CheckConsistencyResponse.newBuilder().setConsistent(true).build();
+                    }));
+  }
+
+  private CompletableFuture<String> getConsistencyToken(String resourceName) {
+    return admin
+        .describeTable(ResourceNames.parseTableName(resourceName))
+        .thenApply(table -> CONSISTENCY_TOKEN_PREFIX + table.name());
+  }
+
+  /** Responds with the result of {@code action}, which takes the name of the table. */
+  private static void sendTable(
+      StreamObserver<Table> observer,
+      String resourceName,
+      Function<String, CompletableFuture<TableDefinition>> action) {
+    Calls.sendResponse(
+        observer,
+        () ->
+            action
+                .apply(ResourceNames.parseTableName(resourceName))
+                .thenApply(table -> TableMessages.encodeTable(resourceName, table)));
+  }
+}

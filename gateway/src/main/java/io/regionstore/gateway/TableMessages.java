@@ -1,0 +1,143 @@
+package io.regionstore.gateway;
+
+import com.google.bigtable.admin.v2.ColumnFamily;
+import com.google.bigtable.admin.v2.GcRule;
+import com.google.bigtable.admin.v2.ListTablesRequest;
+import com.google.bigtable.admin.v2.ListTablesResponse;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
+import com.google.bigtable.admin.v2.Table;
+import io.regionstore.client.FamilyDefinition;
+import io.regionstore.client.Retention;
+import io.regionstore.client.TableChange;
+import io.regionstore.client.TableDefinition;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Converts between the messages of the table service and the classes of the Java client. */
+final class TableMessages {
+  private TableMessages() {}
+
+  static TableDefinition decodeTable(String tableName, Table table) {
+    Statuses.checkSupported(!table.getDeletionProtection(), "deletion protection");
+    Statuses.checkSupported(!table.hasChangeStreamConfig(), "a change stream");
+    Statuses.checkSupported(!table.hasAutomatedBackupPolicy(), "an automated backup policy");
+    Statuses.checkSupported(!table.hasRowKeySchema(), "a row key schema");
+    Statuses.checkSupported(
+        table.getGranularity() != Table.TimestampGranularity.UNRECOGNIZED,
+        "a granularity other than MILLIS");
+    List<FamilyDefinition> families =
+        new TreeMap<>(table.getColumnFamiliesMap())
+            .entrySet().stream()
+                .map(
+                    family ->
+                        new FamilyDefinition(family.getKey(), decodeFamily(family.getValue())))
+                .toList();
+    return new TableDefinition(tableName, families, 0, 0).withMillisecondTimestamps();
+  }
+
+  static Table encodeTable(String resourceName, TableDefinition definition) {
+    Table.Builder table = Table.newBuilder().setName(resourceName);
+    if (definition.hasMillisecondTimestamps()) {
+      table.setGranularity(Table.TimestampGranularity.MILLIS);
+    }
+    for (FamilyDefinition family : definition.families()) {
+      table.putColumnFamilies(
+          family.name(),
+          ColumnFamily.newBuilder().setGcRule(encodeRule(family.retention())).build());
+    }
+    return table.build();
+  }
+
+  /** The token of a page is the name of the last table before it. */
+  static ListTablesResponse encodeTablePage(
+      ListTablesRequest request, List<TableDefinition> tables) {
+    Statuses.checkArgument(request.getPageSize() >= 0, "page_size is negative");
+    List<TableDefinition> remainingTables =
+        tables.stream()
+            .filter(table -> table.name().compareTo(request.getPageToken()) > 0)
+            .sorted(Comparator.comparing(TableDefinition::name))
+            .toList();
+    var response = ListTablesResponse.newBuilder();
+    if (request.getPageSize() > 0 && request.getPageSize() < remainingTables.size()) {
+      remainingTables = remainingTables.subList(0, request.getPageSize());
+      response.setNextPageToken(remainingTables.getLast().name());
+    }
+    for (TableDefinition table : remainingTables) {
+      response.addTables(
+          encodeTable(ResourceNames.formatTableName(request.getParent(), table.name()), table));
+    }
+    return response.build();
+  }
+
+  static List<TableChange> decodeChanges(ModifyColumnFamiliesRequest request) {
+    Statuses.checkArgument(request.getModificationsCount() > 0, "modifications is empty");
+    return request.getModificationsList().stream().map(TableMessages::decodeChange).toList();
+  }
+
+  private static TableChange decodeChange(Modification modification) {
+    String family = modification.getId();
+    if (modification.hasCreate()) {
+      return new TableChange.AddFamily(family, decodeFamily(modification.getCreate()));
+    }
+    if (modification.hasUpdate()) {
+      Statuses.checkSupported(
+          modification.getUpdateMask().getPathsList().stream().allMatch("gc_rule"::equals),
+          "an update of a field other than gc_rule");
+      return new TableChange.SetRetention(family, decodeFamily(modification.getUpdate()));
+    }
+    Statuses.checkArgument(
+        modification.getDrop(), "a modification must create, update or drop its family");
+    return new TableChange.DropFamily(family);
+  }
+
+  private static Retention decodeFamily(ColumnFamily family) {
+    Statuses.checkSupported(
+        family.getValueType().getSerializedSize() == 0, "a family with a value type");
+    return decodeRule(family.getGcRule());
+  }
+
+  /** An empty rule expires nothing. The store accepts it only at the root, so it is folded away. */
+  private static Retention decodeRule(GcRule rule) {
+    return switch (rule.getRuleCase()) {
+      case MAX_NUM_VERSIONS -> Retention.keepVersions(rule.getMaxNumVersions());
+      case MAX_AGE ->
+          Retention.keepFor(
+              Duration.ofSeconds(rule.getMaxAge().getSeconds(), rule.getMaxAge().getNanos()));
+      case UNION -> {
+        List<Retention> operands =
+            rule.getUnion().getRulesList().stream()
+                .map(TableMessages::decodeRule)
+                .filter(Predicate.not(Retention.KEEP_ALL::equals))
+                .toList();
+        yield operands.isEmpty() ? Retention.KEEP_ALL : new Retention.AnyOf(operands);
+      }
+      case INTERSECTION -> {
+        List<Retention> operands =
+            rule.getIntersection().getRulesList().stream().map(TableMessages::decodeRule).toList();
+        yield operands.isEmpty() || operands.contains(Retention.KEEP_ALL)
+            ? Retention.KEEP_ALL
+            : new Retention.AllOf(operands);
+      }
+      case RULE_NOT_SET -> Retention.KEEP_ALL;
+    };
+  }
+
+  private static GcRule encodeRule(Retention retention) {
+    GcRule.Builder rule = GcRule.newBuilder();
+    switch (retention) {
+      case Retention.KeepAll _ -> {}
+      case Retention.MaxVersions(int versionCount) -> rule.setMaxNumVersions(versionCount);
+      case Retention.MaxAge(Duration maxAge) ->
+          rule.getMaxAgeBuilder().setSeconds(maxAge.toSeconds()).setNanos(maxAge.toNanosPart());
+      case Retention.AnyOf(List<Retention> operands) ->
+          operands.forEach(operand -> rule.getUnionBuilder().addRules(encodeRule(operand)));
+      case Retention.AllOf(List<Retention> operands) ->
+          operands.forEach(operand -> rule.getIntersectionBuilder().addRules(encodeRule(operand)));
+    }
+    return rule.build();
+  }
+}
