@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * resigns when it is fenced or superseded, or when it is impaired and a standby may do better. Two
  * rules stop flapping when the standby is no better: a process resigns as impaired at most once per
  * {@link #RESIGNATION_COOLDOWN}, and it doubles its timeout after each of its terms until a holder
- * answers.
+ * has been active for {@link #STABLE_TERM_DURATION}.
  */
 final class MasterElection {
   /** Succeeds while the callee holds or is claiming a term, and fails with NOT_FOUND otherwise. */
@@ -48,6 +48,9 @@ final class MasterElection {
 
   /** Longer than a leader election among the coordinators, which no change of master speeds up. */
   private static final Duration MAX_COORDINATION_OUTAGE = Duration.ofSeconds(10);
+
+  /** A master is busiest just after its activation, and is then most easily taken for dead. */
+  private static final Duration STABLE_TERM_DURATION = Duration.ofSeconds(3);
 
   private static final Duration MAX_ACTIVATION_TIME = Duration.ofSeconds(20);
   private static final int MAX_TIMEOUT_DOUBLINGS = 6;
@@ -265,6 +268,7 @@ final class MasterElection {
     final CompletableFuture<Void> failed = new CompletableFuture<>();
     private final MasterRecord holder;
     private FailureDetector detector;
+    private long activeAnswerCount;
 
     HolderWatch(MasterRecord holder) {
       this.holder = holder;
@@ -300,7 +304,10 @@ final class MasterElection {
     private void processAnswer(ClusterInfo clusterInfo) {
       if (!failed.isDone()) {
         changeRole(new Standby(clusterInfo));
-        timeoutDoublings = 0;
+        if (!clusterInfo.getMasterAddress().isEmpty()
+            && ++activeAnswerCount >= STABLE_TERM_DURATION.dividedBy(probeInterval)) {
+          timeoutDoublings = 0;
+        }
         detector = createDetector();
       }
     }

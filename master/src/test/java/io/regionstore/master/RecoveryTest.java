@@ -116,6 +116,23 @@ class RecoveryTest {
   }
 
   @Test
+  void deposedMasterToleratesOnePauseOfItsNewSuccessor() {
+    SimulatedProcess first = cluster.getActiveMaster();
+    first.pause();
+    simulation.runFor(Duration.ofMillis(1500));
+    first.resume();
+    simulation.runFor(Duration.ofMillis(1500));
+    MasterRecord successorRecord = cluster.getMasterRecord();
+    SimulatedProcess successor = cluster.getActiveMaster();
+    successor.pause();
+    simulation.runFor(Duration.ofMillis(1500));
+    successor.resume();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(successor).isNotSameAs(first);
+    assertThat(cluster.getMasterRecord()).isEqualTo(successorRecord);
+  }
+
+  @Test
   void resignsWhenOnlyTheStandbyReachesTheServers() {
     String masterName = cluster.getActiveMaster().getName();
     List.of("server-0", "server-1", "server-2").forEach(name -> partition(masterName, name));
