@@ -35,8 +35,8 @@ public final class LocalDisk implements Disk, Closeable {
   private static final int TRANSFER_BUFFER_BYTES = 1 << 20;
   private static final int MAX_CACHED_READ_BYTES = 128 << 10;
 
-  /** A large file is freed in steps of this size, so that no step holds up other files' syncs. */
-  private static final long TRUNCATION_STEP_BYTES = 64 << 20;
+  /** A file is freed in steps of this size, because log commits queue behind a discard request. */
+  private static final long TRUNCATION_STEP_BYTES = 2 << 20;
 
   private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFERS =
       ThreadLocal.withInitial(

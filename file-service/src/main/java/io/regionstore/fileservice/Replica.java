@@ -46,6 +46,9 @@ final class Replica {
   /** The offset of the writer's next append. */
   private long acceptedLength;
 
+  /** A lower bound on the size of a log segment's disk file. Owned by the running commit. */
+  private int allocatedPageCount;
+
   /** The commit that has not started yet, which new appends join. */
   private @Nullable PendingCommit pendingCommit;
 
@@ -231,7 +234,16 @@ final class Replica {
       return failedFuture(createOffsetMismatch(offset, base.length()));
     }
     return scheduler
-        .access(priority, file, pages -> pages.commit(base, chunks))
+        .access(
+            priority,
+            file,
+            pages -> {
+              if (isLogSegment) {
+                int byteCount = chunks.stream().mapToInt(chunk -> chunk.length).sum();
+                allocatedPageCount = pages.preallocatePages(base, byteCount, allocatedPageCount);
+              }
+              return pages.commit(base, chunks);
+            })
         .whenComplete(
             (committed, failure) -> {
               if (failure != null) {

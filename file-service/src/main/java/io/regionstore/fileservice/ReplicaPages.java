@@ -5,6 +5,7 @@ import io.regionstore.runtime.Disk.DiskFile;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -26,6 +27,37 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
 
   /** A scan ends after this many invalid pages in a row, such as the rest of a recycled file. */
   private static final int MAX_INVALID_PAGE_RUN = 2048;
+
+  /** The largest step of {@link #preallocatePages}. */
+  private static final int MAX_PREALLOCATED_PAGE_COUNT = 128;
+
+  /** Commits of this size amortize the growth of the file themselves. */
+  private static final int MIN_AMORTIZED_COMMIT_BYTES = 96 << 10;
+
+  /**
+   * Extends the file with invalid pages if a small commit of {@code byteCount} after {@code extent}
+   * would grow it. The following commits then overwrite, which writes no file system metadata.
+   *
+   * @return the number of pages that the file is known to have
+   */
+  int preallocatePages(Extent extent, int byteCount, int knownPageCount) throws IOException {
+    int endIndex = extent.pageCount() + Math.ceilDiv(byteCount, Page.MAX_PAYLOAD_BYTES);
+    if (endIndex <= knownPageCount || byteCount >= MIN_AMORTIZED_COMMIT_BYTES) {
+      return knownPageCount;
+    }
+    int filePageCount = getFilePageCount();
+    if (endIndex <= filePageCount) {
+      return filePageCount;
+    }
+    ByteBuffer buffer = disk.getTransferBuffer();
+    int pageCount =
+        Math.min(
+            extent.pageCount() / 2,
+            Math.min(MAX_PREALLOCATED_PAGE_COUNT, buffer.capacity() / Page.BYTES));
+    MemorySegment.ofBuffer(buffer.limit(pageCount * Page.BYTES)).fill((byte) 0);
+    file.write((long) endIndex * Page.BYTES, buffer);
+    return endIndex + pageCount;
+  }
 
   /** Writes {@code chunks} after {@code extent}, syncs them, and returns the new extent. */
   Extent commit(Extent extent, List<byte[]> chunks) throws IOException {

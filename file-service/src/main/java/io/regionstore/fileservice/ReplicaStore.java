@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas on one disk: their creation, replacement and deletion, and the disk's space. */
 final class ReplicaStore {
-  private static final int MAX_RECYCLED_FILE_COUNT = 6;
+  /** Logs release many segments at once after a flush, and then need as many again. */
+  private static final int MAX_RECYCLED_FILE_COUNT = 32;
 
   private final Disk disk;
   private final DiskScheduler scheduler;

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,25 @@ class ReplicaPagesTest {
       assertThat(sample.pages.recoverExtent()).isEqualTo(extent.withDamage());
       assertThatThrownBy(() -> sample.assertContent(extent)).hasMessageContaining("checksum");
     }
+  }
+
+  @Test
+  void growsFileInStepsAndRecoversOnlyCommittedPages() throws IOException {
+    var sample = new Sample(1);
+    Extent extent = Extent.EMPTY;
+    int allocatedPageCount = 0;
+    var fileSizes = new TreeSet<Long>();
+    for (int commitIndex = 0; commitIndex < 200; commitIndex++) {
+      allocatedPageCount = sample.pages.preallocatePages(extent, 600, allocatedPageCount);
+      extent = sample.commit(extent, 600);
+      fileSizes.add(sample.pages.file().getSizeBytes());
+    }
+    sample.disk.losePower();
+
+    // A step is at most the simulated disk's small transfer buffer.
+    assertThat(fileSizes).hasSizeLessThan(50);
+    assertThat(sample.pages.recoverExtent()).isEqualTo(extent);
+    sample.assertContent(extent);
   }
 
   @Test

@@ -23,9 +23,11 @@ final class BatchQueue {
   private long lastLsn;
   private long durableLsn;
   private long pendingBytes;
+  private long lastDurableNanos;
 
   BatchQueue(EventLoop loop) {
     this.loop = loop;
+    this.lastDurableNanos = loop.getMonotonicNanos();
   }
 
   long addEntry(byte[] bytes, int offset, int length) {
@@ -71,10 +73,13 @@ final class BatchQueue {
     return hasUnsent() && isFull(unsentBatches.getFirst());
   }
 
-  /** Returns how long the oldest entry that is not durable has waited, or 0. */
-  long getWaitNanos() {
+  /** Returns how long entries have waited without any batch becoming durable, or 0. */
+  long getStallNanos() {
     Batch oldest = sentBatches.isEmpty() ? unsentBatches.peek() : sentBatches.peek();
-    return oldest == null ? 0 : loop.getMonotonicNanos() - oldest.getStartNanos();
+    long nowNanos = loop.getMonotonicNanos();
+    return oldest == null
+        ? 0
+        : Math.min(nowNanos - oldest.getStartNanos(), nowNanos - lastDurableNanos);
   }
 
   CompletableFuture<Void> awaitDurable(long lsn) {
@@ -105,6 +110,7 @@ final class BatchQueue {
               .formatted(batch.getLastLsn(), durableLsn));
     }
     durableLsn = batch.getLastLsn();
+    lastDurableNanos = loop.getMonotonicNanos();
     pendingBytes -= batch.getSizeBytes();
     if (batch.getBytes().length <= MAX_REUSED_BUFFER_BYTES
         && reusableBuffers.size() < MAX_REUSED_BUFFER_COUNT) {

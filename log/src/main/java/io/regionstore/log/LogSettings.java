@@ -18,7 +18,8 @@ public final class LogSettings {
           "log.group-commit-interval",
           "1ms",
           "The least time between two group commits, or two read barriers, while requests overlap."
-              + " A longer interval saves fsyncs and messages. A single writer never waits for it.");
+              + " It grows up to fourfold with the size of the commits. A longer interval saves"
+              + " fsyncs and messages. A single writer never waits for it.");
 
   public static final List<Setting<?>> ALL = List.of(SEGMENT_SIZE, GROUP_COMMIT_INTERVAL);
 

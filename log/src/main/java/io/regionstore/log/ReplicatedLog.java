@@ -34,7 +34,15 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   /** The bytes in flight for which one more check may pass without an answer. */
   private static final int BYTES_PER_STALLED_CHECK = 8 << 20;
 
-  private static final int MAX_APPENDS_IN_FLIGHT = 2;
+  private static final int MAX_APPENDS_IN_FLIGHT = 4;
+
+  /** Each such share of a batch lengthens the pause after it by one group commit interval. */
+  private static final int BYTES_PER_INTERVAL = 32 << 10;
+
+  private static final int MAX_INTERVAL_FACTOR = 4;
+
+  /** How long appends may stall, while barriers are answered, before the log reports a stall. */
+  private static final Duration DISK_STALL_GRACE = Duration.ofSeconds(10);
 
   private final Environment environment;
   private final EventLoop loop;
@@ -51,6 +59,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private @Nullable LogFencedException closedFailure;
   private boolean isBarrierInFlight;
   private long lastAppendLatencyNanos = Long.MAX_VALUE;
+  private long lastAnswerNanos;
   private boolean hasAnswerSinceCheck;
   private int stalledCheckCount;
   private int stalledCheckLimit = MIN_STALLED_CHECK_COUNT;
@@ -61,12 +70,13 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     this.environment = context.environment();
     this.loop = environment.getEventLoop();
     this.logId = logId;
+    this.lastAnswerNanos = loop.getMonotonicNanos();
     this.segmentSizeBytes = context.settings().get(LogSettings.SEGMENT_SIZE);
     this.groupCommitIntervalNanos = interval.toNanos();
     this.batches = new BatchQueue(loop);
     this.barriers = new BarrierQueue(loop);
-    this.appendPacer = new SendPacer(loop, interval, this::sendBatches);
-    this.barrierPacer = new SendPacer(loop, interval, this::sendBarrier);
+    this.appendPacer = new SendPacer(loop, this::sendBatches);
+    this.barrierPacer = new SendPacer(loop, this::sendBarrier);
     this.segments =
         new SegmentChain(
             environment, fileService, new LogRecordWriter(records, logId), logId, this);
@@ -112,7 +122,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
       return failedFuture(closedFailure);
     }
     if (!isBarrierInFlight) {
-      barrierPacer.scheduleSend(false);
+      barrierPacer.scheduleSend(batches.hasUnsent() || batches.getSentCount() > 0);
     }
     return barriers.addBarrier();
   }
@@ -139,7 +149,12 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   @Override
   public Duration getStallDuration() {
-    return Duration.ofNanos(Math.max(batches.getWaitNanos(), barriers.getWaitNanos()));
+    long appendStallNanos = batches.getStallNanos();
+    long silenceNanos =
+        Math.min(
+            Math.max(appendStallNanos, barriers.getWaitNanos()),
+            loop.getMonotonicNanos() - lastAnswerNanos);
+    return Duration.ofNanos(Math.max(silenceNanos, appendStallNanos - DISK_STALL_GRACE.toNanos()));
   }
 
   @Override
@@ -191,13 +206,19 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   }
 
   private void sendBatch(Segment segment, Batch batch) {
+    long intervalNanos =
+        Math.min(
+            groupCommitIntervalNanos
+                + groupCommitIntervalNanos * batch.getSizeBytes() / BYTES_PER_INTERVAL,
+            groupCommitIntervalNanos * MAX_INTERVAL_FACTOR);
     // An acknowledged append proves what a barrier proves. Barriers use it while the fsync takes
     // less time than the pacing of their own message may.
-    boolean carriesBarriers =
-        barriers.hasUnsent() && lastAppendLatencyNanos <= groupCommitIntervalNanos;
+    boolean carriesBarriers = barriers.hasUnsent() && lastAppendLatencyNanos <= intervalNanos;
     long barrierSequence = carriesBarriers ? barriers.markSent() : 0;
     long sendNanos = loop.getMonotonicNanos();
-    appendPacer.recordSend();
+    appendPacer.recordSend(intervalNanos);
+    // The next append is due first, and can carry the barriers that arrive until then.
+    barrierPacer.recordSend(intervalNanos + groupCommitIntervalNanos / 2);
     awaitAnswer(
         segment,
         segment.getWriter().append(batch.getBytes(), 0, batch.getSizeBytes()),
@@ -220,7 +241,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     }
     long barrierSequence = barriers.markSent();
     isBarrierInFlight = true;
-    barrierPacer.recordSend();
+    barrierPacer.recordSend(groupCommitIntervalNanos);
     awaitAnswer(
         segment,
         segment.getWriter().confirmNotFenced(),
@@ -242,6 +263,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
                 return false;
               }
               if (failure == null) {
+                lastAnswerNanos = loop.getMonotonicNanos();
                 hasAnswerSinceCheck = true;
                 successHandler.run();
               } else {
@@ -303,7 +325,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     }
     loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
     segments.probeSpares();
-    if (batches.getWaitNanos() < CHECK_INTERVAL.toNanos()
+    if (batches.getStallNanos() < CHECK_INTERVAL.toNanos()
         && barriers.getWaitNanos() < CHECK_INTERVAL.toNanos()) {
       stalledCheckCount = 0;
       stalledCheckLimit = MIN_STALLED_CHECK_COUNT;

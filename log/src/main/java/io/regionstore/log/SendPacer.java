@@ -10,16 +10,14 @@ import java.time.Duration;
  */
 final class SendPacer {
   private final EventLoop loop;
-  private final long intervalNanos;
   private final Runnable sender;
-  private long lastSendNanos;
+  private long nextSendNanos;
   private boolean isScheduled;
 
-  SendPacer(EventLoop loop, Duration interval, Runnable sender) {
+  SendPacer(EventLoop loop, Runnable sender) {
     this.loop = loop;
-    this.intervalNanos = interval.toNanos();
     this.sender = sender;
-    this.lastSendNanos = loop.getMonotonicNanos() - intervalNanos;
+    this.nextSendNanos = loop.getMonotonicNanos();
   }
 
   /**
@@ -32,7 +30,7 @@ final class SendPacer {
       return;
     }
     isScheduled = true;
-    long delayNanos = isContended ? lastSendNanos + intervalNanos - loop.getMonotonicNanos() : 0;
+    long delayNanos = isContended ? nextSendNanos - loop.getMonotonicNanos() : 0;
     if (delayNanos > 0) {
       loop.schedule(Duration.ofNanos(delayNanos), this::runSender);
     } else {
@@ -40,8 +38,9 @@ final class SendPacer {
     }
   }
 
-  void recordSend() {
-    lastSendNanos = loop.getMonotonicNanos();
+  /** Delays the next contended message until {@code intervalNanos} from now. */
+  void recordSend(long intervalNanos) {
+    nextSendNanos = loop.getMonotonicNanos() + intervalNanos;
   }
 
   private void runSender() {

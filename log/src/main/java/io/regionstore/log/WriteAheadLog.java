@@ -38,7 +38,11 @@ public interface WriteAheadLog {
   /** Returns the size of the entries that are not durable yet. The caller keeps it bounded. */
   long getPendingBytes();
 
-  /** Returns how long the oldest unanswered append or barrier has waited. */
+  /**
+   * Returns how long requests have waited without any answer from the file servers. A backlog that
+   * advances is no stall, and slow disks count only after 10 s, because the same disks would delay
+   * another process's log.
+   */
   Duration getStallDuration();
 
   /** Completes normally once the log is found fenced. An idle log checks twice a second. */

@@ -33,6 +33,9 @@ final class InMemoryFiles {
     boolean isStalled;
     boolean shouldReplace;
 
+    /** The time that an append takes beyond a barrier's. */
+    Duration syncDelay = Duration.ZERO;
+
     /** Whether the next append stores a random prefix of its bytes and fails. */
     boolean tearsNextAppend;
   }
@@ -171,17 +174,22 @@ final class InMemoryFiles {
       appendCount++;
       byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
       return callReplicas(
-          () -> {
-            hasFailed = file.tearsNextAppend;
-            int storedBytes =
-                hasFailed ? client.environment.getRandom().nextInt(length + 1) : length;
-            int endOffset = file.bytes.length;
-            file.bytes = Arrays.copyOf(file.bytes, endOffset + storedBytes);
-            System.arraycopy(copy, 0, file.bytes, endOffset, storedBytes);
-            if (hasFailed) {
-              throw new StoreException(ErrorCode.OUTCOME_UNKNOWN, "the append timed out");
-            }
-          });
+              () -> {
+                hasFailed = file.tearsNextAppend;
+                int storedBytes =
+                    hasFailed ? client.environment.getRandom().nextInt(length + 1) : length;
+                int endOffset = file.bytes.length;
+                file.bytes = Arrays.copyOf(file.bytes, endOffset + storedBytes);
+                System.arraycopy(copy, 0, file.bytes, endOffset, storedBytes);
+                if (hasFailed) {
+                  throw new StoreException(ErrorCode.OUTCOME_UNKNOWN, "the append timed out");
+                }
+              })
+          .thenCompose(
+              _ ->
+                  file.syncDelay.isZero()
+                      ? Futures.completedVoid()
+                      : Futures.sleep(client.environment.getEventLoop(), file.syncDelay));
     }
 
     @Override

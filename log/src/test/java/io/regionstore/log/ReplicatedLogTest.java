@@ -89,6 +89,32 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void reportsNoStallWhileBacklogAdvances() {
+    var large = new LogFixture(1, "64MiB");
+    WriteAheadLog log = large.createLog();
+    large.files.filesById.get(1L).syncDelay = Duration.ofMillis(300);
+    for (int index = 0; index < 24; index++) {
+      CompletableFuture<Void> _ = large.appendEntry(log, 1 << 20);
+    }
+    for (int step = 0; step < 15; step++) {
+      large.simulation.runFor(Duration.ofMillis(100));
+      assertThat(log.getPendingBytes()).isPositive();
+      assertThat(log.getStallDuration()).isLessThan(Duration.ofMillis(310));
+    }
+  }
+
+  @Test
+  void reportsSlowDisksAsStallOnlyAfterGracePeriod() {
+    WriteAheadLog log = fixture.createLog();
+    files.filesById.get(1L).syncDelay = Duration.ofMinutes(1);
+    CompletableFuture<Void> _ = fixture.appendEntry(log, 1);
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(log.getStallDuration()).isLessThanOrEqualTo(Duration.ofMillis(500));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(log.getStallDuration()).isEqualTo(Duration.ofSeconds(3));
+  }
+
+  @Test
   void replacesDegradedSegmentAndSpareAndSealsOrDeletesThem() {
     WriteAheadLog log = fixture.createLog();
     fixture.appendOneByOne(log, 1, 1);

@@ -1,6 +1,7 @@
 package io.regionstore.rpc;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -25,17 +26,17 @@ import java.util.function.Consumer;
 /** Creates Netty's event loop and its channels: epoll where it is available, and NIO elsewhere. */
 final class Sockets {
   /** Tasks that keep submitting tasks yield to socket reads after this time. */
-  private static final long TASK_QUANTUM_MILLIS = 1;
+  private static final long TASK_QUANTUM_MILLIS = 5;
 
   /** A server stops reading a connection above the high mark, and resumes below the low mark. */
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
   private static final int MIN_READ_BYTES = 512;
   private static final int FIRST_READ_BYTES = 4 << 10;
-  private static final int MAX_READ_BYTES = 512 << 10;
+  private static final int MAX_READ_BYTES = 256 << 10;
 
   /** Bounds the time for which one busy connection delays the others. */
-  private static final int MAX_READS_PER_TURN = 4;
+  private static final int MAX_READS_PER_TURN = 2;
 
   private final boolean usesEpoll = Epoll.isAvailable();
   private final EventLoop loop;
@@ -90,6 +91,7 @@ final class Sockets {
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel
         .config()
+        .setAllocator(PooledByteBufAllocator.DEFAULT)
         .setWriteBufferWaterMark(WATER_MARK)
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, FIRST_READ_BYTES, MAX_READ_BYTES)
