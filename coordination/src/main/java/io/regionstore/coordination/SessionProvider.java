@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class SessionProvider {
   private static final int MIN_CONNECT_CHECKS = 5;
   private static final int MAX_CONNECT_CHECKS = 40;
+
+  /**
+   * A JVM's first handshake loads and interprets the TLS code, which takes longer than 5 checks.
+   */
+  private static final int FIRST_TLS_CONNECT_CHECKS = 30;
+
   private static final Duration RECONNECT_DELAY_STEP = Duration.ofMillis(10);
   private static final int MAX_RECONNECT_DELAY_STEPS = 20;
 
@@ -24,6 +30,7 @@ final class SessionProvider {
   private int memberIndex;
   private int failedConnectCount;
   private int timeoutCount;
+  private boolean hasEstablishedSession;
 
   SessionProvider(Environment environment, List<Address> members, Duration checkInterval) {
     this.checkInterval = checkInterval;
@@ -50,6 +57,7 @@ final class SessionProvider {
     } else {
       memberIndex = (memberIndex + 1) % members.size();
       if (session.isEstablished()) {
+        hasEstablishedSession = true;
         failedConnectCount = 0;
         timeoutCount = 0;
       } else {
@@ -58,8 +66,12 @@ final class SessionProvider {
       }
     }
     // Timeouts on as many sessions as there are members suggest a slow ensemble, not a dead member.
+    int minConnectChecks =
+        ZooKeeperTls.isEnabled() && !hasEstablishedSession
+            ? FIRST_TLS_CONNECT_CHECKS
+            : MIN_CONNECT_CHECKS;
     int maxConnectChecks =
-        Math.min(MIN_CONNECT_CHECKS * (1 + timeoutCount / members.size()), MAX_CONNECT_CHECKS);
+        Math.min(minConnectChecks * (1 + timeoutCount / members.size()), MAX_CONNECT_CHECKS);
     session = new ZooKeeperSession(loop, members.get(memberIndex), checkInterval, maxConnectChecks);
     loop.schedule(
         RECONNECT_DELAY_STEP.multipliedBy(Math.min(failedConnectCount, MAX_RECONNECT_DELAY_STEPS)),

@@ -1,0 +1,195 @@
+package io.regionstore.security;
+
+import static io.regionstore.security.ClientRights.ALL_TABLES;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.DropTableRequest;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.UpdateRequest;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.CallGuard;
+import io.regionstore.rpc.Credential;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rights of the client "reader", with the policy in a simulated coordination store. */
+class AccessControlTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final String CLIENT_NAME = "reader";
+  private static final Map<Long, String> TABLE_NAMES_BY_ID = Map.of(1L, "first", 2L, "second");
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedProcess process =
+      simulation.startProcess("server", new Address("server", 1), new Settings(Map.of()));
+  private final ProcessContext context = process.getContext();
+  private final PolicyStore store = new PolicyStore(context.coordinationStore());
+  private AccessControl accessControl;
+  private CallGuard guard;
+
+  @BeforeEach
+  void createGuard(@TempDir Path root) throws IOException {
+    var directory = new SecurityDirectory(root);
+    directory.initialize(List.of("server"), Duration.ofDays(1));
+    accessControl =
+        new AccessControl(
+            context.environment(),
+            context.settings(),
+            Credential.load(directory.getServerDirectory("server")),
+            context.coordinationStore());
+    context.environment().getEventLoop().execute(() -> accessControl.start(context.transport()));
+    Instant expiry =
+        Instant.ofEpochMilli(context.environment().getWallClockMicros() / 1_000)
+            .plus(Duration.ofDays(1));
+    guard =
+        new ClientGuard(
+            new Caller.Client(accessControl, CLIENT_NAME, expiry), TABLE_NAMES_BY_ID::get);
+  }
+
+  @Test
+  void everyPublicMethodHasRule() throws IllegalAccessException {
+    for (Class<?> type : List.of(DataMethods.class, AdminMethods.class)) {
+      for (Field field : type.getFields()) {
+        if (field.get(null) instanceof RpcMethod<?, ?> method) {
+          assertThat(ClientGuard.hasRule(method.id()))
+              .as("ClientGuard has a rule for %s", method.name())
+              .isTrue();
+        }
+      }
+    }
+  }
+
+  @Test
+  void administratorCannotCallInternalMethods() {
+    grantRight(ALL_TABLES, Right.ADMIN);
+    for (int methodId = 200; methodId <= 0xffff; methodId++) {
+      assertThat(ClientGuard.hasRule(methodId)).isFalse();
+    }
+    assertThatThrownBy(() -> guard.checkMethod(ClusterMethods.COMMIT.id()))
+        .hasMessageContaining("requires a server credential");
+  }
+
+  @Test
+  void refusesRetryablyBeforeFirstPolicyIsRead() {
+    assertThat(findDenial(DataMethods.GET, createGet(1))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void readAndWriteAreIndependentAndUpdateRequiresBoth() {
+    var write = new WriteRequest(1, 1, new byte[0], 0);
+    UpdateRequest update = UpdateRequest.newBuilder().setTableId(1).build();
+    grantRight("first", Right.WRITE);
+    assertThat(findDenial(DataMethods.WRITE, write)).isNull();
+    assertThat(findDenial(DataMethods.GET, createGet(1))).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(findDenial(DataMethods.SCAN, ScanRequest.newBuilder().setTableId(1).build()))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(findDenial(DataMethods.UPDATE, update)).isEqualTo(ErrorCode.PERMISSION_DENIED);
+
+    grantRight("first", Right.READ);
+    assertThat(findDenial(DataMethods.UPDATE, update)).isNull();
+  }
+
+  @Test
+  void tableWithoutRightLooksLikeUnknownTableById() {
+    grantRight("first", Right.ADMIN);
+    assertThat(findDenial(DataMethods.GET, createGet(2))).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(findDenial(DataMethods.GET, createGet(3))).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void metadataTableRequiresAdminOnAllTables() {
+    grantRight(ALL_TABLES, Right.READ);
+    assertThat(findDenial(DataMethods.GET, createGet(0))).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    grantRight(ALL_TABLES, Right.ADMIN);
+    assertThat(findDenial(DataMethods.GET, createGet(0))).isNull();
+  }
+
+  @Test
+  void dropWithoutNameRequiresAdminOnAllTables() {
+    grantRight("first", Right.ADMIN);
+    assertThat(
+            findDenial(
+                AdminMethods.DROP_TABLE, DropTableRequest.newBuilder().setTableId(2).build()))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void expiryEndsAccessOnOpenConnection() {
+    grantRight("first", Right.READ);
+    assertThat(findDenial(DataMethods.GET, createGet(1))).isNull();
+    process.setClockOffset(Duration.ofDays(2));
+    assertThat(findDenial(DataMethods.GET, createGet(1))).isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void concurrentChangesAreAllStored() {
+    awaitOnLoop(
+        () ->
+            Futures.awaitAll(
+                Stream.of("a", "b", "c")
+                    .map(table -> store.changePolicy(createAddition(table, Right.READ)))
+                    .toList()));
+    assertThat(awaitOnLoop(store::readPolicy).getGrantsList())
+        .extracting(Grant::getTableName)
+        .containsExactly(ALL_TABLES, "a", "b", "c");
+  }
+
+  private void grantRight(String tableName, Right right) {
+    awaitOnLoop(() -> store.changePolicy(createAddition(tableName, right)));
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private <T> T awaitOnLoop(Supplier<CompletableFuture<T>> action) {
+    return simulation.await(
+        Futures.completedVoid()
+            .thenComposeAsync(_ -> action.get(), context.environment().getEventLoop()),
+        TIMEOUT);
+  }
+
+  /** Returns null if the guard lets the request reach its handler. */
+  private <Q, R> ErrorCode findDenial(RpcMethod<Q, R> method, Q request) {
+    Throwable failure =
+        catchThrowable(
+            () -> {
+              guard.checkMethod(method.id());
+              guard.invokeHandler(method, request, _ -> completedFuture(null)).join();
+            });
+    return failure == null ? null : StoreException.getCode(failure);
+  }
+
+  private static PolicyChange createAddition(String tableName, Right right) {
+    return PolicyChange.newBuilder()
+        .addAdditions(Policies.createGrant(CLIENT_NAME, tableName, right))
+        .build();
+  }
+
+  private static GetRequest createGet(long tableId) {
+    return GetRequest.newBuilder().setTableId(tableId).build();
+  }
+}

@@ -1,0 +1,221 @@
+package io.regionstore.security;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import io.regionstore.protocol.TableRequest;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.CallGuard;
+import io.regionstore.rpc.Credential;
+import io.regionstore.rpc.Lane;
+import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Credential files, and handshakes on real sockets. */
+class TlsTransportTest {
+  private static final Duration VALIDITY = Duration.ofDays(1);
+  private static final String HOST = "127.0.0.1";
+  private static final RpcMethod<TableRequest, TableRequest> ECHO =
+      RpcMethod.ofProtobuf(500, "Echo", Lane.DATA, TableRequest.parser(), TableRequest.parser());
+
+  @TempDir private Path root;
+  private final List<NettyRuntime> runtimes = new ArrayList<>();
+  private final AtomicInteger handledCallCount = new AtomicInteger();
+  private SecurityDirectory directory;
+  private Credential serverCredential;
+  private Credential clientCredential;
+
+  @BeforeEach
+  void createCredentials() throws IOException {
+    directory = initializeDirectory("cluster");
+    serverCredential = Credential.load(directory.getServerDirectory(HOST));
+    clientCredential = Credential.load(directory.getClientDirectory("admin"));
+  }
+
+  @AfterEach
+  void closeRuntimes() {
+    runtimes.forEach(NettyRuntime::close);
+  }
+
+  @Test
+  void carriesMessageOfManyRecords() throws IOException {
+    String text = "0123456789".repeat(500_000);
+    assertThat(callEcho(clientCredential, startServer(serverCredential), text)).isEqualTo(text);
+  }
+
+  @Test
+  void tlsServerRefusesPlaintextClient() throws IOException {
+    assertRejection(null, startServer(serverCredential), "the server requires TLS");
+  }
+
+  @Test
+  void tlsClientRefusesPlaintextServer() throws IOException {
+    assertRejection(clientCredential, startServer(null), "the server does not use TLS");
+  }
+
+  @Test
+  void clientRefusesServerOfAnotherCluster() throws IOException {
+    var otherServer = Credential.load(initializeDirectory("other").getServerDirectory(HOST));
+    assertRejection(clientCredential, startServer(otherServer), "belongs to another cluster");
+  }
+
+  @Test
+  void serverRefusesClientOfAnotherCluster() throws IOException {
+    Path otherClient = initializeDirectory("other").getClientDirectory("admin");
+    Files.copy(
+        clientCredential.getServerAuthorityFile(),
+        otherClient.resolve(Credential.SERVER_CA_FILE_NAME),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertRejection(
+        Credential.load(otherClient), startServer(serverCredential), "the server did not accept");
+  }
+
+  @Test
+  void clientRefusesServerWithClientCredential() throws IOException {
+    Path client = directory.issueClient("reader", VALIDITY);
+    Files.copy(
+        directory.getServerDirectory(HOST).resolve(Credential.CLIENT_CA_FILE_NAME),
+        client.resolve(Credential.CLIENT_CA_FILE_NAME));
+    assertRejection(
+        clientCredential,
+        startServer(Credential.load(client)),
+        "has signed the server's certificate");
+  }
+
+  @Test
+  void handshakeNamesCertificateThatExpiredAfterLoading() throws IOException {
+    Duration shortValidity = Duration.ofSeconds(4);
+    Path expiringDirectory = directory.issueServer(List.of("localhost"), shortValidity);
+    var expiringServer = Credential.load(expiringDirectory);
+    Path lastDirectory = directory.issueClient("expiring", shortValidity);
+    var expiringClient = Credential.load(lastDirectory);
+    await().until(() -> catchThrowable(() -> Credential.load(lastDirectory)) != null);
+
+    assertRejection(expiringClient, startServer(serverCredential), "the certificate expired at");
+    assertRejection(
+        clientCredential, startServer(expiringServer), "the server's certificate has expired");
+    assertThatThrownBy(() -> Credential.load(expiringDirectory))
+        .hasMessageContaining("the certificate expired at");
+  }
+
+  @Test
+  void onlyOwnerCanAccessIssuedFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(root.resolve("cluster"))) {
+      for (Path file : files.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .as("%s", file)
+            .endsWith("------");
+      }
+    }
+  }
+
+  @Test
+  void refusesKeyThatOtherUsersCanRead() throws IOException {
+    Files.setPosixFilePermissions(
+        clientCredential.getIdentityFile(), PosixFilePermissions.fromString("rw-r-----"));
+    assertThatThrownBy(() -> Credential.load(directory.getClientDirectory("admin")))
+        .hasMessageContainingAll("identity.pem", "rw-r-----", "chmod 600");
+  }
+
+  @Test
+  void reportsDamagedKeyWithoutQuotingIt() throws IOException {
+    Path file = clientCredential.getIdentityFile();
+    Files.writeString(file, Files.readString(file).replaceFirst("KEY-----\n....", "KEY-----\n"));
+    assertThatThrownBy(() -> Credential.load(directory.getClientDirectory("admin")))
+        .hasMessage("cannot use %s: it has a malformed private key", file)
+        .hasNoCause();
+  }
+
+  @Test
+  void keepsExistingAuthorities() throws IOException {
+    assertThatThrownBy(() -> directory.initialize(List.of(), VALIDITY))
+        .hasMessageContaining("already has");
+    var renewedClient = Credential.load(directory.issueClient("admin", VALIDITY));
+    assertThat(callEcho(renewedClient, startServer(serverCredential), "text")).isEqualTo("text");
+  }
+
+  @Test
+  void refusesNamesThatAreNotDirectoryNames() {
+    assertThatThrownBy(() -> directory.issueClient("../reader", VALIDITY))
+        .hasMessageContaining("invalid client name");
+    assertThatThrownBy(() -> directory.issueServer(List.of("db1:7400"), VALIDITY))
+        .hasMessageContaining("without a port");
+  }
+
+  private SecurityDirectory initializeDirectory(String name) throws IOException {
+    var newDirectory = new SecurityDirectory(root.resolve(name));
+    newDirectory.initialize(List.of(HOST), VALIDITY);
+    return newDirectory;
+  }
+
+  private void assertRejection(Credential credential, Address server, String expectedText) {
+    Throwable failure = catchThrowable(() -> callEcho(credential, server, "text"));
+    assertThat(failure).hasMessageContaining(expectedText);
+    assertThat(StoreException.getCode(failure)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(handledCallCount).hasValue(0);
+  }
+
+  /** {@code credential} is null for a plaintext server. */
+  private Address startServer(Credential credential) throws IOException {
+    NettyRuntime runtime = createRuntime();
+    runtime
+        .getTransport()
+        .serve(
+            ECHO,
+            request -> {
+              handledCallCount.incrementAndGet();
+              return completedFuture(request);
+            });
+    Address address;
+    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
+      address = new Address(HOST, socket.getLocalPort());
+    }
+    if (credential == null) {
+      runtime.listen(address);
+    } else {
+      runtime.listenWithTls(address, credential, _ -> CallGuard.UNRESTRICTED);
+    }
+    return address;
+  }
+
+  private String callEcho(Credential credential, Address server, String text) {
+    NettyRuntime runtime = createRuntime();
+    if (credential != null) {
+      runtime.callWithTls(credential);
+    }
+    TableRequest request = TableRequest.newBuilder().setTableName(text).build();
+    return Futures.completedVoid()
+        .thenComposeAsync(
+            _ -> runtime.getTransport().call(server, ECHO, request, Duration.ofMinutes(1)),
+            runtime.getEnvironment().getEventLoop())
+        .join()
+        .getTableName();
+  }
+
+  private NettyRuntime createRuntime() {
+    runtimes.add(NettyRuntime.create("test", 1, 1));
+    return runtimes.getLast();
+  }
+}
