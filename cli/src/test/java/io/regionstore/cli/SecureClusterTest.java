@@ -2,11 +2,19 @@ package io.regionstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslProvider;
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import com.google.bigtable.admin.v2.ListTablesRequest;
+import com.google.bigtable.admin.v2.ListTablesResponse;
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.ReadRowsRequest;
+import io.grpc.Channel;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.TlsChannelCredentials;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.RegionStoreClient;
@@ -27,15 +35,21 @@ import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import java.io.File;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -49,6 +63,8 @@ class SecureClusterTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final String HOST = "127.0.0.1";
 
+  private static final String INSTANCE = "projects/project/instances/instance";
+
   private static Path directory;
   private static LocalCluster cluster;
 
@@ -56,7 +72,7 @@ class SecureClusterTest {
   static void startCluster(@TempDir Path temporaryDirectory) throws IOException {
     directory = temporaryDirectory;
     CommandResult.execute(
-            "cluster start --secure --region-servers 2 --file-servers 3"
+            "cluster start --secure --gateway --region-servers 2 --file-servers 3"
                 + " --set security.rights-refresh-interval=100ms --base-port "
                 + LocalPorts.findFreeBasePort(),
             "--directory",
@@ -181,26 +197,60 @@ class SecureClusterTest {
   }
 
   @Test
-  void zooKeeperPortsAcceptOnlyServerCredentials() throws IOException {
-    int checkedPortCount = 0;
-    for (Address coordinator : getAddresses(Role.COORDINATOR)) {
-      for (int port = coordinator.port(); port < coordinator.port() + 3; port++) {
-        int checkedPort = port;
-        Throwable serverOutcome =
-            catchThrowable(() -> readOverTls(getServerDirectory(), checkedPort, 100));
-        if (serverOutcome instanceof ConnectException) {
-          continue; // Only the leader listens on its quorum port.
-        }
-        assertThat(serverOutcome).as("port %d", port).isInstanceOf(SocketTimeoutException.class);
-        assertThatThrownBy(
-                () ->
-                    readOverTls(getClientDirectory("admin"), checkedPort, (int) TIMEOUT.toMillis()))
-            .as("port %d", port)
-            .isInstanceOfAny(SSLException.class, SocketException.class);
-        checkedPortCount++;
-      }
+  void zooKeeperPortsAcceptOnlyServerCredentials() {
+    List<Address> coordinators = getAddresses(Role.COORDINATOR);
+    for (Address coordinator : coordinators) {
+      assertAcceptsOnlyServers(coordinator.port());
+      assertAcceptsOnlyServers(coordinator.port() + 2); // The election port.
     }
-    assertThat(checkedPortCount).isEqualTo(7);
+    // Only the leader listens on its quorum port.
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(coordinators)
+                    .anySatisfy(coordinator -> assertAcceptsOnlyServers(coordinator.port() + 1)));
+  }
+
+  @Test
+  void httpRoutesRequireRightsOnAllTables() throws IOException, InterruptedException {
+    createClient("scraper", "* read");
+    createClient("narrow", "shared admin");
+    assertThat(fetchStatusCodes(null)).containsExactly(200, 401, 401);
+    assertThat(fetchStatusCodes("narrow")).containsExactly(200, 403, 403);
+    assertThat(fetchStatusCodes("scraper")).containsExactly(200, 200, 403);
+    assertThat(fetchStatusCodes("admin")).containsExactly(200, 200, 200);
+  }
+
+  @Test
+  void gatewayEnforcesSameRights() throws IOException {
+    createClient("bigtable", "shared read");
+    createClient("analyst", "* read");
+    callGateway(
+        "bigtable",
+        channel -> {
+          assertThat(readTable(channel, "shared")).contains("value");
+          assertThatThrownBy(() -> readTable(channel, "private"))
+              .hasMessageContainingAll("PERMISSION_DENIED", "no right on table 'private'");
+          MutateRowRequest write =
+              MutateRowRequest.newBuilder().setTableName(INSTANCE + "/tables/shared").build();
+          assertThatThrownBy(() -> BigtableGrpc.newBlockingStub(channel).mutateRow(write))
+              .hasMessageContaining("lacks the write right");
+          ListTablesResponse tables =
+              BigtableTableAdminGrpc.newBlockingStub(channel)
+                  .listTables(ListTablesRequest.newBuilder().setParent(INSTANCE).build());
+          assertThat(tables.toString()).contains("shared").doesNotContain("private");
+        });
+    callGateway(
+        "analyst",
+        channel ->
+            assertThatThrownBy(() -> readTable(channel, DataMethods.METADATA_TABLE_NAME))
+                .hasMessageContaining("PERMISSION_DENIED"));
+    callGateway(
+        null,
+        channel ->
+            assertThatThrownBy(() -> readTable(channel, "shared"))
+                .hasMessageStartingWith("UNAVAILABLE"));
   }
 
   @Test
@@ -208,7 +258,8 @@ class SecureClusterTest {
     Path file =
         Files.writeString(
             other.resolve("server.properties"),
-            "security.mode=tls\nsecurity.credential=" + getClientDirectory("admin"));
+            "security.mode=tls\ncoordinators=127.0.0.1:1\nsecurity.credential="
+                + getClientDirectory("admin"));
     CommandResult.execute("server master --config", file.toString())
         .expectError(1, "is not a server credential");
   }
@@ -222,16 +273,72 @@ class SecureClusterTest {
     }
   }
 
+  /** {@code clientName} is null for no certificate. */
+  private static void callGateway(String clientName, Consumer<Channel> action) throws IOException {
+    TlsChannelCredentials.Builder tls =
+        TlsChannelCredentials.newBuilder()
+            .trustManager(getServerDirectory().resolve(Credential.SERVER_CA_FILE_NAME).toFile());
+    if (clientName != null) {
+      File identity =
+          getClientDirectory(clientName).resolve(Credential.IDENTITY_FILE_NAME).toFile();
+      tls.keyManager(identity, identity);
+    }
+    ManagedChannel channel =
+        Grpc.newChannelBuilder(getAddresses(Role.GATEWAY).getFirst().toString(), tls.build())
+            .build();
+    try {
+      action.accept(channel);
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private static String readTable(Channel channel, String tableName) {
+    return BigtableGrpc.newBlockingStub(channel)
+        .readRows(
+            ReadRowsRequest.newBuilder().setTableName(INSTANCE + "/tables/" + tableName).build())
+        .next()
+        .toString();
+  }
+
+  /**
+   * Requests a master's health, metrics and console. {@code clientName} is null for no certificate.
+   */
+  private static List<Integer> fetchStatusCodes(String clientName)
+      throws IOException, InterruptedException {
+    var credential = Credential.load(getClientDirectory(clientName == null ? "admin" : clientName));
+    SslContextBuilder configuration =
+        clientName == null
+            ? SslContextBuilder.forClient()
+                .trustManager(credential.getServerAuthorityFile().toFile())
+            : credential.configureClient();
+    var statusCodes = new ArrayList<Integer>();
+    try (var client =
+        HttpClient.newBuilder().sslContext(credential.buildJdkContext(configuration)).build()) {
+      for (String path : List.of("health/live", "metrics", "")) {
+        HttpRequest request =
+            HttpRequest.newBuilder(URI.create(cluster.formatConsoleUrl() + path)).build();
+        statusCodes.add(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode());
+      }
+    }
+    return statusCodes;
+  }
+
+  private static void assertAcceptsOnlyServers(int port) {
+    assertThatThrownBy(() -> readOverTls(getServerDirectory(), port, 100))
+        .as("port %d", port)
+        .isInstanceOf(SocketTimeoutException.class);
+    assertThatThrownBy(
+            () -> readOverTls(getClientDirectory("admin"), port, (int) TIMEOUT.toMillis()))
+        .as("port %d", port)
+        .isInstanceOfAny(SSLException.class, SocketException.class);
+  }
+
   /** Completes a handshake and reads. A port that accepts the credential waits silently. */
   private static void readOverTls(Path credentialDirectory, int port, int timeoutMillis)
       throws IOException {
-    SSLContext context =
-        ((JdkSslContext)
-                Credential.load(credentialDirectory)
-                    .configureClient()
-                    .sslProvider(SslProvider.JDK)
-                    .build())
-            .context();
+    var credential = Credential.load(credentialDirectory);
+    SSLContext context = credential.buildJdkContext(credential.configureClient());
     try (var socket = (SSLSocket) context.getSocketFactory().createSocket(HOST, port)) {
       socket.startHandshake();
       socket.setSoTimeout(timeoutMillis);

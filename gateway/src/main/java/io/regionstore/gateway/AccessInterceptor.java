@@ -1,5 +1,7 @@
 package io.regionstore.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.bigtable.admin.v2.CheckConsistencyRequest;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
@@ -15,35 +17,65 @@ import com.google.bigtable.v2.PingAndWarmRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.SampleRowKeysRequest;
+import io.grpc.Attributes;
+import io.grpc.Context;
+import io.grpc.Contexts;
 import io.grpc.ForwardingServerCallListener;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
-import io.grpc.Status;
-import io.regionstore.gateway.AccessPolicy.AccessRequest;
-import io.regionstore.gateway.AccessPolicy.Right;
-import java.util.List;
+import io.grpc.ServerTransportFilter;
+import io.regionstore.security.AccessControl;
+import io.regionstore.security.Caller;
+import io.regionstore.security.ClientRights;
+import io.regionstore.security.Right;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
-/** Submits every request to the {@link AccessPolicy} before a service sees it. */
-final class AccessInterceptor implements ServerInterceptor {
-  private record Target(List<Right> rights, String tableName) {
-    static Target forTable(String resourceName, Right... rights) {
-      return new Target(List.of(rights), ResourceNames.parseTableName(resourceName));
-    }
+/**
+ * Checks every request against the rights of its connection's certificate before a service sees it.
+ * The services then call the cluster with the gateway's own server credential. A request without a
+ * rule here requires the admin right on all tables.
+ */
+final class AccessInterceptor extends ServerTransportFilter implements ServerInterceptor {
+  private static final Attributes.Key<Caller> CONNECTION_CALLER = Attributes.Key.create("caller");
+  private static final Context.Key<Caller> CURRENT_CALLER = Context.key("caller");
+
+  private final AccessControl accessControl;
+
+  AccessInterceptor(AccessControl accessControl) {
+    this.accessControl = accessControl;
   }
 
-  private final AccessPolicy policy;
+  /** Returns the rights of the call whose handler is running. */
+  static ClientRights getCurrentRights() {
+    Caller caller = CURRENT_CALLER.get();
+    return caller == null ? ClientRights.UNRESTRICTED : caller.getRights();
+  }
 
-  AccessInterceptor(AccessPolicy policy) {
-    this.policy = policy;
+  /** Identifies the peer once per connection, after its handshake. */
+  @Override
+  public Attributes transportReady(Attributes connection) {
+    SSLSession session = requireNonNull(connection.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+    try {
+      Caller caller =
+          accessControl.identifyCaller((X509Certificate) session.getPeerCertificates()[0]);
+      return connection.toBuilder().set(CONNECTION_CALLER, caller).build();
+    } catch (SSLPeerUnverifiedException impossible) {
+      throw new IllegalStateException("the handshake required no client certificate", impossible);
+    }
   }
 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    Caller caller = requireNonNull(call.getAttributes().get(CONNECTION_CALLER));
     return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(
-        next.startCall(call, headers)) {
+        Contexts.interceptCall(
+            Context.current().withValue(CURRENT_CALLER, caller), call, headers, next)) {
       private boolean isRefused;
 
       @Override
@@ -51,13 +83,14 @@ final class AccessInterceptor implements ServerInterceptor {
         if (isRefused) {
           return;
         }
-        Status status = checkRequest(call, headers, request);
-        if (status.isOk()) {
-          super.onMessage(request);
-        } else {
+        try {
+          checkRequest(caller.getRights(), request);
+        } catch (RuntimeException denial) {
           isRefused = true;
-          call.close(status, new Metadata());
+          call.close(Statuses.convertFailure(denial), new Metadata());
+          return;
         }
+        super.onMessage(request);
       }
 
       // Every method takes one request, and its handler runs here.
@@ -70,36 +103,36 @@ final class AccessInterceptor implements ServerInterceptor {
     };
   }
 
-  private Status checkRequest(ServerCall<?, ?> call, Metadata headers, Object request) {
-    try {
-      Target target = getTarget(request);
-      return policy.checkAccess(
-          new AccessRequest(call.getAttributes(), headers, target.rights(), target.tableName()));
-    } catch (RuntimeException failure) {
-      return Statuses.convertFailure(failure);
+  private static void checkRequest(ClientRights rights, Object message) {
+    switch (message) {
+      case ReadRowsRequest request -> checkRights(rights, request.getTableName(), Right.READ);
+      case SampleRowKeysRequest request -> checkRights(rights, request.getTableName());
+      case MutateRowRequest request -> checkRights(rights, request.getTableName(), Right.WRITE);
+      case MutateRowsRequest request -> checkRights(rights, request.getTableName(), Right.WRITE);
+      case CheckAndMutateRowRequest request ->
+          checkRights(rights, request.getTableName(), Right.READ, Right.WRITE);
+      case ReadModifyWriteRowRequest request ->
+          checkRights(rights, request.getTableName(), Right.READ, Right.WRITE);
+      case GetTableRequest request -> checkRights(rights, request.getName());
+      case GenerateConsistencyTokenRequest request -> checkRights(rights, request.getName());
+      case CheckConsistencyRequest request -> checkRights(rights, request.getName());
+      case ModifyColumnFamiliesRequest request ->
+          checkRights(rights, request.getName(), Right.ADMIN);
+      case DropRowRangeRequest request -> checkRights(rights, request.getName(), Right.ADMIN);
+      case DeleteTableRequest request -> checkRights(rights, request.getName(), Right.ADMIN);
+      case CreateTableRequest request -> rights.checkRight(Right.ADMIN, request.getTableId());
+      case ListTablesRequest _, PingAndWarmRequest _ -> {} // TableAdminService filters the list.
+      default -> rights.checkRight(Right.ADMIN, ClientRights.ALL_TABLES);
     }
   }
 
-  private static Target getTarget(Object message) {
-    return switch (message) {
-      case ReadRowsRequest request -> Target.forTable(request.getTableName(), Right.READ);
-      case SampleRowKeysRequest request -> Target.forTable(request.getTableName(), Right.READ);
-      case MutateRowRequest request -> Target.forTable(request.getTableName(), Right.WRITE);
-      case MutateRowsRequest request -> Target.forTable(request.getTableName(), Right.WRITE);
-      case CheckAndMutateRowRequest request ->
-          Target.forTable(request.getTableName(), Right.READ, Right.WRITE);
-      case ReadModifyWriteRowRequest request ->
-          Target.forTable(request.getTableName(), Right.READ, Right.WRITE);
-      case GetTableRequest request -> Target.forTable(request.getName(), Right.READ);
-      case GenerateConsistencyTokenRequest request ->
-          Target.forTable(request.getName(), Right.READ);
-      case CheckConsistencyRequest request -> Target.forTable(request.getName(), Right.READ);
-      case ModifyColumnFamiliesRequest request -> Target.forTable(request.getName(), Right.ADMIN);
-      case DropRowRangeRequest request -> Target.forTable(request.getName(), Right.ADMIN);
-      case DeleteTableRequest request -> Target.forTable(request.getName(), Right.ADMIN);
-      case CreateTableRequest request -> new Target(List.of(Right.ADMIN), request.getTableId());
-      case ListTablesRequest _, PingAndWarmRequest _ -> new Target(List.of(), "");
-      default -> new Target(List.of(Right.ADMIN), "");
-    };
+  /** With no {@code requiredRights}, any right on the table suffices. */
+  private static void checkRights(
+      ClientRights rights, String resourceName, Right... requiredRights) {
+    String tableName = ResourceNames.parseTableName(resourceName);
+    rights.checkVisible(tableName);
+    for (Right right : requiredRights) {
+      rights.checkRight(right, tableName);
+    }
   }
 }

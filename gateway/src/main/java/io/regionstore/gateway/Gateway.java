@@ -1,23 +1,27 @@
 package io.regionstore.gateway;
 
 import io.grpc.Server;
+import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.protocol.Limits;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.security.AccessControl;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The gateway role: Cloud Bigtable's data and table administration services over the Java client.
@@ -42,16 +46,13 @@ public final class Gateway implements Service {
   private final RegionStoreClient client;
   private final Server server;
 
-  public Gateway(Settings settings, Address address, NettyRuntime runtime, Transport transport) {
-    this(settings, address, runtime, transport, AccessPolicy.ALLOW_ALL);
-  }
-
-  Gateway(
+  /** {@code accessControl} is null for plaintext connections without authentication. */
+  public Gateway(
       Settings settings,
       Address address,
       NettyRuntime runtime,
       Transport transport,
-      AccessPolicy accessPolicy) {
+      @Nullable AccessControl accessControl) {
     this.address = address;
     this.blockingExecutor = runtime.getEnvironment().getBackgroundExecutor();
     this.client =
@@ -60,7 +61,7 @@ public final class Gateway implements Service {
             transport,
             ClientOptions.forSeeds(settings.get(GatewaySettings.SEEDS))
                 .withOperationTimeout(settings.get(GatewaySettings.OPERATION_TIMEOUT)));
-    this.server =
+    NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
             .channelType(runtime.getServerChannelClass())
             .bossEventLoopGroup(runtime.getNettyEventLoop())
@@ -72,9 +73,19 @@ public final class Gateway implements Service {
             .permitKeepAliveWithoutCalls(true)
             .addService(new DataService(client))
             .addService(new TableAdminService(client))
-            .intercept(new FeatureInterceptor())
-            .intercept(new AccessInterceptor(accessPolicy))
-            .build();
+            .intercept(new FeatureInterceptor());
+    if (accessControl != null) {
+      Credential credential = accessControl.getCredential();
+      var interceptor = new AccessInterceptor(accessControl);
+      builder
+          .sslContext(
+              credential.buildContext(
+                  GrpcSslContexts.configure(credential.configureServer())
+                      .protocols(Credential.TLS_PROTOCOL)))
+          .addTransportFilter(interceptor)
+          .intercept(interceptor);
+    }
+    this.server = builder.build();
   }
 
   @Override

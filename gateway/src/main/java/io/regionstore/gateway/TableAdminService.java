@@ -23,6 +23,7 @@ import io.regionstore.client.AsyncTable;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.security.ClientRights;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -79,8 +80,15 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
   public void listTables(ListTablesRequest request, StreamObserver<ListTablesResponse> observer) {
     Calls.sendResponse(
         observer,
-        () ->
-            admin.listTables().thenApply(tables -> TableMessages.encodeTablePage(request, tables)));
+        () -> {
+          ClientRights rights = AccessInterceptor.getCurrentRights();
+          return admin
+              .listTables()
+              .thenApply(
+                  tables ->
+                      tables.stream().filter(table -> rights.isVisible(table.name())).toList())
+              .thenApply(tables -> TableMessages.encodeTablePage(request, tables));
+        });
   }
 
   @Override

@@ -96,7 +96,10 @@ public final class LocalCluster {
             .filter(process -> process.role() == Role.MASTER)
             .max(Comparator.comparing(ProcessStatus::isRunning))
             .orElseThrow();
-    return "http://%s/".formatted(Role.MASTER.getHttpAddress(master.address()));
+    return "%s://%s/"
+        .formatted(
+            ServerSettings.usesTls(readDefinition().settings()) ? "https" : "http",
+            Role.MASTER.getHttpAddress(master.address()));
   }
 
   /** Returns the status of every process, in the order of the roles. */

@@ -44,6 +44,10 @@ final class ProcessSecurity {
       throw createError(
           "security.mode=tls requires the setting " + SecuritySettings.CREDENTIAL.key());
     }
+    if (!settings.values().containsKey(CoordinatorSettings.COORDINATORS.key())) {
+      throw createError(
+          "security.mode=tls requires the setting coordinators, which store the rights");
+    }
     var credential = Credential.load(configurationFile.toAbsolutePath().resolveSibling(directory));
     if (!credential.isServerCertificate(credential.getCertificate())) {
       throw createError(
@@ -65,16 +69,11 @@ final class ProcessSecurity {
   static Optional<AccessControl> listen(ServerConfiguration configuration, NettyRuntime runtime) {
     Address address = configuration.role().getRpcAddress(configuration.address());
     Credential credential = configuration.credential();
-    if (configuration.role() == Role.GATEWAY) {
-      if (credential != null) {
-        throw createError(
-            "a gateway cannot run with security.mode=tls: it would let unauthenticated callers use its credential");
-      }
-      // The gateway binds its gRPC port itself.
-      return Optional.empty();
-    }
+    boolean hasRpcPort = configuration.role() != Role.GATEWAY; // It binds its gRPC port itself.
     if (credential == null) {
-      runtime.listen(address);
+      if (hasRpcPort) {
+        runtime.listen(address);
+      }
       return Optional.empty();
     }
     ZooKeeperTls.enableTls(credential);
@@ -87,7 +86,9 @@ final class ProcessSecurity {
             settings,
             credential,
             ZooKeeperStore.connect(environment, settings.get(CoordinatorSettings.COORDINATORS)));
-    runtime.listenWithTls(address, credential, accessControl::createGuard);
+    if (hasRpcPort) {
+      runtime.listenWithTls(address, credential, accessControl::createGuard);
+    }
     environment
         .getEventLoop()
         .execute(

@@ -77,7 +77,8 @@ public final class ServerProcess {
     Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
 
     EventLoop loop = environment.getEventLoop();
-    Service service = createService(configuration, runtime, environment, transport, hooks);
+    Service service =
+        createService(configuration, runtime, environment, transport, hooks, accessControl);
     if (service instanceof RegionServer regionServer) {
       accessControl.ifPresent(control -> control.setTableNameFinder(regionServer::findTableName));
     }
@@ -92,7 +93,7 @@ public final class ServerProcess {
     CompletableFuture<Void> startup = callOnLoop(loop, service::start);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
-    serveMonitoring(configuration, loop, transport, service);
+    serveMonitoring(configuration, loop, transport, service, accessControl);
     startup.join();
     LOGGER.info(
         "started {} with name={} address={}",
@@ -106,7 +107,8 @@ public final class ServerProcess {
       NettyRuntime runtime,
       Environment environment,
       Transport transport,
-      ProcessHooks hooks)
+      ProcessHooks hooks,
+      Optional<AccessControl> accessControl)
       throws IOException {
     Settings settings = configuration.settings();
     Supplier<ProcessContext> contextFactory =
@@ -126,7 +128,9 @@ public final class ServerProcess {
       case FILE_SERVER ->
           new FileServer(
               contextFactory.get(), hooks.wrapDisk(LocalDisk.open(configuration.dataDirectory())));
-      case GATEWAY -> new Gateway(settings, configuration.address(), runtime, transport);
+      case GATEWAY ->
+          new Gateway(
+              settings, configuration.address(), runtime, transport, accessControl.orElse(null));
       case COORDINATOR ->
           new Coordinator(
               settings,
@@ -141,7 +145,8 @@ public final class ServerProcess {
       ServerConfiguration configuration,
       EventLoop loop,
       MeteredTransport transport,
-      Service service) {
+      Service service,
+      Optional<AccessControl> accessControl) {
     Role role = configuration.role();
     Monitoring.serve(
         role.getHttpAddress(configuration.address()),
@@ -151,7 +156,8 @@ public final class ServerProcess {
             Optional.of(configuration.dataDirectory()).filter(_ -> role.hasDataDirectory()),
             loop,
             transport,
-            service));
+            service),
+        accessControl.orElse(null));
   }
 
   private static void checkHeapSize(ServerConfiguration configuration) {

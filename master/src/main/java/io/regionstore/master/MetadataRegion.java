@@ -8,6 +8,7 @@ import io.regionstore.log.LogService;
 import io.regionstore.log.WriteAheadLog;
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
@@ -48,7 +49,7 @@ final class MetadataRegion implements MetadataStorage {
   static final TableSchema SCHEMA =
       TableSchema.newBuilder()
           .setTableId(TABLE_ID)
-          .setName("regionstore.metadata")
+          .setName(DataMethods.METADATA_TABLE_NAME)
           .setVersion(1)
           .addFamilies(FamilySchema.newBuilder().setFamilyId(FAMILY_ID).setName("metadata"))
           .setLastFamilyId(FAMILY_ID)

@@ -2,9 +2,11 @@ package io.regionstore.operations;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsExchange;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.security.AccessControl;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
@@ -58,12 +60,14 @@ final class HttpEndpoint implements AutoCloseable {
 
   private final Address address;
   private final Map<String, Route> routesByPath;
+  private final @Nullable HttpSecurity security;
   private final HttpServer server;
 
-  HttpEndpoint(Address address, List<Route> routes) {
+  HttpEndpoint(Address address, List<Route> routes, @Nullable AccessControl accessControl) {
+    this.security = accessControl == null ? null : new HttpSecurity(accessControl);
     this.address = address;
     routesByPath = routes.stream().collect(Collectors.toMap(Route::path, route -> route));
-    server = createServer(address);
+    server = createServer(address, security);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", this::handleExchange);
     server.start();
@@ -74,13 +78,16 @@ final class HttpEndpoint implements AutoCloseable {
     server.stop(0);
   }
 
-  private static HttpServer createServer(Address address) {
+  private static HttpServer createServer(Address address, @Nullable HttpSecurity security) {
     // By default the JDK bounds neither the connections nor the seconds that a peer may take.
     System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "128");
     System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
     System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "30");
     try {
-      return HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+      var socketAddress = new InetSocketAddress(address.host(), address.port());
+      return security == null
+          ? HttpServer.create(socketAddress, 0)
+          : security.createServer(socketAddress);
     } catch (IOException exception) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
@@ -90,6 +97,9 @@ final class HttpEndpoint implements AutoCloseable {
 
   /** Returns the refusal of a request, if it is not allowed. */
   private Optional<Response> checkAccess(HttpExchange exchange, Route route) {
+    if (security != null) {
+      return security.findRefusal((HttpsExchange) exchange, route.sensitivity());
+    }
     // A foreign name in the Host header is how a web page reaches this port by DNS rebinding.
     String host =
         Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Host"), "")

@@ -13,6 +13,7 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.security.AccessControl;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The health endpoints and metrics of one process, and the console if it is a master. Handlers run
@@ -51,9 +53,14 @@ public final class Monitoring {
     this.target = target;
   }
 
-  /** Serves HTTP at {@code address} until the result is closed or the JVM exits. */
-  public static AutoCloseable serve(Address address, Target target) {
-    return new HttpEndpoint(address, new Monitoring(target).createRoutes());
+  /**
+   * Serves HTTP at {@code address} until the result is closed or the JVM exits.
+   *
+   * @param accessControl null for plaintext HTTP without authentication
+   */
+  public static AutoCloseable serve(
+      Address address, Target target, @Nullable AccessControl accessControl) {
+    return new HttpEndpoint(address, new Monitoring(target).createRoutes(), accessControl);
   }
 
   private List<Route> createRoutes() {

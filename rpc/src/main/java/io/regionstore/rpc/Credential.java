@@ -1,8 +1,10 @@
 package io.regionstore.rpc;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -12,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /**
@@ -97,6 +100,11 @@ public final class Credential {
         .keyManager(privateKey, certificate)
         .trustManager(serverAuthorities)
         .endpointIdentificationAlgorithm(null);
+  }
+
+  /** Builds {@code configuration} for a library that uses the JDK's TLS classes. */
+  public SSLContext buildJdkContext(SslContextBuilder configuration) {
+    return ((JdkSslContext) buildContext(configuration.sslProvider(SslProvider.JDK))).context();
   }
 
   /** Builds {@code configuration}, or throws {@code INVALID_ARGUMENT}. */

@@ -1,18 +1,19 @@
 package io.regionstore.security;
 
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What one client may do. Immutable. */
+/** What one client may do. The metadata table requires the admin right on all tables. Immutable. */
 public final class ClientRights {
   /** In place of a table name: every table, present and future. */
   public static final String ALL_TABLES = "*";
 
-  /** The rights of a server credential. */
-  static final ClientRights UNRESTRICTED =
+  /** The rights of a server credential, and of every caller in a cluster without TLS. */
+  public static final ClientRights UNRESTRICTED =
       new ClientRights("server", List.of(Policies.createGrant("server", ALL_TABLES, Right.ADMIN)));
 
   private final String clientName;
@@ -62,6 +63,9 @@ public final class ClientRights {
   }
 
   private int getMask(String tableName) {
+    if (tableName.equals(DataMethods.METADATA_TABLE_NAME)) {
+      return (allTablesMask & getBit(Right.ADMIN)) != 0 ? allTablesMask : 0;
+    }
     return allTablesMask | masksByTableName.getOrDefault(tableName, 0);
   }
 
