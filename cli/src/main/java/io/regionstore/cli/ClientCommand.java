@@ -1,51 +1,14 @@
 package io.regionstore.cli;
 
-import io.regionstore.client.ClientOptions;
-import io.regionstore.client.RegionStoreClient;
-import io.regionstore.commandsupport.ClientArguments;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.protocol.ByteText;
-import java.time.Duration;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
-/** A command that talks to a running cluster. */
-@Command(footerHeading = "%nExample:%n")
+/** A command that talks to a running cluster, and prints its results as text or JSON. */
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
-abstract class ClientCommand implements Callable<Integer> {
-  @Spec CommandSpec command;
+abstract class ClientCommand extends ConnectedCommand {
   @Mixin OutputArguments output;
-  @Mixin private ClientArguments connection;
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "DURATION",
-      converter = Converters.ToDuration.class,
-      description = "How long to retry an operation, up to 2m. Default: 30s.")
-  private @Nullable Duration timeout;
-
-  /** Does the command's work. An exception makes the exit status 1. */
-  abstract void execute(RegionStoreClient client);
-
-  @Override
-  public final Integer call() {
-    ClientOptions options =
-        ClientOptions.forSeeds(connection.getSeeds()).withCredential(connection.loadCredential());
-    if (timeout != null) {
-      options = options.withOperationTimeout(timeout).withConnectTimeout(timeout);
-    }
-    try (var client = RegionStoreClient.connect(options)) {
-      execute(client);
-    }
-    return ExitCode.OK;
-  }
 
   /** A command whose first parameter is a table. */
   abstract static class ForTable extends ClientCommand {

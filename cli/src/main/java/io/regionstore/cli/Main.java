@@ -46,11 +46,14 @@ public final class Main {
           ReadCommands.Get.class,
           ReadCommands.ScanRows.class,
           ReadCommands.Count.class,
+          TransferCommands.Import.class,
+          TransferCommands.Export.class,
           RegionCommands.class,
           CheckCommand.class,
           SecurityCommands.class,
           BenchCommand.class,
           FaultTestCommand.class,
+          CompletionCommand.class,
           DemoCommand.class);
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 

@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,10 +168,7 @@ record ConsoleView(
     return new RangeView(
         tableName,
         Totals.sumRows(rows),
-        rows.stream()
-            .gather(java.util.stream.Gatherers.windowFixed(groupSize))
-            .map(GroupView::fromRows)
-            .toList(),
+        rows.stream().gather(Gatherers.windowFixed(groupSize)).map(GroupView::fromRows).toList(),
         rows.stream()
             .sorted(Comparator.comparing(RegionRow::totals, query.order().reversed()))
             .limit(MAX_LISTED_REGION_COUNT)

@@ -10,6 +10,7 @@ import io.regionstore.runtime.LatencyHistogram;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +73,7 @@ public final class MeteredTransport implements Transport {
 
   private static final class MethodMeter {
     final LatencyHistogram durations = new LatencyHistogram();
-    final Map<ErrorCode, Long> failureCounts = new java.util.EnumMap<>(ErrorCode.class);
+    final Map<ErrorCode, Long> failureCounts = new EnumMap<>(ErrorCode.class);
 
     void recordCall(long durationNanos, @Nullable Throwable failure) {
       durations.recordNanos(durationNanos);

@@ -14,6 +14,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.AccessControl;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,7 +93,7 @@ public final class Monitoring {
   private Response scrapeMetrics() {
     Scrape scrape = readOnLoop(this::collectProcessMetrics);
     if (target.dataDirectory().isPresent()) {
-      java.io.File directory = target.dataDirectory().get().toFile();
+      File directory = target.dataDirectory().get().toFile();
       scrape.addGauge(
           "disk.free.bytes",
           "Usable space on the data directory's disk",

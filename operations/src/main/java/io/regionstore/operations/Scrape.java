@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
@@ -17,6 +18,7 @@ import io.regionstore.runtime.LatencyHistogram;
 import io.regionstore.runtime.MetricSink;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -80,13 +82,11 @@ final class Scrape implements MetricSink {
           (name, histograms) ->
               registry
                   .getPrometheusRegistry()
-                  .register(
-                      (io.prometheus.metrics.model.registry.Collector)
-                          () -> createSnapshot(name, histograms)));
+                  .register((Collector) () -> createSnapshot(name, histograms)));
       return registry.scrape();
     } finally {
       // The registry refers to the counters weakly.
-      java.lang.ref.Reference.reachabilityFence(this);
+      Reference.reachabilityFence(this);
       registry.close();
     }
   }

@@ -21,6 +21,9 @@ public final class ByteText {
 
   /** Returns text that {@link #parse} turns back into {@code bytes}. */
   public static String format(byte[] bytes) {
+    if (isPlainAscii(bytes)) {
+      return new String(bytes, StandardCharsets.US_ASCII);
+    }
     CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
     ByteBuffer input = ByteBuffer.wrap(bytes);
     CharBuffer decoded = CharBuffer.allocate(bytes.length);
@@ -42,6 +45,9 @@ public final class ByteText {
   }
 
   public static byte[] parse(String text) {
+    if (text.indexOf('\\') < 0) {
+      return text.getBytes(StandardCharsets.UTF_8);
+    }
     var bytes = new ByteArrayOutputStream();
     Matcher escape = ESCAPE.matcher(text);
     int position = 0;
@@ -52,6 +58,15 @@ public final class ByteText {
     }
     bytes.writeBytes(text.substring(position).getBytes(StandardCharsets.UTF_8));
     return bytes.toByteArray();
+  }
+
+  private static boolean isPlainAscii(byte[] bytes) {
+    for (byte value : bytes) {
+      if (value < ' ' || value > '~' || value == '\\') {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static String escapeBytes(byte... bytes) {

@@ -1,0 +1,42 @@
+# Run with: promtool test rules alerts-test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy cluster with short disturbances raises no alert
+    interval: 1m
+    input_series:
+      - {series: regionstore_master_active, values: 1x90}
+      - {series: regionstore_split_journal_age_seconds, values: 0 11 0x88}
+      - {series: regionstore_under_replicated_files, values: 0x80 7x5 0x3}
+      - {series: regionstore_table_reference_bytes, values: 9e9x30 1e8x10 9e9x48}
+      - {series: regionstore_table_size_bytes, values: 1e10x90}
+      - {series: regionstore_disk_free_bytes, values: 16x90}
+      - {series: regionstore_disk_size_bytes, values: 100x90}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[90m])', eval_time: 90m, exp_samples: []}
+  - name: each lasting fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: regionstore_master_active, values: 0x90}
+      - {series: regionstore_ready, values: 0x90}
+      - {series: regionstore_split_running_seconds, values: 31x90}
+      - {series: regionstore_under_replicated_files, values: 7x90}
+      - {series: regionstore_unavailable_files, values: 1x90}
+      - {series: regionstore_table_reference_bytes, values: 9e9x90}
+      - {series: regionstore_table_size_bytes, values: 1e10x90}
+      - {series: regionstore_table_unserved_regions, values: 2x90}
+      - {series: regionstore_disk_free_bytes, values: 14x90}
+      - {series: regionstore_disk_size_bytes, values: 100x90}
+      - {series: 'regionstore_file_servers{state="full"}', values: 1x90}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="RegionstoreSplitStuck"}', value: 1}
+          - {labels: '{alertname="RegionstoreReferenceDebt"}', value: 1}
+          - {labels: '{alertname="RegionstoreUnderReplicated"}', value: 1}
+          - {labels: '{alertname="RegionstoreFilesUnavailable"}', value: 1}
+          - {labels: '{alertname="RegionstoreDiskSpaceLow"}', value: 1}
+          - {labels: '{alertname="RegionstoreFileServerFull"}', value: 1}
+          - {labels: '{alertname="RegionstoreRegionsNotServed"}', value: 1}
+          - {labels: '{alertname="RegionstoreNoActiveMaster"}', value: 1}
+          - {labels: '{alertname="RegionstoreProcessDown"}', value: 1}

@@ -1,0 +1,59 @@
+# Alert rules for one cluster, whose processes are scraped by the job "regionstore".
+# docs/operations.md says what to do about each.
+groups:
+  - name: regionstore
+    rules:
+      - alert: RegionstoreSplitStuck
+        expr: regionstore_split_journal_age_seconds > 30 or regionstore_split_running_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports a split that has not settled within 30 s"
+      - alert: RegionstoreReferenceDebt
+        # Every split creates references, so only a debt that stays large is a problem.
+        expr: regionstore_table_reference_bytes > 1073741824 and regionstore_table_reference_bytes / regionstore_table_size_bytes > 0.5
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Over half of the table {{ $labels.table }} has awaited compaction for an hour"
+      - alert: RegionstoreUnderReplicated
+        expr: regionstore_under_replicated_files > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} files have fewer than three replicas"
+      - alert: RegionstoreFilesUnavailable
+        expr: regionstore_unavailable_files > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} files have no reachable replica"
+      - alert: RegionstoreDiskSpaceLow
+        expr: regionstore_disk_free_bytes / regionstore_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 85% full"
+      - alert: RegionstoreFileServerFull
+        expr: regionstore_file_servers{state="full"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} file servers refuse store files"
+      - alert: RegionstoreRegionsNotServed
+        expr: regionstore_table_unserved_regions > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} regions of the table {{ $labels.table }} have no serving owner"
+      - alert: RegionstoreNoActiveMaster
+        expr: absent(regionstore_master_active == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No master is active"
+      - alert: RegionstoreProcessDown
+        expr: up{job="regionstore"} == 0 or regionstore_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready"

@@ -1,0 +1,64 @@
+package io.regionstore.operations;
+
+import io.regionstore.rpc.Address;
+import org.junit.jupiter.api.BeforeEach;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HttpEndpointTest {
+  private Address address;
+  private HttpEndpoint endpoint;
+
+  static Address findFreeAddress() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("127.0.0.1", socket.getLocalPort());
+    }
+  }
+
+  @BeforeEach
+  void startEndpoint() throws IOException {
+    address = findFreeAddress();
+    var console = new Console("master-1", () -> Optional.of(Snapshots.createSnapshot(2, 1, "van-", List.of())), Optional::empty);
+    endpoint = new HttpEndpoint(address, console.createRoutes());
+  }
+
+  @AfterEach
+  void closeEndpoint() {
+    endpoint.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET /console.json,            localhost:9,  200, van-000001",
+    "GET /console.json?start=ff&end=00, localhost, 200, '\"groups\":[]'",
+    "HEAD /,                       127.0.0.1,    200, default-src 'self'",
+    "GET /console.json,            foreign.test, 403, Host header",
+    "POST /console.json,           localhost,    405, GET or HEAD",
+    "GET /absent,                  localhost,    404, /console.json",
+    "GET /console.json?start=xy,   localhost,    400, hexadecimal",
+    "GET /console.json?order=name, localhost,    400, order=load"
+  })
+  void answersRequest(String request, String host, int expectedStatus, String expectedText) throws IOException {
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write("%s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n\r\n".formatted(request, host).getBytes(StandardCharsets.UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).startsWith("HTTP/1.1 " + expectedStatus).contains(expectedText);
+    }
+  }
+
+  @Test
+  void busyPortIsNamed() {
+    assertThatThrownBy(() -> new HttpEndpoint(address, List.of())).hasMessageContaining("cannot listen for HTTP on " + address);
+  }
+}
