@@ -9,10 +9,13 @@ CLUSTER_ARGS ?=
 # Options of compare/run.
 COMPARE_ARGS ?=
 
-.PHONY: build demo test bench compare format docs clean
+.PHONY: build dist demo test bench compare format docs clean
 
 build:
 	@scripts/build-distribution
+
+dist:
+	@scripts/build-tarball
 
 demo:
 	@bin/regionstore demo $(CLUSTER_ARGS)

@@ -1,20 +1,21 @@
 package io.regionstore.cli;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Random;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,7 +41,11 @@ class TransferCommandsTest {
     String source = "source-" + format;
     String copy = "copy-" + format;
     for (String name : List.of(source, copy)) {
-      cluster.execute("table create %s --family a:max-versions=all --family b --split-key m".formatted(name)).expectSuccess();
+      cluster
+          .execute(
+              "table create %s --family a:max-versions=all --family b --split-key m"
+                  .formatted(name))
+          .expectSuccess();
     }
     try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
       var random = new Random(1);
@@ -50,12 +55,19 @@ class TransferCommandsTest {
           for (long timestamp : List.of(0L, 7L, 1L << 60)) {
             mutation.setCell("a", new byte[0], timestamp, createBytes(random, random.nextInt(6)));
           }
-          writer.add(mutation.setCell("b", createBytes(random, 2), "=1,\"\\x41\"\r\n é ".getBytes(StandardCharsets.UTF_8)));
+          writer.add(
+              mutation.setCell(
+                  "b",
+                  createBytes(random, 2),
+                  "=1,\"\\x41\"\r\n é ".getBytes(StandardCharsets.UTF_8)));
         }
       }
-      Path file = writeFile(cluster.execute("export %s --format %s".formatted(source, format)).expectSuccess());
+      Path file =
+          writeFile(
+              cluster.execute("export %s --format %s".formatted(source, format)).expectSuccess());
 
-      assertThat(cluster.queryField("import %s %s".formatted(copy, file), "row_count")).containsExactly("9000");
+      assertThat(cluster.queryField("import %s %s".formatted(copy, file), "row_count"))
+          .containsExactly("9000");
 
       Scan scan = Scan.forPrefix("").withSelection(Selection.NEWEST.withAllVersions());
       List<Row> expectedRows = client.getTable(source).scanToList(scan);
@@ -66,14 +78,19 @@ class TransferCommandsTest {
   @Test
   void badRowsAreReportedAndOthersAreWritten() throws IOException {
     cluster.execute("table create mixed --family f").expectSuccess();
-    Path file = writeFile("van,time,speed\nv1,1,50\nv2,2\n%s,3,70\nv4,4,80\n".formatted("k".repeat(5_000)));
+    Path file =
+        writeFile("van,time,speed\nv1,1,50\nv2,2\n%s,3,70\nv4,4,80\n".formatted("k".repeat(5_000)));
 
     CommandResult result = cluster.execute("import mixed --key-columns van,time " + file);
 
     assertThat(result.exitStatus()).isEqualTo(1);
-    assertThat(result.errors()).contains("line 3: ", "line 4: the row key", "Imported 2 rows", "2 row(s) were not imported");
+    assertThat(result.errors())
+        .contains(
+            "line 3: ", "line 4: the row key", "Imported 2 rows", "2 row(s) were not imported");
     assertThat(cluster.queryField("scan mixed", "key")).containsExactly("v1#1", "v4#4");
-    assertThat(cluster.execute("import mixed --key-columns van,time --max-errors 1 " + file).errors()).contains("stopped the import before line 4");
+    assertThat(
+            cluster.execute("import mixed --key-columns van,time --max-errors 1 " + file).errors())
+        .contains("stopped the import before line 4");
   }
 
   @Test
@@ -82,7 +99,9 @@ class TransferCommandsTest {
 
     cluster.execute("import named absent.csv").expectError(1, "cannot read absent.csv");
     cluster.execute("export absent").expectError(1, "absent");
-    cluster.execute("import named --key-columns k --family g " + writeFile("k,v\n1,2\n")).expectError(1, "no family 'g'");
+    cluster
+        .execute("import named --key-columns k --family g " + writeFile("k,v\n1,2\n"))
+        .expectError(1, "no family 'g'");
   }
 
   private Path writeFile(String content) throws IOException {

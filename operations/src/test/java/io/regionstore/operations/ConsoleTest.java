@@ -1,27 +1,25 @@
 package io.regionstore.operations;
 
-import io.regionstore.rpc.Address;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.regionstore.protocol.SplitStep;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
 import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.protocol.SplitStep;
+import io.regionstore.rpc.Address;
 import java.io.File;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -41,15 +39,29 @@ class ConsoleTest {
   static void startBrowser(@TempDir Path profileDirectory) {
     Optional<File> chromium = findProgram("chromium");
     Optional<File> driver = findProgram("chromedriver");
-    assumeTrue(System.getenv("CI") != null || (chromium.isPresent() && driver.isPresent()), "chromium and chromedriver must be on PATH");
+    assumeTrue(
+        System.getenv("CI") != null || (chromium.isPresent() && driver.isPresent()),
+        "chromium and chromedriver must be on PATH");
     var options =
         new ChromeOptions()
             .setBinary(chromium.orElseThrow())
-            .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync", "--window-size=1400,1600", "--user-data-dir=" + profileDirectory);
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--window-size=1400,1600",
+                "--user-data-dir=" + profileDirectory);
     if (new UnixSystem().getUid() == 0) {
       options.addArguments("--no-sandbox");
     }
-    browser = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(driver.orElseThrow()).build(), options);
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(driver.orElseThrow()).build(),
+            options);
   }
 
   @AfterAll
@@ -82,7 +94,9 @@ class ConsoleTest {
 
   @Test
   void showsKeysAsText() throws IOException {
-    snapshot = Snapshots.createSnapshot(3, 1, MARKUP + "\0", List.of(Snapshots.createSplit(1, MARKUP, SplitStep.COMMITTED)));
+    snapshot =
+        Snapshots.createSnapshot(
+            3, 1, MARKUP + "\0", List.of(Snapshots.createSplit(1, MARKUP, SplitStep.COMMITTED)));
     openConsole(serveActiveMaster());
 
     waitForText("#regions", MARKUP + "\\x00000001");
@@ -101,9 +115,19 @@ class ConsoleTest {
     // Above 2^53, where a JavaScript number would round the daughters' ids.
     long parentId = 1L << 53;
     snapshot =
-        Snapshots.createSnapshot(3, 1, "van-", List.of(Snapshots.createSplit(parentId, "b", SplitStep.COMMITTING), Snapshots.createSplit(parentId / 2, "c", SplitStep.COMMITTED)));
+        Snapshots.createSnapshot(
+            3,
+            1,
+            "van-",
+            List.of(
+                Snapshots.createSplit(parentId, "b", SplitStep.COMMITTING),
+                Snapshots.createSplit(parentId / 2, "c", SplitStep.COMMITTED)));
 
-    waitForText("#splits", "committing", "12.5 ms", "%d › %d → %d + %d".formatted(parentId / 2, parentId, 2 * parentId, 2 * parentId + 1));
+    waitForText(
+        "#splits",
+        "committing",
+        "12.5 ms",
+        "%d › %d → %d + %d".formatted(parentId / 2, parentId, 2 * parentId, 2 * parentId + 1));
   }
 
   @Test
@@ -121,7 +145,12 @@ class ConsoleTest {
     snapshot = Snapshots.createSnapshot(1, 1, "van-", List.of());
     Address active = serveActiveMaster();
 
-    openConsole(serveConsole(new Console("master-2", Optional::empty, () -> Optional.of(new Address(active.host(), active.port() - 1)))));
+    openConsole(
+        serveConsole(
+            new Console(
+                "master-2",
+                Optional::empty,
+                () -> Optional.of(new Address(active.host(), active.port() - 1)))));
 
     waitForText("#master", "master-1, active");
   }
@@ -155,14 +184,24 @@ class ConsoleTest {
     await()
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptions()
-        .untilAsserted(() -> assertThat((String) browser.executeScript("return document.querySelector(arguments[0]).innerText", selector)).contains(expectedTexts));
+        .untilAsserted(
+            () ->
+                assertThat(
+                        (String)
+                            browser.executeScript(
+                                "return document.querySelector(arguments[0]).innerText", selector))
+                    .contains(expectedTexts));
   }
 
   private static long countElements(String selector) {
-    return (Long) browser.executeScript("return document.querySelectorAll(arguments[0]).length", selector);
+    return (Long)
+        browser.executeScript("return document.querySelectorAll(arguments[0]).length", selector);
   }
 
   private static Optional<File> findProgram(String name) {
-    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator)).map(directory -> new File(directory, name)).filter(File::canExecute).findFirst();
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+        .map(directory -> new File(directory, name))
+        .filter(File::canExecute)
+        .findFirst();
   }
 }

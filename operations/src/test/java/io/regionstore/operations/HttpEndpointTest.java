@@ -1,18 +1,19 @@
 package io.regionstore.operations;
 
-import io.regionstore.rpc.Address;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.rpc.Address;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,7 +30,11 @@ class HttpEndpointTest {
   @BeforeEach
   void startEndpoint() throws IOException {
     address = findFreeAddress();
-    var console = new Console("master-1", () -> Optional.of(Snapshots.createSnapshot(2, 1, "van-", List.of())), Optional::empty);
+    var console =
+        new Console(
+            "master-1",
+            () -> Optional.of(Snapshots.createSnapshot(2, 1, "van-", List.of())),
+            Optional::empty);
     endpoint = new HttpEndpoint(address, console.createRoutes());
   }
 
@@ -49,16 +54,25 @@ class HttpEndpointTest {
     "GET /console.json?start=xy,   localhost,    400, hexadecimal",
     "GET /console.json?order=name, localhost,    400, order=load"
   })
-  void answersRequest(String request, String host, int expectedStatus, String expectedText) throws IOException {
+  void answersRequest(String request, String host, int expectedStatus, String expectedText)
+      throws IOException {
     try (var socket = new Socket(address.host(), address.port())) {
-      socket.getOutputStream().write("%s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n\r\n".formatted(request, host).getBytes(StandardCharsets.UTF_8));
+      socket
+          .getOutputStream()
+          .write(
+              "%s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n\r\n"
+                  .formatted(request, host)
+                  .getBytes(StandardCharsets.UTF_8));
 
-      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).startsWith("HTTP/1.1 " + expectedStatus).contains(expectedText);
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .startsWith("HTTP/1.1 " + expectedStatus)
+          .contains(expectedText);
     }
   }
 
   @Test
   void busyPortIsNamed() {
-    assertThatThrownBy(() -> new HttpEndpoint(address, List.of())).hasMessageContaining("cannot listen for HTTP on " + address);
+    assertThatThrownBy(() -> new HttpEndpoint(address, List.of()))
+        .hasMessageContaining("cannot listen for HTTP on " + address);
   }
 }

@@ -2,7 +2,6 @@ package io.regionstore.transfer;
 
 import io.regionstore.client.BulkWriter;
 import io.regionstore.client.Cell;
-import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.OutcomeUnknownException;
 import io.regionstore.client.RowFailure;
 import io.regionstore.client.RowMutation;

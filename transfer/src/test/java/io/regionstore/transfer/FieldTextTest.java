@@ -1,11 +1,12 @@
 package io.regionstore.transfer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import net.jqwik.api.constraints.Chars;
+import org.junit.jupiter.api.Test;
 
 class FieldTextTest {
   @Property
@@ -14,7 +15,8 @@ class FieldTextTest {
   }
 
   @Property
-  void noCellStartsFormula(@ForAll @Chars({'=', '+', '-', '@', ';', ' ', '\t', '"', '\\', 'x', '3', 'd'}) String value) {
+  void noCellStartsFormula(
+      @ForAll @Chars({'=', '+', '-', '@', ';', ' ', '\t', '"', '\\', 'x', '3', 'd'}) String value) {
     byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
     String field = FieldText.formatForSpreadsheet(bytes);
 
@@ -26,6 +28,7 @@ class FieldTextTest {
 
   @Test
   void negativeNumberStaysReadable() {
-    assertThat(FieldText.formatForSpreadsheet("-12.5".getBytes(StandardCharsets.UTF_8))).isEqualTo("-12.5");
+    assertThat(FieldText.formatForSpreadsheet("-12.5".getBytes(StandardCharsets.UTF_8)))
+        .isEqualTo("-12.5");
   }
 }

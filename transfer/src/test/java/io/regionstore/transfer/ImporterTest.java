@@ -1,17 +1,18 @@
 package io.regionstore.transfer;
 
-import java.util.ArrayList;
-import io.regionstore.protocol.ByteText;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.protocol.ByteText;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,27 +59,40 @@ class ImporterTest {
     readText("van,time,a,b,c\nv1,007,C:\\x64,\"x\r\n\"\"y\",\n");
     readText("{\"van\":\"v2\",\"time\":1.10,\"a\":1e3,\"b\":{\"c\": [1]},\"d\":true}");
 
-    assertThat(rows).containsExactly("v1#007 a=C:\\x64 b=x\r\n\"y c=", "v2#1.10 a=1e3 b={\"c\": [1]} d=true");
+    assertThat(rows)
+        .containsExactly("v1#007 a=C:\\x64 b=x\r\n\"y c=", "v2#1.10 a=1e3 b={\"c\": [1]} d=true");
   }
 
   @Test
   void lineNumbersCountTitlesBlankLinesAndQuotedBreaks() throws IOException {
-    readText("Title\n\nvan,time,depot\nv1,1,\"a\nb\"\n\nv2,2\nv3,,x\nv#4,4,x\nv5,5,x,y\nvan,time,depot\nv6 ,6,x\n");
+    readText(
+        "Title\n\nvan,time,depot\nv1,1,\"a\nb\"\n\nv2,2\nv3,,x\nv#4,4,x\nv5,5,x,y\nvan,time,depot\nv6 ,6,x\n");
 
     assertThat(rows).hasSize(1);
     assertThat(messages)
         .zipSatisfy(
-            List.of("skipped 1", "7: it has 2", "8: the key column 'time'", "9: the key column 'van'", "10: the header has no name", "11: it repeats", "12: the key column"),
+            List.of(
+                "skipped 1",
+                "7: it has 2",
+                "8: the key column 'time'",
+                "9: the key column 'van'",
+                "10: the header has no name",
+                "11: it repeats",
+                "12: the key column"),
             (message, expectedStart) -> assertThat(message).startsWith(expectedStart));
   }
 
   @Test
   void badJsonLineDoesNotAffectNextLine() throws IOException {
     String valid = "{\"van\":\"v\",\"time\":1,\"a\":2}";
-    readText(String.join("\n", "{\"van\":", valid + valid, "7", "{\"van\":1,\"van\":2}", "{\"time\":1}", valid));
+    readText(
+        String.join(
+            "\n", "{\"van\":", valid + valid, "7", "{\"van\":1,\"van\":2}", "{\"time\":1}", valid));
 
     assertThat(rows).containsExactly("v#1 a=2");
-    assertThat(messages).extracting(message -> message.charAt(0)).containsExactly('1', '2', '3', '4', '5');
+    assertThat(messages)
+        .extracting(message -> message.charAt(0))
+        .containsExactly('1', '2', '3', '4', '5');
   }
 
   @ParameterizedTest
@@ -94,7 +108,9 @@ class ImporterTest {
           /                                  | empty
           """)
   void unreadableFileFailsWithCause(String lines, String expectedText) {
-    assertThatThrownBy(() -> readText(lines.replace('/', '\n'))).isInstanceOf(IllegalArgumentException.class).hasMessageContaining(expectedText);
+    assertThatThrownBy(() -> readText(lines.replace('/', '\n')))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedText);
   }
 
   private void readText(String text) throws IOException {
@@ -126,6 +142,8 @@ class ImporterTest {
 
   private static String formatRow(InputRow row) {
     return ByteText.format(row.key())
-        + row.cells().stream().map(cell -> " " + ByteText.format(cell.qualifier()) + "=" + cell.getValueAsString()).collect(Collectors.joining());
+        + row.cells().stream()
+            .map(cell -> " " + ByteText.format(cell.qualifier()) + "=" + cell.getValueAsString())
+            .collect(Collectors.joining());
   }
 }

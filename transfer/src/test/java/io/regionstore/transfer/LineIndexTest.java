@@ -1,9 +1,11 @@
 package io.regionstore.transfer;
 
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
 class LineIndexTest {
   @Test
   void keepsLinesOnlyUntilTheirMutationsAreFlushed() {
