@@ -155,7 +155,8 @@ function renderMap(range) {
     bar.title = `${formatStart(start)} to ${formatEnd(end)}: ${describeTotals(totals)}`;
     bar.className = totals.unservedCount ? "unserved" : totals.splittingCount ? "splitting" : "";
     bar.style.setProperty("--size", `${100 * getMean(group, "sizeBytes") / maxSize}%`);
-    bar.style.setProperty("--load", `${100 * getMean(group, "operationsPerSecond") / maxLoad}%`);
+    // Squared, so that the busiest regions stand out.
+    bar.style.setProperty("--load", `${100 * (getMean(group, "operationsPerSecond") / maxLoad) ** 2}%`);
   });
   const [start, end] = [groups[0].start, groups.at(-1).end];
   getElement("map-title").textContent = `Key ranges of ${range.table}`;

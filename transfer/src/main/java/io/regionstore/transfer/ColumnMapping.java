@@ -26,7 +26,7 @@ final class ColumnMapping {
   }
 
   /** Joins the key fields. Only the last may hold the separator, so that no two keys collide. */
-  byte[] createKey(Function<String, @Nullable String> fieldsByName) {
+  byte[] createKey(Function<String, ? extends @Nullable String> fieldsByName) {
     var key = new StringJoiner(KEY_SEPARATOR);
     for (String name : options.keyColumns()) {
       String field = fieldsByName.apply(name);

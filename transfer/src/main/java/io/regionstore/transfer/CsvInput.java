@@ -158,7 +158,7 @@ final class CsvInput {
     for (ValueColumn column : valueColumns) {
       cells.add(mapping.createCell(column.column(), fields.get(column.index())));
     }
-    return new InputRow(lineNumber, mapping.createKey(getField::apply), cells);
+    return new InputRow(lineNumber, mapping.createKey(getField), cells);
   }
 
   /** Columns without a name are allowed, as spreadsheets save them, only while they are empty. */
