@@ -71,7 +71,14 @@ class TransferCommandsTest {
 
       Scan scan = Scan.forPrefix("").withSelection(Selection.NEWEST.withAllVersions());
       List<Row> expectedRows = client.getTable(source).scanToList(scan);
-      assertThat(client.getTable(copy).scanToList(scan)).hasSize(9_000).isEqualTo(expectedRows);
+      assertThat(client.getTable(copy).scanToList(scan))
+          .hasSize(9_000)
+          .zipSatisfy(
+              expectedRows,
+              (row, expectedRow) -> {
+                assertThat(row.getKey()).isEqualTo(expectedRow.getKey());
+                assertThat(row.getCells()).hasSize(4).isEqualTo(expectedRow.getCells());
+              });
     }
   }
 
