@@ -172,7 +172,7 @@ class ConsoleTest {
 
   private Address serveConsole(Console console) throws IOException {
     Address address = HttpEndpointTest.findFreeAddress();
-    endpoints.add(new HttpEndpoint(address, console.createRoutes()));
+    endpoints.add(new HttpEndpoint(address, console.createRoutes(), null));
     return address;
   }
 

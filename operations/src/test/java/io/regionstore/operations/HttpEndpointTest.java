@@ -35,7 +35,7 @@ class HttpEndpointTest {
             "master-1",
             () -> Optional.of(Snapshots.createSnapshot(2, 1, "van-", List.of())),
             Optional::empty);
-    endpoint = new HttpEndpoint(address, console.createRoutes());
+    endpoint = new HttpEndpoint(address, console.createRoutes(), null);
   }
 
   @AfterEach
@@ -72,7 +72,7 @@ class HttpEndpointTest {
 
   @Test
   void busyPortIsNamed() {
-    assertThatThrownBy(() -> new HttpEndpoint(address, List.of()))
+    assertThatThrownBy(() -> new HttpEndpoint(address, List.of(), null))
         .hasMessageContaining("cannot listen for HTTP on " + address);
   }
 }
