@@ -1,0 +1,263 @@
+package io.regionstore.gatewaytest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.BigtableGrpc.BigtableBlockingStub;
+import com.google.bigtable.v2.FeatureFlags;
+import com.google.bigtable.v2.PingAndWarmRequest;
+import com.google.bigtable.v2.PingAndWarmResponse;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.regionstore.client.BulkWriter;
+import io.regionstore.client.Cell;
+import io.regionstore.client.Condition;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.Retention;
+import io.regionstore.client.Row;
+import io.regionstore.client.RowFilter;
+import io.regionstore.client.RowMutation;
+import io.regionstore.client.Scan;
+import io.regionstore.client.Selection;
+import io.regionstore.client.Table;
+import io.regionstore.client.TableDefinition;
+import io.regionstore.examples.FleetExample;
+import io.regionstore.launcher.ClusterOptions;
+import io.regionstore.launcher.LocalCluster;
+import io.regionstore.launcher.LocalPorts;
+import io.regionstore.launcher.Signal;
+import io.regionstore.rpc.Address;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the clients and the examples against one cluster of real processes. */
+class GatewayTest {
+  private static final String ROUND_LINE_PREFIX = "round ";
+  private static final String EXPECTED_DASHBOARD =
+      """
+      ingested 6000 readings
+      van-0000: now 40 km/h, last minute 56.5 km/h, 6 speeding readings
+      van-0001: now 47 km/h, last minute 63.5 km/h, 6 speeding readings
+      van-0002: now 54 km/h, last minute 70.5 km/h, 6 speeding readings
+      """;
+
+  private static LocalCluster cluster;
+  private static RegionStoreClient client;
+  private static ManagedChannel channel;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    Process installer =
+        new ProcessBuilder(
+                ClientProcess.REPOSITORY.resolve("scripts/install-node-packages").toString())
+            .redirectErrorStream(true)
+            .start();
+    cluster = LocalCluster.openOrCreate(directory);
+    cluster.start(
+        new ClusterOptions()
+            .setBasePort(LocalPorts.findFreeBasePort())
+            .addGateway()
+            .setJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
+    String installerOutput =
+        new String(installer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(installer.waitFor()).as(installerOutput).isZero();
+    client = RegionStoreClient.connect(cluster.formatSeeds());
+    Address gateway = cluster.findGateway().orElseThrow();
+    channel =
+        NettyChannelBuilder.forAddress(gateway.host(), gateway.port())
+            .proxyDetector(_ -> null)
+            .usePlaintext()
+            .flowControlWindow(1 << 20)
+            .build();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.stop();
+    Optional.ofNullable(client).ifPresent(RegionStoreClient::close);
+    Optional.ofNullable(channel).ifPresent(ManagedChannel::shutdownNow);
+  }
+
+  @Test
+  void servesGoogleJavaClient() throws Exception {
+    try (var checks = ClientProcess.startJava(cluster, JavaClientChecks.class)) {
+      checks.awaitSuccess();
+    }
+  }
+
+  @Test
+  void servesGoogleNodeClient() throws Exception {
+    try (var checks = ClientProcess.startNode(cluster, "gateway-test/src/test/node/checks.js")) {
+      assertThat(checks.awaitSuccess()).contains("pass 6");
+    }
+  }
+
+  @Test
+  void runsBothExamples() throws Exception {
+    try (var java = ClientProcess.startJava(cluster, FleetExample.class, cluster.formatSeeds());
+        var node = ClientProcess.startNode(cluster, "examples/node/fleet.js")) {
+      assertThat(java.awaitSuccess()).contains(EXPECTED_DASHBOARD);
+      assertThat(node.awaitSuccess()).contains(EXPECTED_DASHBOARD);
+    }
+  }
+
+  @Test
+  void hidesSplitsAndServerCrashFromBothClients() throws Exception {
+    createTable(FaultWorkload.TABLE_NAME);
+    try (var java = ClientProcess.startJava(cluster, FaultWorkload.class);
+        var node =
+            ClientProcess.startNode(cluster, "gateway-test/src/test/node/fault-workload.js")) {
+      for (int step = 1; step <= 9; step++) {
+        java.awaitNextLine(ROUND_LINE_PREFIX);
+        node.awaitNextLine(ROUND_LINE_PREFIX);
+        for (String prefix : List.of("", "dropped-java#", "dropped-node#")) {
+          client
+              .getAdmin()
+              .splitRegion(
+                  FaultWorkload.TABLE_NAME, (prefix + step + "0").getBytes(StandardCharsets.UTF_8));
+        }
+        if (step == 5) {
+          String serverName =
+              client.getAdmin().listRegions(FaultWorkload.TABLE_NAME).getLast().serverName();
+          assertThat(cluster.signalProcess(serverName, Signal.KILL)).isTrue();
+        }
+      }
+      java.awaitSuccess();
+      node.awaitSuccess();
+    }
+    assertThat(client.getAdmin().listRegions(FaultWorkload.TABLE_NAME)).hasSize(28);
+  }
+
+  @Test
+  void pausesScanWhileCallerDoesNotRead() {
+    Table table = createTable("paused");
+    writeRows(table, 300, 100_000);
+    ReadRowsRequest request = createRequest(table).build();
+    Iterator<ReadRowsResponse> pausedResponses = createStub().readRows(request);
+    pausedResponses.next();
+    createStub().readRows(request).forEachRemaining(_ -> {});
+
+    table.put("written-during-pause", "f", "q", "");
+    assertThat(
+            collectResponses(pausedResponses)
+                .getLast()
+                .getChunksList()
+                .getLast()
+                .getRowKey()
+                .toStringUtf8())
+        .isEqualTo("written-during-pause");
+  }
+
+  @Test
+  void reportsProgressOfFilteredScanOnlyOnRequest() {
+    Table table = createTable("progress");
+    List<String> keys = writeRows(table, 10_000, 1);
+    ReadRowsRequest.Builder request = createRequest(table);
+    request.getFilterBuilder().setBlockAllFilter(true);
+    assertThat(createStub().readRows(request.build())).isExhausted();
+
+    var headers = new Metadata();
+    byte[] features =
+        FeatureFlags.newBuilder().setLastScannedRowResponses(true).build().toByteArray();
+    headers.put(
+        Metadata.Key.of("bigtable-features", Metadata.ASCII_STRING_MARSHALLER),
+        Base64.getUrlEncoder().encodeToString(features));
+    for (boolean isReverse : List.of(false, true)) {
+      BigtableBlockingStub stub =
+          createStub().withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+      assertThat(collectResponses(stub.readRows(request.setReversed(isReverse).build())))
+          .map(response -> response.getLastScannedRowKey().toStringUtf8())
+          .hasSizeGreaterThan(1)
+          .satisfies(
+              scannedKeys ->
+                  assertThat(isReverse ? keys.reversed() : keys).containsSubsequence(scannedKeys));
+    }
+  }
+
+  @Test
+  void answersPingAndRefusesMalformedTableName() {
+    assertThat(createStub().pingAndWarm(PingAndWarmRequest.getDefaultInstance()))
+        .isEqualTo(PingAndWarmResponse.getDefaultInstance());
+    var request = ReadRowsRequest.newBuilder().setTableName("vehicles").build();
+    assertThatThrownBy(() -> collectResponses(createStub().readRows(request)))
+        .hasMessageStartingWith("INVALID_ARGUMENT: expected projects/");
+  }
+
+  @Test
+  void offersFiltersInJavaClient() {
+    Table table = createTable("native");
+    table.mutate(
+        RowMutation.create("row")
+            .setCell("f", "a", 1, "old")
+            .setCell("f", "a", 2, "new")
+            .setCell("f", "b", 1, "a.b"));
+    RowFilter filter =
+        RowFilter.interleave(
+            RowFilter.chain(
+                RowFilter.selectTimeRange(1, 2),
+                RowFilter.matchQualifier("a"),
+                RowFilter.applyLabel("past")),
+            RowFilter.matchValue(RowFilter.quoteBytes("a.b".getBytes(StandardCharsets.UTF_8))));
+    List<Row> rows =
+        table.scanToList(
+            Scan.ALL.withSelection(Selection.NEWEST.withAllVersions().withFilter(filter)));
+    assertThat(rows)
+        .flatMap(Row::getCells)
+        .map(Cell::toString)
+        .containsExactly("f:a@1=old [past]", "f:b@1=a.b");
+
+    RowMutation delete = RowMutation.create("row").deleteRow();
+    assertThat(table.checkAndMutate(Condition.filterMatches(RowFilter.matchValue("ol")), delete))
+        .isFalse();
+    assertThat(table.checkAndMutate(Condition.filterMatches(RowFilter.matchValue("ol.")), delete))
+        .isTrue();
+    assertThat(table.get("row")).isEmpty();
+  }
+
+  private static Table createTable(String name) {
+    client.getAdmin().createTable(TableDefinition.create(name).withFamily("f", Retention.KEEP_ALL));
+    return client.getTable(name);
+  }
+
+  private static List<String> writeRows(Table table, int rowCount, int valueBytes) {
+    List<String> keys =
+        IntStream.range(0, rowCount).mapToObj(index -> "%05d".formatted(index)).toList();
+    try (BulkWriter writer = table.newBulkWriter()) {
+      keys.forEach(
+          key -> writer.add(RowMutation.create(key).setCell("f", "q", new byte[valueBytes])));
+    }
+    return keys;
+  }
+
+  private static BigtableBlockingStub createStub() {
+    return BigtableGrpc.newBlockingStub(channel).withDeadlineAfter(2, TimeUnit.MINUTES);
+  }
+
+  private static ReadRowsRequest.Builder createRequest(Table table) {
+    return ReadRowsRequest.newBuilder()
+        .setTableName("projects/p/instances/i/tables/" + table.getName());
+  }
+
+  private static List<ReadRowsResponse> collectResponses(Iterator<ReadRowsResponse> responses) {
+    var list = new ArrayList<ReadRowsResponse>();
+    responses.forEachRemaining(list::add);
+    return list;
+  }
+}
