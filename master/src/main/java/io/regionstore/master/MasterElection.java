@@ -3,6 +3,7 @@ package io.regionstore.master;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileServiceClient;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.MasterRecord;
@@ -27,11 +28,11 @@ import org.slf4j.LoggerFactory;
  * Alternates between watching the holder of the newest term and holding a term. Two masters may
  * both believe that they are active; fencing, not this class, keeps the older one from committing.
  *
- * <p>A standby claims the next term when the holder refuses its probe or is silent. A holder
- * resigns when it is fenced or superseded, or when it is impaired and a standby may do better. Two
- * rules stop flapping when the standby is no better: a process resigns as impaired at most once per
- * {@link #RESIGNATION_COOLDOWN}, and it doubles its timeout after each of its terms until a holder
- * has been active for {@link #STABLE_TERM_DURATION}.
+ * <p>A standby claims the next term when the holder refuses its probe, or is silent while the file
+ * servers answer. A holder resigns when it is fenced or superseded, or when it is impaired and a
+ * standby may do better. Two rules stop flapping when the standby is no better: a process resigns
+ * as impaired at most once per {@link #RESIGNATION_COOLDOWN}, and it doubles its timeout after each
+ * of its terms until a holder has been active for {@link #STABLE_TERM_DURATION}.
  */
 final class MasterElection {
   /** Succeeds while the callee holds or is claiming a term, and fails with NOT_FOUND otherwise. */
@@ -54,6 +55,9 @@ final class MasterElection {
 
   private static final Duration MAX_ACTIVATION_TIME = Duration.ofSeconds(20);
   private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+
+  /** The file servers that a master needs to write its log. */
+  private static final int MIN_FILE_SERVER_COUNT = 2;
 
   private sealed interface Role {}
 
@@ -269,6 +273,10 @@ final class MasterElection {
     private final MasterRecord holder;
     private FailureDetector detector;
     private long activeAnswerCount;
+    private boolean isSilent;
+
+    /** Exists only while the holder is suspect, so that its view of the file servers is fresh. */
+    private @Nullable FileServiceClient fileService;
 
     HolderWatch(MasterRecord holder) {
       this.holder = holder;
@@ -276,11 +284,16 @@ final class MasterElection {
     }
 
     void sendProbe() {
-      if (role instanceof Stopped || !detector.detectFailures(loop.getMonotonicNanos()).isEmpty()) {
+      isSilent |= !detector.detectFailures(loop.getMonotonicNanos()).isEmpty();
+      if (role instanceof Stopped || (isSilent && canReachFileServers())) {
         failed.complete(null);
       }
       if (failed.isDone()) {
+        closeFileService();
         return;
+      }
+      if (fileService == null && !detector.isHealthy(holder.getTerm())) {
+        fileService = new FileServiceClient(context);
       }
       loop.schedule(probeInterval, this::sendProbe);
       context
@@ -309,6 +322,20 @@ final class MasterElection {
           timeoutDoublings = 0;
         }
         detector = createDetector();
+        isSilent = false;
+        closeFileService();
+      }
+    }
+
+    /** A standby that is itself cut off would depose a healthy holder and then fail to activate. */
+    private boolean canReachFileServers() {
+      return fileService != null && fileService.getLiveFileServerCount() >= MIN_FILE_SERVER_COUNT;
+    }
+
+    private void closeFileService() {
+      if (fileService != null) {
+        fileService.close();
+        fileService = null;
       }
     }
 
