@@ -81,6 +81,36 @@ final class ClusterRun {
     return faults;
   }
 
+  /** Returns the row operations that have ended and took at least {@code minDuration}. */
+  List<Event.RowOperation> listSlowOperations(Duration minDuration) {
+    return History.selectEvents(history.getEvents(), Event.RowOperation.class).stream()
+        .filter(operation -> operation.time().getDurationNanos() >= minDuration.toNanos())
+        .toList();
+  }
+
+  /** Returns a task that scans the whole table, through a client that does nothing else. */
+  Runnable createAuditor() {
+    SimulatedProcess process = cluster.startClientProcess("auditor");
+    RegionStoreClient client = cluster.createClient(process);
+    return () ->
+        simulation.await(workload.auditTable(process.getContext().environment(), client), TIMEOUT);
+  }
+
+  /** Returns the server of the region at which a forward scan of the table starts. */
+  Node findOwnerOfFirstRegion() {
+    String serverName =
+        simulation
+            .await(adminClient.getAsyncAdmin().listRegions(WORKLOAD_OPTIONS.tableName()), TIMEOUT)
+            .getFirst()
+            .serverName();
+    return cluster.findNode(serverName).orElseThrow();
+  }
+
+  /** Returns the processes of the workload. */
+  List<SimulatedProcess> getClientProcesses() {
+    return clientProcesses;
+  }
+
   void setFailpointListener(BiConsumer<Node, Failpoint> listener) {
     failpointListener = listener;
   }
@@ -115,7 +145,8 @@ final class ClusterRun {
 
   private void startLoad() {
     simulation.setFailpointListener(this::handleFailpoint);
-    TableDefinition table = workload.defineTable().withMaxRegionSize(cluster.choose(4096, 1 << 20));
+    TableDefinition table =
+        workload.defineTable().withMaxRegionSize(cluster.choose(16 << 10, 1 << 20));
     simulation.await(adminClient.getAsyncAdmin().createTable(table, List.of()), TIMEOUT);
     for (int index = 1; index <= CLIENT_COUNT; index++) {
       SimulatedProcess process = startClientProcess("client-" + index);
@@ -130,7 +161,9 @@ final class ClusterRun {
       splitCount++;
     }
     if (!isScenarioOver) {
-      cluster.findNode(process).ifPresent(node -> failpointListener.accept(node, failpoint));
+      cluster
+          .findNode(process.getName())
+          .ifPresent(node -> failpointListener.accept(node, failpoint));
     }
   }
 

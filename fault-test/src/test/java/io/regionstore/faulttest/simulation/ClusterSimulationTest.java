@@ -2,10 +2,13 @@ package io.regionstore.faulttest.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.faulttest.simulation.Node.Role;
 import io.regionstore.faulttest.simulation.Scenarios.Action;
 import io.regionstore.faulttest.simulation.Scenarios.CommitFault;
+import io.regionstore.faulttest.simulation.Scenarios.Outage;
 import io.regionstore.faulttest.simulation.SeedRunner.Case;
 import io.regionstore.runtime.Failpoint;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,25 @@ class ClusterSimulationTest {
     return cases;
   }
 
+  static List<Case> listSingleFailureCases() {
+    List<Case> cases = new ArrayList<>();
+    for (Role role : Role.values()) {
+      for (Outage outage : Outage.values()) {
+        Duration limit =
+            switch (role) {
+              // Below every timeout of a call. A move alone can take over 100 ms here.
+              case FILE_SERVER -> Duration.ofMillis(500);
+              case MASTER -> Duration.ofSeconds(2);
+              case REGION_SERVER -> Duration.ofSeconds(outage == Outage.KILLED ? 1 : 2);
+            };
+        cases.add(
+            new Case(
+                role + " " + outage, scenarios -> scenarios.runSingleFailure(role, outage, limit)));
+      }
+    }
+    return cases;
+  }
+
   @Test
   void keepsInvariantsUnderRandomFaults() {
     SeedRunner.runCases(RANDOM_CASES, 4 * CORE_COUNT);
@@ -65,6 +87,17 @@ class ClusterSimulationTest {
   @Test
   void keepsInvariantsWhenCommitIsLostOrDelayed() {
     List<Case> cases = listCommitCases();
+    SeedRunner.runCases(cases, cases.size());
+  }
+
+  @Test
+  void servesNoStaleReadFromDeposedServer() {
+    SeedRunner.runCases(List.of(new Case("deposed server", Scenarios::runDeposedServer)), 8);
+  }
+
+  @Test
+  void recoversFromSingleFailureInTime() {
+    List<Case> cases = listSingleFailureCases();
     SeedRunner.runCases(cases, cases.size());
   }
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.faulttest.simulation.Node.Role;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
+import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +43,13 @@ final class Scenarios {
     KILL_TWICE,
     /** Kills or pauses the active master, whichever process has reached the failpoint. */
     STOP_MASTER
+  }
+
+  /** How a process becomes unavailable. */
+  enum Outage {
+    KILLED,
+    PAUSED,
+    ISOLATED
   }
 
   /** What happens to the first commit after a failpoint. */
@@ -79,6 +88,45 @@ final class Scenarios {
           });
     }
     simulation.runFor(RANDOM_FAULT_TIME);
+  }
+
+  /** Stops one process for 7 s, and requires that no operation takes longer than {@code limit}. */
+  void runSingleFailure(Role role, Outage outage, Duration limit) {
+    simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(2000)));
+    Node node =
+        role == Role.MASTER
+            ? cluster.getActiveMaster()
+            : cluster.chooseFrom(cluster.getNodes(role));
+    switch (outage) {
+      case KILLED -> node.getProcess().kill();
+      case PAUSED -> node.getProcess().pause();
+      case ISOLATED -> simulation.getNetwork().isolate(node.getAddress());
+    }
+    simulation.runFor(Duration.ofSeconds(7));
+    cluster.healAll();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(run.listSlowOperations(limit)).as("operations slower than %s", limit).isEmpty();
+  }
+
+  /**
+   * Keeps a region server from learning that it has been replaced, and then sends it the reads of a
+   * client whose locations are stale. Only the read barrier stops it from answering them.
+   */
+  void runDeposedServer() {
+    Runnable auditor = run.createAuditor();
+    simulation.runFor(Duration.ofSeconds(1));
+    auditor.run();
+    Address server = run.findOwnerOfFirstRegion().getAddress();
+    simulation.getCoordination().partition(server);
+    for (Node master : cluster.getNodes(Role.MASTER)) {
+      simulation.getNetwork().partition(server, master.getAddress());
+    }
+    // A write that the server cannot make durable would hold up its reads even without a barrier.
+    for (SimulatedProcess client : run.getClientProcesses()) {
+      simulation.getNetwork().partition(server, client.getAddress());
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+    auditor.run();
   }
 
   void runFailpointFault(Failpoint failpoint, Action action) {

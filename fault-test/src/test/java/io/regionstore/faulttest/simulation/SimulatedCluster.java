@@ -54,8 +54,8 @@ final class SimulatedCluster {
     return nodes.stream().filter(node -> node.getRole() == role).toList();
   }
 
-  Optional<Node> findNode(SimulatedProcess process) {
-    return nodes.stream().filter(node -> node.getName().equals(process.getName())).findAny();
+  Optional<Node> findNode(String name) {
+    return nodes.stream().filter(node -> node.getName().equals(name)).findAny();
   }
 
   /** Returns the node that has claimed the newest term, or the first master before any has. */
@@ -67,11 +67,7 @@ final class SimulatedCluster {
             .map(stored -> StoredMessages.parse(MasterRecord.parser(), stored.value(), "/master"))
             .map(MasterRecord::getName)
             .orElse("");
-    List<Node> masters = getNodes(Role.MASTER);
-    return masters.stream()
-        .filter(node -> node.getName().equals(name))
-        .findAny()
-        .orElse(masters.getFirst());
+    return findNode(name).orElse(getNodes(Role.MASTER).getFirst());
   }
 
   /** Starts a process with no server role. */

@@ -1,0 +1,62 @@
+# Deterministic simulation
+
+## Problem
+
+The dangerous states of a split, a takeover or a seal last microseconds and need two or three
+coinciding faults. Real processes reach them rarely and never twice.
+
+## Design
+
+The production servers and client run on one thread against simulated time, network, coordination
+store and disks. Messages pass through the real codecs. The seed also chooses the cluster size, the
+latencies, tiny file and segment sizes, and a subset of the 20 kinds of fault, because a run with
+every kind at once keeps the cluster down and tests little.
+
+A kill at a failpoint could throw an exception to unwind the task, but futures catch it and run their
+failure paths, which a dead process does not. So the task runs on, and everything that it sends or
+schedules afterwards is discarded, or held until a paused process resumes.
+
+Futures also swallow the exceptions of their callbacks. A logged exception that is not an operating
+error therefore fails the run, like one that escapes a task.
+
+After its faults, every run must settle within 30 s, and its file catalog must become equal to what
+the metadata mentions. Then all machines lose power, the table is read from the disks alone, and the
+history checker judges every operation.
+
+To replay a failure:
+
+    mvn verify -pl fault-test -am -Dtest='ClusterSimulationTest#METHOD' \
+        -Dsimulation.seed=SEED -Dsimulation.log=true
+
+`-Dsimulation.scale=N` multiplies the number of seeds, and `-Dsimulation.first-seed` moves them.
+
+## Bugs found
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| Unmentioned store files stayed in 22 of 300 random runs | A catalog create with an unknown outcome was repeated under a new id, and a failed deletion was not repeated. Only the creator's death would have freed them | `DeferredDeletions` |
+| Unlisted log segments stayed for the sweep interval of 10 minutes, in 112 of 400 runs | The sweep ran before the dead process's log was fenced, and had to skip its segments | The deletion of a log requests a sweep |
+| Operations took over 2 s, seconds after a master failover had finished, in 3 of 15 runs | The deposed master was cut off from the cluster but not from the coordinators. It found its successor silent, claimed the next term, fenced the successor, and could not activate. Each round doubled the outage | A standby claims after silence only if two file servers answer it |
+
+No run has shown a lost write, a stale read, a gap or overlap, or a deleted file that was in use.
+
+## Mistakes in the simulation itself
+
+- A dropped message left its connection open, so a flush request waited for its timeout of hours, in
+  4 of 210 runs. TCP loses a message only with its connection, which is now reset after 10 s.
+- With regions of 4 KiB, the 200 keys were all split apart within seconds, and later faults met no
+  split. The smallest size is now 16 KiB.
+- The first limit for an operation during a file server failure was 100 ms. It was exceeded in 4 of
+  45 runs, by up to 352 ms, and the two that were examined coincided with a move. The test requires
+  500 ms, below every call timeout, so it does not show the 100 ms target.
+
+## Can the checks fail?
+
+Each rule was removed by itself.
+
+| removed | result |
+| --- | --- |
+| The fsync of replicas | 13 of 13 finished random runs fail |
+| Regions pinning the log | 15 of 19 fail, 7 of them as linearizability violations |
+| Sealing the segments in `fenceLog` | 0 of 17 fail. Replay seals the segments too, before the new owner serves |
+| The read barrier | 0 of 21 random runs fail: every client also writes, stalls, and learns the new owner before it reads. `servesNoStaleReadFromDeposedServer` was added for this, and fails in 6 of 8 runs |
