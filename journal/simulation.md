@@ -60,3 +60,8 @@ Each rule was removed by itself.
 | Regions pinning the log | 15 of 19 fail, 7 of them as linearizability violations |
 | Sealing the segments in `fenceLog` | 0 of 17 fail. Replay seals the segments too, before the new owner serves |
 | The read barrier | 0 of 21 random runs fail: every client also writes, stalls, and learns the new owner before it reads. `servesNoStaleReadFromDeposedServer` was added for this, and fails in 6 of 8 runs |
+
+## Volume
+
+One soak of 1,632 random schedules (seeds from 1000) passed with 90,367 faults, 41,535 splits and
+6.9 million acknowledged operations. It took 150 s on 14 threads of a machine that had other load.
