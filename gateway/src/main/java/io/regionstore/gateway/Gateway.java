@@ -18,6 +18,7 @@ import io.regionstore.security.AccessControl;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,9 @@ public final class Gateway implements Service {
   private final Executor blockingExecutor;
   private final RegionStoreClient client;
   private final Server server;
+
+  /** Written on the blocking executor. */
+  private volatile boolean isServing;
 
   /** {@code accessControl} is null for plaintext connections without authentication. */
   public Gateway(
@@ -99,9 +103,15 @@ public final class Gateway implements Service {
     return CompletableFuture.runAsync(this::drainServer, blockingExecutor);
   }
 
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return isServing ? Optional.empty() : Optional.of("it is starting or stopping");
+  }
+
   private void bindServer() {
     try {
       server.start();
+      isServing = true;
     } catch (IOException failure) {
       Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
       throw new StoreException(
@@ -112,6 +122,7 @@ public final class Gateway implements Service {
   }
 
   private void drainServer() {
+    isServing = false;
     try {
       server.shutdown().awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException interruption) {

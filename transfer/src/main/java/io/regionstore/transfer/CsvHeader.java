@@ -22,6 +22,7 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
         .chars()
         .mapToObj(delimiter -> splitLine(lineNumber, line, (char) delimiter))
         .flatMap(Optional::stream)
+        .map(header -> header.respellNames(requiredNames))
         .filter(header -> header.names.containsAll(requiredNames))
         .max(Comparator.comparingInt(header -> header.names.size()));
   }
@@ -34,6 +35,21 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
                 Character.isWhitespace(character)
                     || character == '"'
                     || DELIMITERS.indexOf(character) >= 0);
+  }
+
+  /** Lets a name that differs only in case stand for a required name that the header lacks. */
+  private CsvHeader respellNames(List<String> requiredNames) {
+    List<String> missingNames =
+        requiredNames.stream().filter(name -> !names.contains(name)).toList();
+    return new CsvHeader(
+        lineNumber,
+        delimiter,
+        names.stream()
+            .map(
+                name ->
+                    missingNames.stream().filter(name::equalsIgnoreCase).findFirst().orElse(name))
+            .toList(),
+        isPadded);
   }
 
   private static Optional<CsvHeader> splitLine(long lineNumber, String line, char delimiter) {

@@ -23,6 +23,10 @@ public final class Importer {
   /** UTF-16 without a byte order mark, a ZIP file such as .xlsx, or gzip. */
   private static final Pattern BINARY_START = Pattern.compile(".?\\x00|PK\\x03\\x04|\\x1f");
 
+  /** Comments before the first object do not make the file CSV. They are reported as bad rows. */
+  private static final Pattern JSON_OBJECT_START =
+      Pattern.compile("(?:\\s*+(?:#|//|```).*+)*+\\s*+\\{");
+
   private static final Pattern JSON_ARRAY_START = Pattern.compile("\\s*\\[\\s*[{\\]]");
 
   /**
@@ -80,7 +84,7 @@ public final class Importer {
       throw new IllegalArgumentException(
           "expected one JSON object per line, got an array. Convert it with: jq -c '.[]'");
     }
-    if (prefix.stripLeading().startsWith("{")) {
+    if (JSON_OBJECT_START.matcher(prefix).lookingAt()) {
       new JsonLinesInput(mapping).readRecords(input, consumer);
     } else if (!prefix.isEmpty()
         || !options.keyColumns().isEmpty()) { // An empty table's JSON export is empty.

@@ -29,6 +29,7 @@ class ImporterTest {
         "\uFEFFvan,time,depot\r\nv1,5,Süd\r\n",
         "van,time,depot\rv1,5,Süd",
         "van;time;depot\nv1;5;Süd\n",
+        "VAN,Time,depot\nv1,5,Süd\n",
         "depot\tvan\ttime\nSüd\tv1\t5\n",
         "sep=;\nvan;time;depot\nv1;5;Süd\n",
         "Fleet report, May,,\n,,\n\nvan,time,depot\n\nv1,5,Süd\n,,\n \n",
@@ -87,12 +88,19 @@ class ImporterTest {
     String valid = "{\"van\":\"v\",\"time\":1,\"a\":2}";
     readText(
         String.join(
-            "\n", "{\"van\":", valid + valid, "7", "{\"van\":1,\"van\":2}", "{\"time\":1}", valid));
+            "\n",
+            "// comment",
+            "{\"van\":",
+            valid + valid,
+            "7",
+            "{\"van\":1,\"van\":2}",
+            "{\"time\":1}",
+            valid));
 
     assertThat(rows).containsExactly("v#1 a=2");
     assertThat(messages)
         .extracting(message -> message.charAt(0))
-        .containsExactly('1', '2', '3', '4', '5');
+        .containsExactly('1', '2', '3', '4', '5', '6');
   }
 
   @ParameterizedTest
