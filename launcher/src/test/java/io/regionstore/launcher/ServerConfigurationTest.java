@@ -3,10 +3,13 @@ package io.regionstore.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.security.SecurityDirectory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +48,25 @@ class ServerConfigurationTest {
   void refusesWildcardAddressWithoutSecurity() {
     assertThatThrownBy(() -> load(Role.MASTER, "server.address=0.0.0.0:9\nsecurity.mode=none"))
         .hasMessageContaining("cannot be a wildcard");
+  }
+
+  @Test
+  void tlsRequiresCredentialForOwnHost() throws IOException {
+    new SecurityDirectory(directory).initialize(List.of("db1"), Duration.ofDays(1));
+    assertThatThrownBy(() -> load(Role.MASTER, "security.mode=tls"))
+        .hasMessage("security.mode=tls requires the setting security.credential");
+    assertThatThrownBy(
+            () ->
+                load(
+                    Role.MASTER,
+                    "security.mode=tls\ncoordinators=127.0.0.1:9\nsecurity.credential=servers/db1"))
+        .hasMessageContaining("was not issued for 127.0.0.1");
+  }
+
+  @Test
+  void refusesCredentialWithoutTls() {
+    assertThatThrownBy(() -> load(Role.MASTER, "security.credential=servers/db1"))
+        .hasMessageContaining("has no effect without security.mode=tls");
   }
 
   @Test
