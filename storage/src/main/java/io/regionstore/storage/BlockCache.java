@@ -1,94 +1,60 @@
 package io.regionstore.storage;
 
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decoded blocks within a byte budget. It is deterministic, and confined to the event loop.
+ * The blocks of store files that are in memory, in two tiers. It is confined to the event loop.
  *
- * <p>A data block starts in the probation queue, and moves to the main queue only if it is used
- * again before it reaches the head. So a long scan evicts little else. The main queue, which
- * indexes and filters enter directly, gives a used block a second pass. A hit only sets a flag.
+ * <p>Every block that is read or flushed enters the compressed tier. The decoded tier takes indexes
+ * and filters at once, and a data block only after repeated use, because the garbage collector has
+ * to copy whatever enters it. Any other data block is decoded for one request and dies young.
  */
 final class BlockCache {
-  private static final int ENTRY_OVERHEAD_BYTES = 160;
-  private static final double PROBATION_SHARE = 0.25;
+  private static final int DECODED_SHARE_DIVISOR = 3;
 
-  private final long capacityBytes;
-  private final Map<BlockId, Entry> entries = new HashMap<>();
-  private final ArrayDeque<Entry> probationQueue = new ArrayDeque<>();
-  private final ArrayDeque<Entry> mainQueue = new ArrayDeque<>();
-  private long probationBytes;
-  private long sizeBytes;
+  /** The uses after which a data block evicts others from the decoded tier. */
+  private static final int ADMISSION_USE_COUNT = 4;
 
-  record BlockId(long fileId, long offset) {}
+  private final DecodedBlockCache decodedBlocks;
+  private final CompressedBlockCache compressedBlocks;
 
   BlockCache(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+    long decodedBytes = capacityBytes / DECODED_SHARE_DIVISOR;
+    decodedBlocks = new DecodedBlockCache(decodedBytes);
+    compressedBlocks = new CompressedBlockCache(capacityBytes - decodedBytes);
+  }
+
+  boolean containsBlock(BlockId id) {
+    return findDecodedBlock(id.fileId(), id.offset(), /* countsAsUse= */ false) != null
+        || compressedBlocks.containsBlock(id.fileId(), id.offset());
   }
 
   /** Returns a block, or null. A block that {@code countsAsUse} stays in the cache for longer. */
-  @Nullable Cacheable findBlock(BlockId id, boolean countsAsUse) {
-    Entry entry = entries.get(id);
-    if (entry == null) {
+  @Nullable Cacheable findDecodedBlock(long fileId, long offset, boolean countsAsUse) {
+    return decodedBlocks.findBlock(fileId, offset, countsAsUse);
+  }
+
+  /** Decodes a block of the compressed tier, or returns null. */
+  @Nullable Cacheable decodeCompressedBlock(BlockId id, boolean countsAsUse) {
+    CompressedBlockCache.Hit hit = compressedBlocks.findBlock(id.fileId(), id.offset(), countsAsUse);
+    if (hit == null) {
       return null;
     }
-    entry.isUsed |= countsAsUse;
-    return entry.block;
+    Cacheable block = BlockCodec.decodeBlock(hit.array(), hit.offset(), id.fileId());
+    if (BlockCodec.getKind(hit.array(), hit.offset()) != BlockCodec.DATA_KIND
+        || (countsAsUse
+            && (hit.useCount() >= ADMISSION_USE_COUNT || decodedBlocks.hasFreeSpace(block)))) {
+      decodedBlocks.addBlock(id, block);
+    }
+    return block;
   }
 
-  void addBlock(BlockId id, Cacheable block, boolean isMetadata) {
-    var entry = new Entry(id, block);
-    if (entry.sizeBytes > capacityBytes || entries.putIfAbsent(id, entry) != null) {
-      return;
-    }
-    while (sizeBytes + entry.sizeBytes > capacityBytes) {
-      evictOrPromoteEntry();
-    }
-    sizeBytes += entry.sizeBytes;
-    if (isMetadata) {
-      mainQueue.add(entry);
-    } else {
-      probationQueue.add(entry);
-      probationBytes += entry.sizeBytes;
-    }
+  void addDecodedBlock(BlockId id, Cacheable block) {
+    decodedBlocks.addBlock(id, block);
   }
 
-  private void evictOrPromoteEntry() {
-    boolean isFromProbation =
-        mainQueue.isEmpty() || probationBytes > PROBATION_SHARE * capacityBytes;
-    Entry entry = isFromProbation ? probationQueue.remove() : mainQueue.remove();
-    if (isFromProbation) {
-      probationBytes -= entry.sizeBytes;
-    }
-    if (entry.isUsed) {
-      entry.isUsed = false;
-      mainQueue.add(entry);
-    } else {
-      entries.remove(entry.id);
-      sizeBytes -= entry.sizeBytes;
-    }
-  }
-
-  private static final class Entry {
-    final BlockId id;
-    final Cacheable block;
-    final long sizeBytes;
-    boolean isUsed;
-
-    Entry(BlockId id, Cacheable block) {
-      this.id = id;
-      this.block = block;
-      this.sizeBytes = block.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
-    }
-  }
-
-  /**
-   * Returns the offset under which the summary of the store file at {@code startOffset} is cached.
-   */
-  static long getSummaryOffset(long startOffset) {
-    return ~startOffset;
+  /** Copies the verified block at {@code array[offset]}, or returns false if it is too large. */
+  boolean addCompressedBlock(long fileId, BlockHandle handle, byte[] array, int offset) {
+    return compressedBlocks.addBlock(fileId, handle, array, offset);
   }
 }

@@ -104,16 +104,16 @@ final class BlockCodec {
     }
   }
 
-  /** Verifies and decodes the block at {@code offset}, or throws {@code CORRUPTED}. */
-  static Cacheable decodeBlock(byte[] array, int offset, long fileId, BlockHandle handle) {
-    byte[] content = new byte[verifyBlock(array, offset, fileId, handle)];
+  /** Decodes the verified block at {@code offset}. */
+  static Cacheable decodeBlock(byte[] array, int offset, long fileId) {
+    byte[] content = new byte[Bytes.getInt(array, offset + CONTENT_LENGTH_OFFSET)];
     extractContent(array, offset, fileId, content);
     byte kind = getKind(array, offset);
     return switch (kind) {
       case DATA_KIND, INDEX_KIND -> SortedBlock.decode(content);
       case FILTER_KIND -> new BloomFilter(content);
       case SUMMARY_KIND -> FileSummary.decode(content);
-      default -> throw createCorruptionException(fileId, handle + " has unknown kind " + kind);
+      default -> throw createCorruptionException(fileId, "a block has unknown kind " + kind);
     };
   }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.protocol.FileReference;
 import io.regionstore.runtime.Futures;
-import io.regionstore.storage.BlockCache.BlockId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,8 +24,7 @@ final class BlockLoader {
 
   private final FileAccess fileAccess;
   private final BlockCache cache;
-  private final Map<BlockId, CompletableFuture<Map<BlockId, Cacheable>>> runningLoads =
-      new HashMap<>();
+  private final Map<BlockId, CompletableFuture<List<LoadedBlock>>> runningLoads = new HashMap<>();
 
   BlockLoader(FileAccess fileAccess, BlockCache cache) {
     this.fileAccess = fileAccess;
@@ -34,21 +32,19 @@ final class BlockLoader {
   }
 
   @Nullable FileSummary findSummary(FileReference file, RequestContext context) {
-    var id = new BlockId(file.getFileId(), BlockCache.getSummaryOffset(file.getStartOffset()));
-    Cacheable summary = findInMemory(id, /* countsAsUse= */ true, context);
+    var id = new BlockId(file.getFileId(), BlockId.getSummaryOffset(file.getStartOffset()));
+    Cacheable summary = findInMemory(id.fileId(), id.offset(), /* countsAsUse= */ true, context);
     if (summary == null && !joinLoad(id, context)) {
-      startLoad(List.of(id), /* isMetadata= */ true, () -> readSummary(file), context);
+      startLoad(List.of(id), () -> readSummary(file, id), context);
     }
     return (FileSummary) summary;
   }
 
   /** Looks up an index or a filter. */
   @Nullable Cacheable findMetadataBlock(long fileId, BlockHandle handle, RequestContext context) {
-    var id = new BlockId(fileId, handle.offset());
-    Cacheable block = findInMemory(id, /* countsAsUse= */ true, context);
-    if (block == null && !joinLoad(id, context)) {
-      startLoad(
-          List.of(id), /* isMetadata= */ true, () -> readBlocks(fileId, List.of(handle)), context);
+    Cacheable block = findInMemory(fileId, handle.offset(), /* countsAsUse= */ true, context);
+    if (block == null && !joinLoad(new BlockId(fileId, handle.offset()), context)) {
+      loadBlocks(fileId, List.of(handle), /* countsAsUse= */ true, context);
     }
     return block;
   }
@@ -64,28 +60,39 @@ final class BlockLoader {
       int readAheadIndex,
       boolean countsAsUse,
       RequestContext context) {
-    var id = new BlockId(fileId, partition.getHandle(blockIndex, 0).offset());
-    Cacheable block = findInMemory(id, countsAsUse, context);
-    if (block == null && !joinLoad(id, context)) {
-      List<BlockHandle> handles =
-          collectAbsentBlocks(fileId, partition, blockIndex, readAheadIndex);
-      startLoad(
-          handles.stream().map(handle -> new BlockId(fileId, handle.offset())).toList(),
-          /* isMetadata= */ false,
-          () -> readBlocks(fileId, handles),
+    long offset = partition.getHandle(blockIndex, 0).offset();
+    Cacheable block = findInMemory(fileId, offset, countsAsUse, context);
+    if (block == null && !joinLoad(new BlockId(fileId, offset), context)) {
+      loadBlocks(
+          fileId,
+          collectAbsentBlocks(fileId, partition, blockIndex, readAheadIndex),
+          countsAsUse,
           context);
     }
     return (SortedBlock) block;
   }
 
   private @Nullable Cacheable findInMemory(
-      BlockId id, boolean countsAsUse, RequestContext context) {
-    Cacheable block = context.findLoadedBlock(id);
-    return block != null ? block : cache.findBlock(id, countsAsUse);
+      long fileId, long offset, boolean countsAsUse, RequestContext context) {
+    Cacheable block = cache.findDecodedBlock(fileId, offset, countsAsUse);
+    return block != null ? block : decodeBlock(new BlockId(fileId, offset), countsAsUse, context);
+  }
+
+  /** The context keeps the result, so that a request decodes no block twice. */
+  private @Nullable Cacheable decodeBlock(BlockId id, boolean countsAsUse, RequestContext context) {
+    LoadedBlock loadedBlock = context.findLoadedBlock(id);
+    if (loadedBlock != null) {
+      return loadedBlock.decodeBlock();
+    }
+    Cacheable block = cache.decodeCompressedBlock(id, countsAsUse);
+    if (block != null) {
+      context.retainBlock(new LoadedBlock(id, block));
+    }
+    return block;
   }
 
   private boolean joinLoad(BlockId id, RequestContext context) {
-    CompletableFuture<Map<BlockId, Cacheable>> load = runningLoads.get(id);
+    CompletableFuture<List<LoadedBlock>> load = runningLoads.get(id);
     if (load != null) {
       context.addPendingLoad(load);
     }
@@ -104,7 +111,7 @@ final class BlockLoader {
       totalBytes += handle.length();
       if (totalBytes > MAX_READ_AHEAD_BYTES
           || runningLoads.containsKey(id)
-          || cache.findBlock(id, /* countsAsUse= */ false) != null) {
+          || cache.containsBlock(id)) {
         break;
       }
       handles.add(handle);
@@ -112,46 +119,49 @@ final class BlockLoader {
     return direction < 0 ? handles.reversed() : handles;
   }
 
+  private void loadBlocks(
+      long fileId, List<BlockHandle> handles, boolean countsAsUse, RequestContext context) {
+    var ids = new ArrayList<BlockId>(handles.size());
+    handles.forEach(handle -> ids.add(new BlockId(fileId, handle.offset())));
+    long offset = handles.getFirst().offset();
+    startLoad(
+        ids,
+        () ->
+            fileAccess
+                .read(fileId, offset, (int) (handles.getLast().getEndOffset() - offset))
+                .thenApply(bytes -> cacheBlocks(fileId, handles, bytes, countsAsUse)),
+        context);
+  }
+
   private void startLoad(
       List<BlockId> ids,
-      boolean isMetadata,
-      Supplier<CompletableFuture<List<Cacheable>>> read,
+      Supplier<CompletableFuture<List<LoadedBlock>>> read,
       RequestContext context) {
-    var load = new CompletableFuture<Map<BlockId, Cacheable>>();
+    var load = new CompletableFuture<List<LoadedBlock>>();
     ids.forEach(id -> runningLoads.put(id, load));
     context.addPendingLoad(load);
     Futures.forward(
-        Futures.invoke(read)
-            .whenComplete((_, _) -> ids.forEach(runningLoads::remove))
-            .thenApply(blocks -> cacheBlocks(ids, blocks, isMetadata)),
-        load);
+        Futures.invoke(read).whenComplete((_, _) -> ids.forEach(runningLoads::remove)), load);
   }
 
-  private Map<BlockId, Cacheable> cacheBlocks(
-      List<BlockId> ids, List<Cacheable> blocks, boolean isMetadata) {
-    var blocksById = new HashMap<BlockId, Cacheable>();
-    for (int index = 0; index < ids.size(); index++) {
-      blocksById.put(ids.get(index), blocks.get(index));
-      cache.addBlock(ids.get(index), blocks.get(index), isMetadata);
+  /** Verifies the adjacent blocks in {@code bytes}, and adds them to the cache. */
+  private List<LoadedBlock> cacheBlocks(
+      long fileId, List<BlockHandle> handles, byte[] bytes, boolean countsAsUse) {
+    var blocks = new ArrayList<LoadedBlock>(handles.size());
+    for (BlockHandle handle : handles) {
+      int offset = (int) (handle.offset() - handles.getFirst().offset());
+      BlockCodec.verifyBlock(bytes, offset, fileId, handle);
+      var block = new LoadedBlock(new BlockId(fileId, handle.offset()), bytes, offset);
+      boolean isCached = cache.addCompressedBlock(fileId, handle, bytes, offset);
+      if (BlockCodec.getKind(bytes, offset) != BlockCodec.DATA_KIND || (countsAsUse && !isCached)) {
+        cache.addDecodedBlock(block.getId(), block.decodeBlock());
+      }
+      blocks.add(block);
     }
-    return blocksById;
+    return blocks;
   }
 
-  private CompletableFuture<List<Cacheable>> readBlocks(long fileId, List<BlockHandle> handles) {
-    long offset = handles.getFirst().offset();
-    return fileAccess
-        .read(fileId, offset, (int) (handles.getLast().getEndOffset() - offset))
-        .thenApply(
-            bytes ->
-                handles.stream()
-                    .map(
-                        handle ->
-                            BlockCodec.decodeBlock(
-                                bytes, (int) (handle.offset() - offset), fileId, handle))
-                    .toList());
-  }
-
-  private CompletableFuture<List<Cacheable>> readSummary(FileReference file) {
+  private CompletableFuture<List<LoadedBlock>> readSummary(FileReference file, BlockId id) {
     long endOffset = file.getStartOffset() + file.getFileSizeBytes();
     long tailOffset = Math.max(file.getStartOffset(), endOffset - TAIL_BYTES);
     return fileAccess
@@ -160,14 +170,18 @@ final class BlockLoader {
             tail -> {
               BlockHandle handle = FileSummary.decodeFooter(tail, file);
               return handle.offset() < tailOffset
-                  ? readBlocks(file.getFileId(), List.of(handle))
+                  ? fileAccess
+                      .read(file.getFileId(), handle.offset(), handle.length())
+                      .thenApply(bytes -> cacheSummary(id, handle, bytes, 0))
                   : completedFuture(
-                      List.of(
-                          BlockCodec.decodeBlock(
-                              tail,
-                              (int) (handle.offset() - tailOffset),
-                              file.getFileId(),
-                              handle)));
+                      cacheSummary(id, handle, tail, (int) (handle.offset() - tailOffset)));
             });
+  }
+
+  private List<LoadedBlock> cacheSummary(BlockId id, BlockHandle handle, byte[] bytes, int offset) {
+    BlockCodec.verifyBlock(bytes, offset, id.fileId(), handle);
+    var summary = new LoadedBlock(id, bytes, offset);
+    cache.addDecodedBlock(id, summary.decodeBlock());
+    return List.of(summary);
   }
 }

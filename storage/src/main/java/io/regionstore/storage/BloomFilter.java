@@ -11,7 +11,6 @@ record BloomFilter(byte[] bits) implements Cacheable {
   private static final int PROBE_COUNT = 6;
   private static final int LINE_BYTES = 64;
   private static final int LINE_BIT_INDEX_WIDTH = 9;
-  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   boolean mayContain(byte[] key) {
     long hash = hashKey(key, 0, key.length);
@@ -37,25 +36,20 @@ record BloomFilter(byte[] bits) implements Cacheable {
   }
 
   private int getBitIndex(long hash, int probeIndex) {
-    int lineIndex = (int) Math.unsignedMultiplyHigh(hash * GOLDEN_RATIO, bits.length / LINE_BYTES);
+    int lineIndex = (int) Math.unsignedMultiplyHigh(hash * Bytes.GOLDEN_RATIO, bits.length / LINE_BYTES);
     int bitInLine =
         (int) (hash >>> (probeIndex * LINE_BIT_INDEX_WIDTH)) & (LINE_BYTES * Byte.SIZE - 1);
     return lineIndex * LINE_BYTES * Byte.SIZE + bitInLine;
   }
 
   private static long hashKey(byte[] array, int offset, int length) {
-    long hash = mixBits(length);
+    long hash = Bytes.mixBits(length);
     for (int index = offset; index < offset + length; index += Long.BYTES) {
-      hash = mixBits(hash ^ Bytes.getPaddedLong(array, index, offset + length));
+      hash = Bytes.mixBits(hash ^ Bytes.getPaddedLong(array, index, offset + length));
     }
     return hash;
   }
 
-  private static long mixBits(long value) {
-    long mixed = (value ^ (value >>> 32)) * GOLDEN_RATIO;
-    mixed = (mixed ^ (mixed >>> 29)) * GOLDEN_RATIO;
-    return mixed ^ (mixed >>> 32);
-  }
 
   /** Collects the keys of one filter after another. */
   static final class Builder {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 /** Big-endian access to byte arrays, and unsigned comparison of their slices. */
 final class Bytes {
   static final byte[] EMPTY = new byte[0];
+  static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   private static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -49,6 +50,13 @@ final class Bytes {
     byte[] successor = new byte[length + 1];
     System.arraycopy(array, offset, successor, 0, length);
     return successor;
+  }
+
+  /** A bijective hash function. It is part of the file format, through {@link BloomFilter}. */
+  static long mixBits(long value) {
+    long mixed = (value ^ (value >>> 32)) * GOLDEN_RATIO;
+    mixed = (mixed ^ (mixed >>> 29)) * GOLDEN_RATIO;
+    return mixed ^ (mixed >>> 32);
   }
 
   static byte[] concatenate(byte[] first, byte[] second) {

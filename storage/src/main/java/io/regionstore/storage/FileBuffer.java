@@ -1,5 +1,7 @@
 package io.regionstore.storage;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -14,6 +16,8 @@ final class FileBuffer {
   /** The indexes and filters, by offset, that enter the cache when the file is finished. */
   private final Map<Long, Cacheable> metadataBlocks = new LinkedHashMap<>();
 
+  private final List<BlockHandle> pendingDataBlocks = new ArrayList<>();
+
   BlockHandle writeBlock(byte kind, byte[] content, int contentLength) {
     reserve(BlockCodec.getMaxBlockLength(contentLength));
     var handle =
@@ -23,6 +27,9 @@ final class FileBuffer {
                 kind, content, contentLength, fileSizeBytes, array, pendingLength));
     pendingLength += handle.length();
     fileSizeBytes += handle.length();
+    if (kind == BlockCodec.DATA_KIND) {
+      pendingDataBlocks.add(handle);
+    }
     return handle;
   }
 
@@ -37,7 +44,7 @@ final class FileBuffer {
   }
 
   void writeSummaryAndFooter(long startOffset, FileSummary summary) {
-    metadataBlocks.put(BlockCache.getSummaryOffset(startOffset), summary);
+    metadataBlocks.put(BlockId.getSummaryOffset(startOffset), summary);
     byte[] content = summary.encode();
     byte[] footer =
         FileSummary.encodeFooter(writeBlock(BlockCodec.SUMMARY_KIND, content, content.length));
@@ -47,10 +54,18 @@ final class FileBuffer {
     fileSizeBytes += footer.length;
   }
 
+  void cachePendingDataBlocks(BlockCache cache, long fileId) {
+    long pendingOffset = fileSizeBytes - pendingLength;
+    for (BlockHandle handle : pendingDataBlocks) {
+      cache.addCompressedBlock(fileId, handle, array, (int) (handle.offset() - pendingOffset));
+    }
+  }
+
   /** Appends the pending bytes. Nothing may be written until the result completes. */
   CompletableFuture<Void> drainTo(FileAccess.FileOutput output) {
     int length = pendingLength;
     pendingLength = 0;
+    pendingDataBlocks.clear();
     return output.append(array, 0, length);
   }
 

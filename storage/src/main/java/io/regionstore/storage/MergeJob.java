@@ -28,9 +28,14 @@ final class MergeJob {
       FileAccess fileAccess,
       BlockCache cache,
       int blockBytes,
-      long maxFileBytes) {
+      long maxFileBytes, boolean cachesDataBlocks) {
+    /** Returns the resources of a flush, whose rows are the newest and the likeliest to be read. */
+    Resources withDataBlockCaching() {
+      return new Resources(environment, fileAccess, cache, blockBytes, maxFileBytes, /* cachesDataBlocks= */ true);
+    }
+
     PhysicalFile createPhysicalFile() {
-      return new PhysicalFile(fileAccess, cache);
+      return new PhysicalFile(fileAccess, cache, cachesDataBlocks);
     }
 
     /** Runs {@code step} on a background thread, and completes on the event loop. */

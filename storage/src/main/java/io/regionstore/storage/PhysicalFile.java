@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class PhysicalFile {
   private final FileAccess fileAccess;
   private final BlockCache cache;
+  private final boolean cachesDataBlocks;
   private final FileBuffer buffer = new FileBuffer();
   private @Nullable FileOutput output;
 
-  PhysicalFile(FileAccess fileAccess, BlockCache cache) {
+  PhysicalFile(FileAccess fileAccess, BlockCache cache, boolean cachesDataBlocks) {
     this.fileAccess = fileAccess;
     this.cache = cache;
+    this.cachesDataBlocks = cachesDataBlocks;
   }
 
   FileBuffer getBuffer() {
@@ -32,14 +34,14 @@ final class PhysicalFile {
       return Futures.completedVoid();
     }
     if (output != null) {
-      return buffer.drainTo(output);
+      return drainBufferTo(output);
     }
     return fileAccess
         .createFile()
         .thenCompose(
             createdFile -> {
               output = createdFile;
-              return buffer.drainTo(createdFile);
+              return drainBufferTo(createdFile);
             });
   }
 
@@ -54,10 +56,7 @@ final class PhysicalFile {
                   .getMetadataBlocks()
                   .forEach(
                       (offset, block) ->
-                          cache.addBlock(
-                              new BlockCache.BlockId(fileId, offset),
-                              block,
-                              /* isMetadata= */ true));
+                          cache.addDecodedBlock(new BlockId(fileId, offset), block));
               return fileId;
             });
   }
@@ -66,5 +65,12 @@ final class PhysicalFile {
     if (output != null) {
       output.abandon();
     }
+  }
+
+  private CompletableFuture<Void> drainBufferTo(FileOutput target) {
+    if (cachesDataBlocks) {
+      buffer.cachePendingDataBlocks(cache, target.getFileId());
+    }
+    return buffer.drainTo(target);
   }
 }

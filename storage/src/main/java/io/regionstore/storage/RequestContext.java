@@ -3,7 +3,7 @@ package io.regionstore.storage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.runtime.Futures;
-import io.regionstore.storage.BlockCache.BlockId;
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestContext implements ReadContext {
   private long newestLsn;
   private long filterCostBytes;
-  private @Nullable Map<BlockId, Cacheable> loadedBlocks;
+  private @Nullable Map<BlockId, LoadedBlock> loadedBlocks;
 
   /** Completes when the loads that the current attempt lacks have. */
   private @Nullable CompletableFuture<Void> pendingLoads;
@@ -39,12 +39,19 @@ final class RequestContext implements ReadContext {
     newestLsn = Math.max(newestLsn, lsn);
   }
 
-  @Nullable Cacheable findLoadedBlock(BlockId id) {
+  @Nullable LoadedBlock findLoadedBlock(BlockId id) {
     return loadedBlocks == null ? null : loadedBlocks.get(id);
   }
 
-  void addPendingLoad(CompletableFuture<Map<BlockId, Cacheable>> load) {
-    CompletableFuture<Void> retained = load.thenAccept(this::retainBlocks);
+  void retainBlock(LoadedBlock block) {
+    if (loadedBlocks == null) {
+      loadedBlocks = new HashMap<>();
+    }
+    loadedBlocks.putIfAbsent(block.getId(), block);
+  }
+
+  void addPendingLoad(CompletableFuture<List<LoadedBlock>> load) {
+    CompletableFuture<Void> retained = load.thenAccept(blocks -> blocks.forEach(this::retainBlock));
     pendingLoads =
         pendingLoads == null ? retained : CompletableFuture.allOf(pendingLoads, retained);
   }
@@ -76,12 +83,5 @@ final class RequestContext implements ReadContext {
     } catch (BlockMissException miss) {
       return miss.awaitBlocks().thenCompose(_ -> runAttempt(attempt));
     }
-  }
-
-  private void retainBlocks(Map<BlockId, Cacheable> blocks) {
-    if (loadedBlocks == null) {
-      loadedBlocks = new HashMap<>();
-    }
-    loadedBlocks.putAll(blocks);
   }
 }

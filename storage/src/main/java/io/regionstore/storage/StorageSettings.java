@@ -9,8 +9,8 @@ public final class StorageSettings {
   public static final Setting<Long> BLOCK_CACHE_SIZE =
       Setting.ofSize(
           "storage.block-cache-size",
-          "256MiB",
-          "The heap memory for decompressed blocks, indexes and filters of store files.");
+          "384MiB",
+ "The heap memory for blocks of store files. Two thirds hold compressed blocks.");
 
   public static final Setting<Long> BLOCK_SIZE =
       Setting.ofSize(

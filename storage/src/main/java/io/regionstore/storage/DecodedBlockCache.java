@@ -1,0 +1,98 @@
+package io.regionstore.storage;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decoded blocks within a byte budget, evicted by the CLOCK algorithm. It is deterministic, and
+ * confined to the event loop. An entry is its own hash table node, which saves two CPU cache misses
+ * in each lookup.
+ */
+final class DecodedBlockCache {
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+  private static final int CAPACITY_BYTES_PER_BUCKET = 2 << 10;
+
+  private final long capacityBytes;
+  private final @Nullable Entry[] buckets;
+  private final ArrayDeque<Entry> evictionQueue = new ArrayDeque<>();
+  private long sizeBytes;
+
+  DecodedBlockCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    this.buckets = new Entry[Math.toIntExact(1 + capacityBytes / CAPACITY_BYTES_PER_BUCKET)];
+  }
+
+  /** Returns a block, or null. A block that {@code countsAsUse} survives the next pass. */
+  @Nullable Cacheable findBlock(long fileId, long offset, boolean countsAsUse) {
+    Entry entry = buckets[getBucketIndex(fileId, offset)];
+    while (entry != null && (entry.offset != offset || entry.fileId != fileId)) {
+      entry = entry.next;
+    }
+    if (entry == null) {
+      return null;
+    }
+    entry.isUsed |= countsAsUse;
+    return entry.block;
+  }
+
+  boolean hasFreeSpace(Cacheable block) {
+    return sizeBytes + getEntryBytes(block) <= capacityBytes;
+  }
+
+  void addBlock(BlockId id, Cacheable block) {
+    if (getEntryBytes(block) > capacityBytes
+        || findBlock(id.fileId(), id.offset(), /* countsAsUse= */ false) != null) {
+      return;
+    }
+    while (!hasFreeSpace(block)) {
+      evictOrRequeueEntry();
+    }
+    int bucketIndex = getBucketIndex(id.fileId(), id.offset());
+    var entry = new Entry(id, block, buckets[bucketIndex]);
+    buckets[bucketIndex] = entry;
+    evictionQueue.add(entry);
+    sizeBytes += getEntryBytes(block);
+  }
+
+  private void evictOrRequeueEntry() {
+    Entry entry = evictionQueue.remove();
+    if (entry.isUsed) {
+      entry.isUsed = false;
+      evictionQueue.add(entry);
+      return;
+    }
+    sizeBytes -= getEntryBytes(entry.block);
+    int bucketIndex = getBucketIndex(entry.fileId, entry.offset);
+    if (buckets[bucketIndex] == entry) {
+      buckets[bucketIndex] = entry.next;
+    }
+    for (Entry other = buckets[bucketIndex]; other != null; other = other.next) {
+      if (other.next == entry) {
+        other.next = entry.next;
+      }
+    }
+  }
+
+  private int getBucketIndex(long fileId, long offset) {
+    return (int) Math.unsignedMultiplyHigh(BlockId.computeHash(fileId, offset), buckets.length);
+  }
+
+  private static long getEntryBytes(Cacheable block) {
+    return block.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
+  }
+
+  private static final class Entry {
+    final long fileId;
+    final long offset;
+    final Cacheable block;
+    @Nullable Entry next;
+    boolean isUsed;
+
+    Entry(BlockId id, Cacheable block, @Nullable Entry next) {
+      this.fileId = id.fileId();
+      this.offset = id.offset();
+      this.block = block;
+      this.next = next;
+    }
+  }
+}
