@@ -36,7 +36,8 @@ final class BlockCache {
 
   /** Decodes a block of the compressed tier, or returns null. */
   @Nullable Cacheable decodeCompressedBlock(BlockId id, boolean countsAsUse) {
-    CompressedBlockCache.Hit hit = compressedBlocks.findBlock(id.fileId(), id.offset(), countsAsUse);
+    CompressedBlockCache.Hit hit =
+        compressedBlocks.findBlock(id.fileId(), id.offset(), countsAsUse);
     if (hit == null) {
       return null;
     }

@@ -49,27 +49,30 @@ final class BlockLoader {
     return block;
   }
 
-  /**
-   * Looks up the data block at {@code blockIndex} of a partition. A miss also loads, in the same
-   * read, the blocks from there to {@code readAheadIndex}, which may be lower or higher.
-   */
+  /** Looks up a data block without starting a load. */
   @Nullable SortedBlock findDataBlock(
+      long fileId, BlockHandle handle, boolean countsAsUse, RequestContext context) {
+    return (SortedBlock) findInMemory(fileId, handle.offset(), countsAsUse, context);
+  }
+
+  /**
+   * Loads the data block at {@code blockIndex} of a partition and, in the same read, the blocks
+   * from there to {@code readAheadIndex}, which may be lower or higher.
+   */
+  void loadDataBlocks(
       long fileId,
       SortedBlock partition,
       int blockIndex,
       int readAheadIndex,
       boolean countsAsUse,
       RequestContext context) {
-    long offset = partition.getHandle(blockIndex, 0).offset();
-    Cacheable block = findInMemory(fileId, offset, countsAsUse, context);
-    if (block == null && !joinLoad(new BlockId(fileId, offset), context)) {
+    if (!joinLoad(new BlockId(fileId, partition.getHandle(blockIndex, 0).offset()), context)) {
       loadBlocks(
           fileId,
           collectAbsentBlocks(fileId, partition, blockIndex, readAheadIndex),
           countsAsUse,
           context);
     }
-    return (SortedBlock) block;
   }
 
   private @Nullable Cacheable findInMemory(
@@ -99,7 +102,7 @@ final class BlockLoader {
     return load != null;
   }
 
-  /** Returns adjacent handles in file order. */
+  /** Returns adjacent handles in file order. Cached blocks between absent ones are read again. */
   private List<BlockHandle> collectAbsentBlocks(
       long fileId, SortedBlock partition, int firstIndex, int lastIndex) {
     int direction = Integer.signum(lastIndex - firstIndex);
@@ -109,12 +112,14 @@ final class BlockLoader {
       BlockHandle handle = partition.getHandle(index, 0);
       var id = new BlockId(fileId, handle.offset());
       totalBytes += handle.length();
-      if (totalBytes > MAX_READ_AHEAD_BYTES
-          || runningLoads.containsKey(id)
-          || cache.containsBlock(id)) {
+      if (totalBytes > MAX_READ_AHEAD_BYTES || runningLoads.containsKey(id)) {
         break;
       }
       handles.add(handle);
+    }
+    while (handles.size() > 1
+        && cache.containsBlock(new BlockId(fileId, handles.getLast().offset()))) {
+      handles.removeLast();
     }
     return direction < 0 ? handles.reversed() : handles;
   }

@@ -36,7 +36,8 @@ record BloomFilter(byte[] bits) implements Cacheable {
   }
 
   private int getBitIndex(long hash, int probeIndex) {
-    int lineIndex = (int) Math.unsignedMultiplyHigh(hash * Bytes.GOLDEN_RATIO, bits.length / LINE_BYTES);
+    int lineIndex =
+        (int) Math.unsignedMultiplyHigh(hash * Bytes.GOLDEN_RATIO, bits.length / LINE_BYTES);
     int bitInLine =
         (int) (hash >>> (probeIndex * LINE_BIT_INDEX_WIDTH)) & (LINE_BYTES * Byte.SIZE - 1);
     return lineIndex * LINE_BYTES * Byte.SIZE + bitInLine;
@@ -49,7 +50,6 @@ record BloomFilter(byte[] bits) implements Cacheable {
     }
     return hash;
   }
-
 
   /** Collects the keys of one filter after another. */
   static final class Builder {

@@ -26,7 +26,7 @@ final class CompressedBlockCache {
   private static final int RECORD_HEADER_BYTES = 20;
 
   private static final int SLOTS_PER_BUCKET = 8;
-  private static final int CAPACITY_BYTES_PER_BUCKET = 8 << 10;
+  private static final int CAPACITY_BYTES_PER_BUCKET = 4 << 10;
   private static final int FIELD_BITS = 24;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
   private static final long TAG_MASK = -1L << (2 * FIELD_BITS);

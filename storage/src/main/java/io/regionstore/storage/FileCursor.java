@@ -24,6 +24,7 @@ final class FileCursor extends SourceCursor {
   private @Nullable SortedBlock block;
   private int entryIndex;
 
+  private boolean hasSeriesFilter;
   private int rowsPerBlock;
   private int returnedRowCount;
 
@@ -70,12 +71,19 @@ final class FileCursor extends SourceCursor {
     sink.addOlderValue(value, block.findCellIndex(entryIndex));
   }
 
+  /** A partition's filters have equal bits per key, so their sizes give the rows per series. */
   @Override
-  byte @Nullable [] getOpeningKey() {
-    if (!query.isDeferred()) {
-      return null;
+  int estimateRemainingCount() {
+    if (query.target() != FileQuery.Target.SERIES) {
+      return Integer.MAX_VALUE;
     }
-    return query.isReverse() ? query.bounds().end() : query.bounds().start();
+    if (!hasSeriesFilter || sectionIndex == null || !sectionIndex.hasEntry(partitionIndex)) {
+      return 1;
+    }
+    int rowsPerSeries =
+        sectionIndex.getHandle(partitionIndex, FileSummary.KEY_FILTER_HANDLE).length()
+            / sectionIndex.getHandle(partitionIndex, FileSummary.SERIES_FILTER_HANDLE).length();
+    return Math.max(0, rowsPerSeries - returnedRowCount);
   }
 
   byte[] copyValue() {
@@ -98,13 +106,12 @@ final class FileCursor extends SourceCursor {
     if (summary == null) {
       return Step.BLOCKED;
     }
+    hasSeriesFilter = summary.seriesPrefixLength() == query.filterKey().length;
     Step step =
         switch (query.target()) {
           case ROW -> testFilter(summary, FileSummary.KEY_FILTER_HANDLE);
           case SERIES ->
-              summary.seriesPrefixLength() == query.filterKey().length
-                  ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE)
-                  : Step.ENTRY;
+              hasSeriesFilter ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE) : Step.ENTRY;
           case ROW_RANGE, RECEIPT -> Step.ENTRY;
         };
     if (step == Step.ENTRY) {
@@ -155,37 +162,45 @@ final class FileCursor extends SourceCursor {
     }
     int laterBlockCount =
         Math.ceilDiv(Math.max(0, query.expectedRowCount() - returnedRowCount - 1), rowsPerBlock);
-    int readAheadCount = 0;
-    boolean isLongScan = false;
-    if (laterBlockCount > 0) {
-      int lastIndex = findBoundaryChild(parent, !query.isReverse());
-      int availableCount = Math.abs(lastIndex - blockIndex);
-      boolean endsInPartition =
-          parent.hasEntry(lastIndex + direction)
-              || partitionIndex
-                  == findBoundaryChild(requireNonNull(sectionIndex), !query.isReverse());
-      readAheadCount =
-          Math.min(Math.min(laterBlockCount, availableCount), MAX_READ_AHEAD_BLOCK_COUNT);
-      isLongScan =
-          laterBlockCount > MAX_READ_AHEAD_BLOCK_COUNT
-              && (availableCount > MAX_READ_AHEAD_BLOCK_COUNT || !endsInPartition);
-    }
+    boolean countsAsUse =
+        laterBlockCount <= MAX_READ_AHEAD_BLOCK_COUNT || endsWithinReadAhead(parent);
     block =
         loader.findDataBlock(
-            file.getFileId(),
-            parent,
-            blockIndex,
-            blockIndex + direction * readAheadCount,
-            !isLongScan,
-            context);
+            file.getFileId(), parent.getHandle(blockIndex, 0), countsAsUse, context);
     if (block == null) {
+      int readAheadCount =
+          Math.min(Math.min(laterBlockCount, countLaterBlocks(parent)), MAX_READ_AHEAD_BLOCK_COUNT);
+      loader.loadDataBlocks(
+          file.getFileId(),
+          parent,
+          blockIndex,
+          blockIndex + direction * readAheadCount,
+          countsAsUse,
+          context);
       return Step.BLOCKED;
     }
-    entryIndex =
-        query.isReverse()
-            ? block.findEndIndex(query.bounds())
-            : block.findCeilingIndex(query.bounds().start()) - 1;
+    if (returnedRowCount > 0) {
+      entryIndex = query.isReverse() ? block.getEntryCount() : -1;
+    } else {
+      entryIndex =
+          query.isReverse()
+              ? block.findEndIndex(query.bounds())
+              : block.findCeilingIndex(query.bounds().start()) - 1;
+    }
     return Step.ENTRY;
+  }
+
+  /** Returns how many blocks of the partition follow the current one within the bounds. */
+  private int countLaterBlocks(SortedBlock parent) {
+    return Math.abs(findBoundaryChild(parent, !query.isReverse()) - blockIndex);
+  }
+
+  private boolean endsWithinReadAhead(SortedBlock parent) {
+    int blockCount = countLaterBlocks(parent);
+    return blockCount <= MAX_READ_AHEAD_BLOCK_COUNT
+        && (parent.hasEntry(blockIndex + direction * (blockCount + 1))
+            || partitionIndex
+                == findBoundaryChild(requireNonNull(sectionIndex), !query.isReverse()));
   }
 
   /** Returns the child of an index that holds the upper or the lower end of the bounds. */

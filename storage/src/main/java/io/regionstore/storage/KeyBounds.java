@@ -25,6 +25,11 @@ record KeyBounds(byte[] start, byte[] end) {
     return end.length > 0;
   }
 
+  /** Returns the bound at which a scan starts. */
+  byte[] getFirstBound(boolean isReverse) {
+    return isReverse ? end : start;
+  }
+
   boolean isEmpty() {
     return hasEnd() && Arrays.compareUnsigned(start, end) >= 0;
   }

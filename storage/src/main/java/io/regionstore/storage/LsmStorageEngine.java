@@ -45,7 +45,8 @@ public final class LsmStorageEngine implements StorageEngine {
             fileAccess,
             cache,
             (int) blockBytes,
-            settings.get(StorageSettings.MAX_FILE_SIZE), /* cachesDataBlocks= */ false);
+            settings.get(StorageSettings.MAX_FILE_SIZE),
+            /* cachesDataBlocks= */ false);
     loader = new BlockLoader(fileAccess, cache);
     rowReader = new RowReader(settings.get(StorageSettings.SCAN_PAGE_SIZE));
     receiptRetention = settings.get(StorageSettings.RECEIPT_RETENTION);
@@ -83,7 +84,11 @@ public final class LsmStorageEngine implements StorageEngine {
                         .mapToLong(memtable -> estimateRowBytes(memtable, input.range())))
             .sum();
     return new FlushJob(
-            jobResources.withDataBlockCaching(), inputs, schema, nowMicros, getMinOperationTimeNanos(nowMicros))
+            jobResources.withDataBlockCaching(),
+            inputs,
+            schema,
+            nowMicros,
+            getMinOperationTimeNanos(nowMicros))
         .runJob()
         .thenApply(
             outputs -> {

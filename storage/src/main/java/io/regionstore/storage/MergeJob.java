@@ -28,10 +28,12 @@ final class MergeJob {
       FileAccess fileAccess,
       BlockCache cache,
       int blockBytes,
-      long maxFileBytes, boolean cachesDataBlocks) {
+      long maxFileBytes,
+      boolean cachesDataBlocks) {
     /** Returns the resources of a flush, whose rows are the newest and the likeliest to be read. */
     Resources withDataBlockCaching() {
-      return new Resources(environment, fileAccess, cache, blockBytes, maxFileBytes, /* cachesDataBlocks= */ true);
+      return new Resources(
+          environment, fileAccess, cache, blockBytes, maxFileBytes, /* cachesDataBlocks= */ true);
     }
 
     PhysicalFile createPhysicalFile() {

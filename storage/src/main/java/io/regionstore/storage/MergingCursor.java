@@ -4,34 +4,42 @@ import io.regionstore.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Merges cursors into one that has each key once, with the values of all sources. */
 final class MergingCursor extends SourceCursor {
+  private static final int MAX_PREFETCHED_INPUT_COUNT = 16;
+
+  /** Inputs that are created only when the merge approaches them. */
+  interface DeferredInputs {
+    /** Returns the next input in the scan order of the opening keys, or null after the last. */
+    @Nullable Input pollInput();
+  }
+
   private final List<SourceCursor> sources;
+  private final DeferredInputs deferredInputs;
   private final boolean isReverse;
 
-  /** The inputs that have a key. The one that is next in scan order is last. */
-  private final List<Input> sortedInputs;
+  /** The inputs that have a key, at most one of them unopened. The next in scan order is last. */
+  private final List<Input> sortedInputs = new ArrayList<>();
 
   /** The inputs that hold the current key, newest first, or that have yet to advance. */
-  private final List<Input> currentInputs;
+  private final List<Input> currentInputs = new ArrayList<>();
 
   /** Merges {@code sources}, which are given newest first. */
   MergingCursor(List<SourceCursor> sources, boolean isReverse) {
+    this(sources, () -> null, isReverse);
+  }
+
+  /** Also merges {@code deferredInputs}, whose ages are at least the number of {@code sources}. */
+  MergingCursor(List<SourceCursor> sources, DeferredInputs deferredInputs, boolean isReverse) {
     this.sources = sources;
+    this.deferredInputs = deferredInputs;
     this.isReverse = isReverse;
-    this.sortedInputs = new ArrayList<>(sources.size());
-    this.currentInputs = new ArrayList<>(sources.size());
     for (int age = 0; age < sources.size(); age++) {
-      var input = new Input(sources.get(age), age);
-      byte[] openingKey = input.cursor.getOpeningKey();
-      if (openingKey == null) {
-        currentInputs.add(input);
-      } else {
-        input.cursor.key.set(openingKey, 0, openingKey.length);
-        insertSorted(input);
-      }
+      currentInputs.add(new Input(sources.get(age), age, null));
     }
+    addDeferredInput();
   }
 
   @Override
@@ -40,13 +48,12 @@ final class MergingCursor extends SourceCursor {
       if (sortedInputs.isEmpty()) {
         return Step.END;
       }
-      Input first = sortedInputs.removeLast();
-      currentInputs.add(first);
+      Input first = takeNextInput();
       Slice firstKey = first.cursor.key;
       while (!sortedInputs.isEmpty()
           && sortedInputs.getLast().isOpen == first.isOpen
           && sortedInputs.getLast().cursor.key.compareTo(firstKey) == 0) {
-        currentInputs.add(sortedInputs.removeLast());
+        takeNextInput();
       }
       if (first.isOpen) {
         key.set(firstKey.getArray(), firstKey.getOffset(), firstKey.getLength());
@@ -66,6 +73,49 @@ final class MergingCursor extends SourceCursor {
   @Override
   CompletableFuture<Void> refillInput() {
     return Futures.awaitAll(sources.stream().map(SourceCursor::refillInput).toList());
+  }
+
+  /**
+   * Starts the loads of the unopened inputs that the next {@code entryCount} entries probably come
+   * from. Call it after {@link Step#BLOCKED}, and do not advance again.
+   */
+  void prefetchInputs(int entryCount) {
+    long missingCount = entryCount;
+    for (Input input : currentInputs) {
+      missingCount -= input.cursor.estimateRemainingCount();
+    }
+    int maxInputCount = currentInputs.size() + MAX_PREFETCHED_INPUT_COUNT;
+    while (missingCount > 0 && !sortedInputs.isEmpty() && currentInputs.size() < maxInputCount) {
+      Input input = takeNextInput();
+      Step step = input.isOpen ? Step.ENTRY : input.cursor.advance();
+      if (step != Step.END) {
+        missingCount -= input.cursor.estimateRemainingCount() + (step == Step.ENTRY ? 1L : 0L);
+      }
+    }
+  }
+
+  /** Moves the input that is next in scan order to the current ones. */
+  private Input takeNextInput() {
+    Input input = sortedInputs.removeLast();
+    currentInputs.add(input);
+    if (!input.isOpen) {
+      addDeferredInput();
+    }
+    return input;
+  }
+
+  /** Adds the deferred inputs up to and including the first that has an opening key. */
+  private void addDeferredInput() {
+    for (Input input = deferredInputs.pollInput();
+        input != null;
+        input = deferredInputs.pollInput()) {
+      if (input.openingKey != null) {
+        input.cursor.key.set(input.openingKey, 0, input.openingKey.length);
+        insertSorted(input);
+        return;
+      }
+      currentInputs.add(input);
+    }
   }
 
   /** Tries every input, so that all loads start together. Returns false if one is blocked. */
@@ -101,14 +151,21 @@ final class MergingCursor extends SourceCursor {
     return left.isOpen == right.isOpen ? left.age < right.age : right.isOpen;
   }
 
-  private static final class Input {
-    final SourceCursor cursor;
-    final int age;
-    boolean isOpen;
+  /** A source and its state in the merge. */
+  static final class Input {
+    private final SourceCursor cursor;
+    private final int age;
+    private final byte @Nullable [] openingKey;
+    private boolean isOpen;
 
-    Input(SourceCursor cursor, int age) {
+    /**
+     * {@code openingKey} is a key that no entry precedes in scan direction, or null for the start
+     * of the scan. The cursor stays unopened until the merge reaches it.
+     */
+    Input(SourceCursor cursor, int age, byte @Nullable [] openingKey) {
       this.cursor = cursor;
       this.age = age;
+      this.openingKey = openingKey;
     }
   }
 }

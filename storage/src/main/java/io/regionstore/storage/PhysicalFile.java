@@ -55,8 +55,7 @@ final class PhysicalFile {
               buffer
                   .getMetadataBlocks()
                   .forEach(
-                      (offset, block) ->
-                          cache.addDecodedBlock(new BlockId(fileId, offset), block));
+                      (offset, block) -> cache.addDecodedBlock(new BlockId(fileId, offset), block));
               return fileId;
             });
   }

@@ -3,8 +3,8 @@ package io.regionstore.storage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.runtime.Futures;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

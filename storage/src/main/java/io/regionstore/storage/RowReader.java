@@ -22,6 +22,7 @@ final class RowReader {
    */
   private static final int MAX_REPEATED_COST_BYTES = 48 << 10;
 
+  private static final int MAX_PREFETCHED_ROW_COUNT = 1_000;
   private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
   private final long pageBytes;
@@ -113,6 +114,7 @@ final class RowReader {
         return true;
       }
       if (step == Step.BLOCKED) {
+        rows.prefetchInputs(Math.min(maxRowCount - rowCount, MAX_PREFETCHED_ROW_COUNT));
         if (costBytes == 0
             || (maxRowCount != Integer.MAX_VALUE && costBytes < MAX_REPEATED_COST_BYTES)) {
           context.throwIfBlocked();

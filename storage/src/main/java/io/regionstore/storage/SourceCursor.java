@@ -2,7 +2,6 @@ package io.regionstore.storage;
 
 import io.regionstore.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Iterates over the rows or receipts of one memtable or file, and never waits for I/O. */
 abstract class SourceCursor {
@@ -26,12 +25,9 @@ abstract class SourceCursor {
   /** Passes the values of the current entry to {@code sink}, newest first. */
   abstract void emitValues(ValueSink sink);
 
-  /**
-   * Returns a key that no entry precedes in scan direction, if it is past the start of the scan. A
-   * merge leaves the cursor unopened until it reaches that key.
-   */
-  byte @Nullable [] getOpeningKey() {
-    return null;
+  /** Returns how many more entries are likely to follow, for deciding what to load ahead. */
+  int estimateRemainingCount() {
+    return 0;
   }
 
   /** Called on the event loop between background steps. Completes when the cursor can advance. */

@@ -6,6 +6,7 @@ import io.regionstore.protocol.SeriesBounds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memtables and files of a region, each newest first, and the cursors over them.
@@ -13,44 +14,60 @@ import java.util.List;
  * @param bounds the region's range, which limits what is seen of every source
  */
 record SourceSet(
-    BlockLoader loader, KeyBounds bounds, List<ArenaMemtable> memtables, List<BoundedFile> files) {
-  /** A reference with its keys as arrays. The bounds lie within the region's. */
+    BlockLoader loader,
+    KeyBounds bounds,
+    List<ArenaMemtable> memtables,
+    List<BoundedFile> files,
+    FileOrder fileOrder) {
+  /**
+   * A reference with its keys as arrays. The bounds lie within the region's.
+   *
+   * @param age higher for an older source of the set
+   * @param seriesPrefixLength 0 if the suffixes are unknown
+   */
   record BoundedFile(
-      FileReference reference, KeyBounds bounds, byte[] minSuffix, byte[] endSuffix) {
-    static BoundedFile of(FileReference reference, KeyBounds regionBounds) {
+      FileReference reference,
+      int age,
+      KeyBounds bounds,
+      int seriesPrefixLength,
+      byte[] minSuffix,
+      byte[] endSuffix) {
+    static BoundedFile of(FileReference reference, int age, KeyBounds regionBounds) {
       SeriesBounds series = reference.getSeriesBounds();
       return new BoundedFile(
           reference,
+          age,
           KeyBounds.of(reference).intersect(regionBounds),
+          series.getPrefixLength(),
           series.getMinSuffix().toByteArray(),
           Slice.wrap(series.getMaxSuffix().toByteArray()).createSuccessor());
     }
+  }
 
-    /** Returns bounds on the keys with {@code seriesPrefix}, or on all keys if that is empty. */
-    KeyBounds getBounds(byte[] seriesPrefix) {
-      if (seriesPrefix.length == 0
-          || reference.getSeriesBounds().getPrefixLength() != seriesPrefix.length) {
-        return bounds;
-      }
-      return bounds.intersect(
-          new KeyBounds(
-              Bytes.concatenate(seriesPrefix, minSuffix),
-              Bytes.concatenate(seriesPrefix, endSuffix)));
-    }
+  SourceSet(
+      BlockLoader loader,
+      KeyBounds bounds,
+      List<ArenaMemtable> memtables,
+      List<BoundedFile> files) {
+    this(loader, bounds, memtables, files, new FileOrder(files));
   }
 
   /** Returns the set of the given sources, each list oldest first. */
   static SourceSet of(
       BlockLoader loader, KeyRange range, List<Memtable> memtables, List<FileReference> files) {
     KeyBounds bounds = KeyBounds.of(range);
+    var boundedFiles = new ArrayList<BoundedFile>(files.size());
+    for (FileReference reference : files.reversed()) {
+      var file = BoundedFile.of(reference, memtables.size() + boundedFiles.size(), bounds);
+      if (!file.bounds().isEmpty()) {
+        boundedFiles.add(file);
+      }
+    }
     return new SourceSet(
         loader,
         bounds,
         memtables.reversed().stream().map(ArenaMemtable.class::cast).toList(),
-        files.reversed().stream()
-            .map(file -> BoundedFile.of(file, bounds))
-            .filter(file -> !file.bounds().isEmpty())
-            .toList());
+        boundedFiles);
   }
 
   /**
@@ -63,27 +80,15 @@ record SourceSet(
       int seriesPrefixLength,
       int expectedRowCount,
       RequestContext context) {
-    var cursors = new ArrayList<SourceCursor>(memtables.size() + files.size());
+    var cursors = new ArrayList<SourceCursor>(memtables.size());
     for (ArenaMemtable memtable : memtables) {
       cursors.add(memtable.openRows(scanBounds, isReverse, context));
     }
     byte[] seriesPrefix = findSeriesPrefix(scanBounds, seriesPrefixLength);
     FileQuery.Target target =
         seriesPrefix.length > 0 ? FileQuery.Target.SERIES : FileQuery.Target.ROW_RANGE;
-    for (BoundedFile file : files) {
-      KeyBounds fileBounds = scanBounds.intersect(file.getBounds(seriesPrefix));
-      if (!fileBounds.isEmpty()) {
-        boolean isDeferred =
-            isReverse
-                ? !Arrays.equals(fileBounds.end(), scanBounds.end())
-                : !Arrays.equals(fileBounds.start(), scanBounds.start());
-        var query =
-            new FileQuery(
-                target, fileBounds, isReverse, seriesPrefix, expectedRowCount, isDeferred);
-        cursors.add(new FileCursor(loader, file.reference(), query, context));
-      }
-    }
-    return new MergingCursor(cursors, isReverse);
+    var query = new FileQuery(target, scanBounds, isReverse, seriesPrefix, expectedRowCount);
+    return new MergingCursor(cursors, new FileInputs(this, query, context), isReverse);
   }
 
   /** Returns the prefix of {@code length} bytes that all keys in the bounds have, or no bytes. */
@@ -104,5 +109,42 @@ record SourceSet(
     return scanBounds.hasEnd() && Arrays.compareUnsigned(scanBounds.end(), seriesEnd) <= 0
         ? prefix
         : Bytes.EMPTY;
+  }
+
+  /** Creates the cursors of a scan's files, one at a time. */
+  private static final class FileInputs implements MergingCursor.DeferredInputs {
+    private final SourceSet sources;
+    private final FileQuery query;
+    private final RequestContext context;
+    private final BoundedFile[] files;
+    private int nextIndex;
+
+    FileInputs(SourceSet sources, FileQuery query, RequestContext context) {
+      this.sources = sources;
+      this.query = query;
+      this.context = context;
+      this.files = sources.fileOrder.getFiles(query.filterKey(), query.isReverse());
+    }
+
+    @Override
+    public MergingCursor.@Nullable Input pollInput() {
+      while (nextIndex < files.length) {
+        BoundedFile file = files[nextIndex++];
+        KeyBounds orderingBounds =
+            query.bounds().intersect(sources.fileOrder.getBounds(file, query.filterKey()));
+        KeyBounds fileBounds = orderingBounds.intersect(file.bounds());
+        if (!fileBounds.isEmpty()) {
+          byte[] openingKey = orderingBounds.getFirstBound(query.isReverse());
+          return new MergingCursor.Input(
+              new FileCursor(
+                  sources.loader, file.reference(), query.withBounds(fileBounds), context),
+              file.age(),
+              Arrays.equals(openingKey, query.bounds().getFirstBound(query.isReverse()))
+                  ? null
+                  : openingKey);
+        }
+      }
+      return null;
+    }
   }
 }

@@ -10,7 +10,7 @@ public final class StorageSettings {
       Setting.ofSize(
           "storage.block-cache-size",
           "384MiB",
- "The heap memory for blocks of store files. Two thirds hold compressed blocks.");
+          "The heap memory for blocks of store files. Two thirds hold compressed blocks.");
 
   public static final Setting<Long> BLOCK_SIZE =
       Setting.ofSize(

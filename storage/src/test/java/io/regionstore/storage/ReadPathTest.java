@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** How much I/O and work reads cause. */
 final class ReadPathTest {
-  private static final int SERIES_COUNT = 20;
+  private static final int SERIES_COUNT = 100;
   private static final Cell CELL = new Cell(1, "q", 1, "v".repeat(400));
 
   private final EngineFixture fixture =
@@ -45,8 +45,27 @@ final class ReadPathTest {
   }
 
   @Test
+  void readsFlushedRowsWithoutIo() {
+    writeFiles(5, 10);
+
+    assertThat(scanLatestKeys(7, 50)).hasSize(50);
+    assertThat(fixture.fileAccess.readCount).isZero();
+  }
+
+  @Test
+  void loadsTheFilesThatASeriesScanWillReachInParallel() {
+    writeFiles(8, 10);
+    dropCachedDataBlocks();
+
+    assertThat(scanLatestKeys(7, 35)).hasSize(35);
+    assertThat(fixture.fileAccess.maxConcurrentReadCount).isEqualTo(4);
+    assertThat(fixture.fileAccess.readCount).isEqualTo(4);
+  }
+
+  @Test
   void readsOnlyTheDataBlocksOfTheFilesThatAScanReaches() {
     writeFiles(5, 10);
+    dropCachedDataBlocks();
 
     assertThat(scanLatestKeys(7, 12))
         .hasSize(12)
@@ -70,6 +89,7 @@ final class ReadPathTest {
       region.writeRow("key", CELL);
       region.flushMemtables();
     }
+    dropCachedDataBlocks();
 
     List<CompletableFuture<Void>> loads =
         Stream.generate(
@@ -90,7 +110,8 @@ final class ReadPathTest {
 
   @Test
   void readsAheadInBothDirectionsAndKeepsUsedBlocksCached() {
-    writeFiles(1, 1000);
+    writeFiles(1, 200);
+    dropCachedDataBlocks();
     region.readRow(formatKey(7, 7));
     region.readRow(formatKey(7, 7));
 
@@ -185,6 +206,15 @@ final class ReadPathTest {
         region.flushMemtables();
       }
     }
+  }
+
+  /** Rewrites each file, because a compaction caches only the indexes and filters of its output. */
+  private void dropCachedDataBlocks() {
+    for (int index = 0; index < region.files.size(); index++) {
+      region.compactFiles(index, index + 1);
+    }
+    fixture.fileAccess.readCount = 0;
+    fixture.fileAccess.maxConcurrentReadCount = 0;
   }
 
   private static String formatKey(int series, int time) {
