@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * bucket. A slot always points to a record, but a record may lose its slot to a collision.
  */
 final class CompressedBlockCache {
-  /** With its array header, a slab fills one region of the collector, which never moves it. */
+  /** With its array header, a slab fills whole regions of a collector, which never moves it. */
   private static final int MAX_SLAB_BYTES = (2 << 20) - 64;
 
   private static final int MIN_SLAB_COUNT = 8;
