@@ -21,7 +21,7 @@ and its response waits until the log is durable through that LSN.
 - An entry that never becomes durable: the log fails only by being fenced, and then every held response
   fails and the memtables are discarded with the incarnation.
 - A flush waits until its last LSN is durable before it writes, so files hold only durable entries.
-- Step 4 of the split has nothing to drain. The daughters inherit the frozen memtable and the redo
+- Step 4 of the split has nothing to drain. The daughters inherit the memtables and the redo
   points, and the held responses leave when the log is durable, whichever region exists by then.
 
 ## Cost

@@ -1,12 +1,15 @@
 package io.regionstore.region;
 
 import io.regionstore.runtime.Futures;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Decides when a host flushes, and truncates its log behind the flushes. */
 final class FlushScheduler {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
   /** Each move leaves frozen memtables in the other regions, and every read consults them. */
   private static final int MAX_FROZEN_MEMTABLES = 6;
 
@@ -28,8 +31,17 @@ final class FlushScheduler {
     maxConcurrentFlushes = host.settings().get(RegionSettings.MAX_CONCURRENT_FLUSHES);
   }
 
+  void start() {
+    host.repeatWhileRunning(
+        CHECK_INTERVAL,
+        () -> {
+          truncateLog();
+          startFlushes();
+        });
+  }
+
   /** Every region pins the log by itself, also while it is offline or lost. */
-  void truncateLog() {
+  private void truncateLog() {
     long lastUnneededLsn = host.log().getLastLsn();
     for (Region region : host.regions().listAll()) {
       lastUnneededLsn = Math.min(lastUnneededLsn, region.getOldestUnflushedLsn() - 1);
@@ -37,7 +49,7 @@ final class FlushScheduler {
     host.log().truncateThrough(lastUnneededLsn);
   }
 
-  void startFlushes() {
+  private void startFlushes() {
     long truncationLsn = host.log().findTruncationLsn(logMaxSizeBytes);
     List<List<Region>> tables =
         host.regions().listTableIds().stream()

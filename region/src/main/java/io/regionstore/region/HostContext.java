@@ -8,6 +8,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.StorageEngine;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -38,6 +39,20 @@ record HostContext(
       throw new StoreException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " does not exist");
     }
     return schema;
+  }
+
+  /** Runs {@code task} every {@code interval} for as long as the host runs. */
+  void repeatWhileRunning(Duration interval, Runnable task) {
+    environment
+        .getEventLoop()
+        .schedule(
+            interval,
+            () -> {
+              if (isRunning()) {
+                repeatWhileRunning(interval, task);
+                task.run();
+              }
+            });
   }
 
   /** Repeats an idempotent {@code attempt} while its failure is transient and the host runs. */

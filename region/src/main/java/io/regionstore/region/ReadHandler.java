@@ -81,7 +81,7 @@ final class ReadHandler {
                       .getStore()
                       .readRow(
                           key, request.getSelection(), routes.getSchema(), nowMicros, context));
-          region.recordRead();
+          region.getLoad().recordOperation(key, 0, key.length);
         } catch (BlockMissException miss) {
           loads.add(miss.awaitBlocks());
         } catch (StoreException exception) {
@@ -112,7 +112,7 @@ final class ReadHandler {
         region
             .getStore()
             .scanPage(request, routes.getSchema(), host.cluster().getClusterTimeMicros(), context);
-    region.recordRead();
+    region.getLoad().recordOperation(firstBound, 0, firstBound.length);
     return page;
   }
 

@@ -49,6 +49,7 @@ final class Region {
 
   private final StorageEngine engine;
   private final KeyRange range;
+  private final RegionLoad load = new RegionLoad();
   private final List<FrozenMemtable> frozenMemtables = new ArrayList<>();
   private RegionRecord record;
   private State state = State.OFFLINE;
@@ -60,7 +61,6 @@ final class Region {
   /** Created on demand after each change of the record or the memtables. */
   private @Nullable RegionStore store;
 
-  private long operationCount;
   private Job lastFlush = Job.createEnded();
   private Job lastCompaction = Job.createEnded();
   private Job lastTransition = Job.createEnded();
@@ -173,11 +173,10 @@ final class Region {
   void recordWrite(long lsn, int rowBytes) {
     activeRowBytes += rowBytes;
     activeFirstLsn = Math.min(activeFirstLsn, lsn);
-    operationCount++;
   }
 
-  void recordRead() {
-    operationCount++;
+  RegionLoad getLoad() {
+    return load;
   }
 
   Memtable getActiveMemtable() {
@@ -283,7 +282,7 @@ final class Region {
         .setRegionId(getId())
         .setState(reportedState)
         .setSizeBytes(estimateSizeBytes())
-        .setOperationCount(operationCount)
+        .setOperationCount(load.getOperationCount())
         .build();
   }
 

@@ -82,8 +82,10 @@ public final class RegionHost {
     opener = new RegionOpener(host, commitQueue, new LogReplayer(host, logService));
     releaser = new RegionReleaser(host, flusher, commitQueue);
 
-    new MaintenanceScheduler(host, new FlushScheduler(host, flusher), compactor, splitter)
-        .runChecks();
+    new FlushScheduler(host, flusher).start();
+    new CompactionScheduler(host, compactor).start();
+    new SizeSplitScheduler(host, splitter).start();
+    new LoadSplitScheduler(host, splitter).start();
   }
 
   /** Applies the accepted rows in order. Those that need no file read form one log entry. */

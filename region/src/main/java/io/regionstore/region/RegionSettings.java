@@ -39,6 +39,17 @@ public final class RegionSettings {
           "Whether files and references are rewritten in the background. If false, only `table"
               + " compact` rewrites them.");
 
+  public static final Setting<Integer> SPLIT_LOAD =
+      Setting.ofCount(
+          "region.split-load",
+          "10000",
+          "The operations a second above which a region splits if it causes most of its server's load, so that half of it can move.");
+  public static final Setting<Integer> LOAD_SPLIT_MAX_REGION_COUNT =
+      Setting.ofCount(
+          "region.load-split-max-region-count",
+          "100",
+          "A server that has this many regions of a table splits them only by size.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           MEMTABLE_MEMORY,
@@ -47,7 +58,9 @@ public final class RegionSettings {
           MAX_FILE_COUNT,
           MAX_CONCURRENT_FLUSHES,
           MAX_CONCURRENT_COMPACTIONS,
-          AUTOMATIC_COMPACTION);
+          AUTOMATIC_COMPACTION,
+          SPLIT_LOAD,
+          LOAD_SPLIT_MAX_REGION_COUNT);
 
   private RegionSettings() {}
 }

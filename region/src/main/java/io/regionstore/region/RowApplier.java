@@ -46,6 +46,9 @@ final class RowApplier {
     } finally {
       if (isApplied) {
         region.recordWrite(lsn, entry.getKeyLength() + entry.getMutationsLength());
+        region
+            .getLoad()
+            .recordOperation(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
       } else {
         logEntry.truncate(entryOffset);
       }

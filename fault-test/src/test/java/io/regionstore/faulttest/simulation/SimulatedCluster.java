@@ -16,6 +16,7 @@ import io.regionstore.simulation.Simulation;
 import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,8 +33,15 @@ final class SimulatedCluster {
 
   /** Starts all servers. */
   SimulatedCluster(Simulation simulation) {
+    this(simulation, Map.of());
+  }
+
+  /** Starts all servers, with {@code fixedSettings} in place of the seed's choices. */
+  SimulatedCluster(Simulation simulation, Map<String, String> fixedSettings) {
     this.simulation = simulation;
-    this.settings = chooseSettings();
+    var values = new HashMap<>(chooseSettings().values());
+    values.putAll(fixedSettings);
+    this.settings = new Settings(values);
     simulation.getNetwork().setLatency(Duration.ofNanos(choose(30_000, 100_000, 1_000_000)));
     simulation.getCoordination().setLatency(Duration.ofNanos(choose(200_000, 2_000_000)));
     addNodes(Role.FILE_SERVER, choose(3, 3, 4, 5));

@@ -1,0 +1,114 @@
+package io.regionstore.faulttest.simulation;
+
+import io.regionstore.client.AsyncAdmin;
+import io.regionstore.client.AsyncTable;
+import io.regionstore.client.RegionInfo;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.Row;
+import io.regionstore.client.Scan;
+import io.regionstore.client.TableDefinition;
+import io.regionstore.simulation.Simulation;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A simulated cluster with one table, for tests that script an exact sequence of events. */
+final class ScriptedCluster {
+  static final String TABLE = "table";
+  static final String FAMILY = "f";
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  final Simulation simulation;
+  final SimulatedCluster cluster;
+  final AsyncAdmin admin;
+  final AsyncTable table;
+  private int clientCount;
+
+  ScriptedCluster(long seed, TableDefinition definition, Map<String, String> settings) {
+    simulation = new Simulation(seed);
+    var overrides = new HashMap<>(settings);
+    overrides.put("master.balancer-enabled", "false");
+    cluster = new SimulatedCluster(simulation, overrides);
+    simulation.runFor(Duration.ofSeconds(3));
+    RegionStoreClient client = createClient();
+    admin = client.getAsyncAdmin();
+    table = client.getAsyncTable(TABLE);
+    await(admin.createTable(definition));
+  }
+
+  static TableDefinition defineTable() {
+    return TableDefinition.create(TABLE).withFamily(FAMILY);
+  }
+
+  RegionStoreClient createClient() {
+    return cluster.createClient(cluster.startClientProcess("client-" + ++clientCount));
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    return simulation.await(future, TIMEOUT);
+  }
+
+  void put(String key, String value) {
+    await(table.put(key, FAMILY, "q", value));
+  }
+
+  Optional<String> get(String key) {
+    return await(table.get(key)).map(ScriptedCluster::getValue);
+  }
+
+  List<String> scanKeys(Scan scan) {
+    return await(table.scanToList(scan)).stream().map(Row::getKeyAsString).toList();
+  }
+
+  void splitAt(String key) {
+    await(admin.splitRegion(TABLE, key.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  List<RegionInfo> listRegions() {
+    return await(admin.listRegions(TABLE));
+  }
+
+  RegionInfo findRegion(String key) {
+    byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
+    return listRegions().stream()
+        .filter(region -> Arrays.compareUnsigned(region.startKey(), keyBytes) <= 0)
+        .toList()
+        .getLast();
+  }
+
+  Node findOwner(String key) {
+    String name = findRegion(key).serverName();
+    return cluster.getNodes().stream()
+        .filter(node -> node.getName().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  Node findOtherServer(Node server) {
+    return cluster.getNodes(Node.Role.REGION_SERVER).stream()
+        .filter(node -> !node.equals(server))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void moveRegion(String key, Node target) {
+    await(admin.moveRegion(findRegion(key).id(), target.getName()));
+  }
+
+  /** Kills the server of {@code key}, and starts a new process in its place. */
+  void crashOwner(String key) {
+    Node owner = findOwner(key);
+    owner.getProcess().kill();
+    simulation.runFor(Duration.ofSeconds(2));
+    owner.start();
+  }
+
+  static String getValue(Row row) {
+    return row.getCells().getFirst().getValueAsString();
+  }
+}

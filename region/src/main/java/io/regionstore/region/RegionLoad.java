@@ -1,0 +1,50 @@
+package io.regionstore.region;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Counts a region's operations and, on request, keeps a uniform sample of their keys. */
+final class RegionLoad {
+  private static final int SAMPLE_SIZE = 128;
+
+  private final List<ByteString> sampledKeys = new ArrayList<>();
+  private @Nullable RandomGenerator random;
+  private long operationCount;
+  private long countBeforeSampling;
+
+  void recordOperation(byte[] array, int keyOffset, int keyLength) {
+    operationCount++;
+    if (random == null) {
+      return;
+    }
+    if (sampledKeys.size() < SAMPLE_SIZE) {
+      sampledKeys.add(ByteString.copyFrom(array, keyOffset, keyLength));
+      return;
+    }
+    long index = random.nextLong(operationCount - countBeforeSampling);
+    if (index < SAMPLE_SIZE) {
+      sampledKeys.set((int) index, ByteString.copyFrom(array, keyOffset, keyLength));
+    }
+  }
+
+  long getOperationCount() {
+    return operationCount;
+  }
+
+  void startSampling(RandomGenerator newRandom) {
+    random = newRandom;
+    countBeforeSampling = operationCount;
+  }
+
+  /** Returns the sample in key order. */
+  List<ByteString> stopSampling() {
+    List<ByteString> sortedKeys = sampledKeys.stream().sorted(KeyRange.KEY_ORDER).toList();
+    sampledKeys.clear();
+    random = null;
+    return sortedKeys;
+  }
+}
