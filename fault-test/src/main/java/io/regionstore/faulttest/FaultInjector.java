@@ -33,11 +33,14 @@ final class FaultInjector {
     this.diskFaults = new DiskFaults(cluster, admin, random);
   }
 
-  /** Returns a description of the victim, or empty if no process reached the failpoint. */
+  /** Returns a description of the victim, or empty if it is down already or no process reached the failpoint. */
   Optional<String> injectFault(FaultKind kind, String masterName)
       throws IOException, InterruptedException {
     ProcessStatus victim = chooseVictim(kind, masterName);
     String name = victim.name();
+    if (!victim.isRunning()) {
+      return Optional.empty();
+    }
     switch (kind) {
       case KILL -> cluster.signalProcess(name, Signal.KILL);
       case PAUSE -> cluster.signalProcess(name, Signal.STOP);

@@ -1,7 +1,7 @@
 package io.regionstore.faulttest.history;
 
 import io.regionstore.client.AsyncTable;
-import io.regionstore.client.RequestRefusedException;
+import io.regionstore.client.OutcomeUnknownException;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.faulttest.history.Event.Interval;
@@ -186,8 +186,8 @@ final class RecordingTable {
       Interval time, int key, Action action, @Nullable Throwable failure, boolean isBatched) {
     Outcome outcome = Outcome.ACKNOWLEDGED;
     if (failure != null) {
-      boolean isRefused = Futures.unwrap(failure) instanceof RequestRefusedException;
-      outcome = isRefused ? Outcome.REFUSED : Outcome.UNKNOWN;
+      boolean isUnknown = Futures.unwrap(failure) instanceof OutcomeUnknownException;
+      outcome = isUnknown ? Outcome.UNKNOWN : Outcome.REFUSED;
       if (!Futures.isTransient(failure)) {
         history.addAnomaly("%s on key %d failed with %s".formatted(action, key, failure));
       }
