@@ -113,7 +113,9 @@ final class FaultInjector {
               chooseProcess(random.nextInt(3) == 0 ? Role.COORDINATOR : Role.FILE_SERVER));
       case FULL_PARTITION, PARTIAL_PARTITION, ONE_WAY_PARTITION, SLOW_LINKS, CLOCK_JUMP ->
           chooseAmongRoles(masterName, Role.REGION_SERVER, Role.MASTER, Role.FILE_SERVER);
-      default -> chooseAmongRoles(masterName, Role.values());
+      default ->
+          chooseAmongRoles(
+              masterName, Role.MASTER, Role.REGION_SERVER, Role.FILE_SERVER, Role.COORDINATOR);
     };
   }
 
