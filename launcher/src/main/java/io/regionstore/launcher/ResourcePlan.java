@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.runtime.Settings;
@@ -23,7 +24,8 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
 
   private static final long MIN_REGION_MEMORY_BYTES = 48 * MIB;
   private static final long MASTER_REGION_MEMORY_BYTES = 96 * MIB;
-  private static final long BASE_HEAP_BYTES = 256 * MIB;
+  private static final long REGION_BASE_HEAP_BYTES = 224 * MIB;
+  private static final long OTHER_HEAP_BYTES = 768 * MIB;
 
   private static final List<String> COMMON_JVM_OPTIONS =
       List.of(
@@ -71,17 +73,15 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   List<String> getJvmOptions(Role role, Settings settings) {
     long heapBytes =
         role.hostsRegions()
-            ? getRegionMemoryBytes(settings) * 5 / 4 + BASE_HEAP_BYTES
-            : 3 * BASE_HEAP_BYTES;
+            ? getRegionMemoryBytes(settings) * 9 / 8 + REGION_BASE_HEAP_BYTES
+            : OTHER_HEAP_BYTES;
     var options = new ArrayList<>(COMMON_JVM_OPTIONS);
     options.add("-Xmx" + heapBytes / MIB + "m");
     options.add(
         "-XX:ActiveProcessorCount=" + Math.min(cpuCount, role == Role.REGION_SERVER ? 4 : 2));
     options.addAll(
         switch (role) {
-          // A copying pause would move the new memtable chunks and cached blocks, which all
-          // survive.
-          case REGION_SERVER -> List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-Xms128m");
+          case REGION_SERVER -> getRegionServerCollectorOptions(heapBytes);
           // Little survives, but a pause that promotes into untouched pages waits for their faults.
           case FILE_SERVER ->
               List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn48m", "-XX:+AlwaysPreTouch");
@@ -91,10 +91,32 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           case MASTER, COORDINATOR ->
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
         });
-    if (role == Role.FILE_SERVER && hasTransparentHugePages()) {
+    if ((role == Role.FILE_SERVER || role == Role.REGION_SERVER) && hasTransparentHugePages()) {
       options.add("-XX:+UseTransparentHugePages");
     }
     return options;
+  }
+
+  /**
+   * Shenandoah evacuates concurrently and, unlike ZGC, can use transparent huge pages. See
+   * journal/read-path.md.
+   */
+  private static List<String> getRegionServerCollectorOptions(long heapBytes) {
+    String initialHeapOption = "-Xms" + heapBytes / MIB + "m";
+    return hasShenandoah()
+        ? List.of(initialHeapOption, "-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational")
+        : List.of(initialHeapOption, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
+  }
+
+  /** Some vendors build the JDK without Shenandoah, and so without its options. */
+  private static boolean hasShenandoah() {
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+          .getVMOption("ShenandoahGCMode");
+      return true;
+    } catch (IllegalArgumentException unknownOption) {
+      return false;
+    }
   }
 
   private static boolean hasTransparentHugePages() {
