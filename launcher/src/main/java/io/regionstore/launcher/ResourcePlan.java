@@ -85,9 +85,8 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           // Little survives, but a pause that promotes into untouched pages waits for their faults.
           case FILE_SERVER ->
               List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn48m", "-XX:+AlwaysPreTouch");
-          // The pages of concurrent scans survive a collection unless the young generation is
           // large.
-          case GATEWAY -> List.of("-XX:+UseSerialGC", "-Xms512m", "-Xmn384m");
+          case GATEWAY -> List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn128m");
           case MASTER, COORDINATOR ->
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
         });

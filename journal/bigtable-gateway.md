@@ -1,0 +1,43 @@
+# The Bigtable gateway
+
+**Problem.** Google's clients know one address and no regions. The Java client exhausts its scan
+retries in 1.6 s, and no client retries an increment, so the gateway has to hide splits and failovers.
+
+## Decisions
+
+- **Published stubs.** The 2.60.0 stubs were generated for protobuf 3.25, and pass the tests on our
+  4.36.2 runtime with gRPC 1.85.1. Nothing is generated from Google's files.
+- **One event loop.** gRPC's Netty version is compatible with ours, so it runs on the client's loop with
+  a direct executor. A thread pool was not tried: an earlier loopback measurement put it at three to
+  four times the CPU per call.
+- **One jar.** A client command and a region server load no gRPC class, and the gateway loads 330.
+  `--help` took a median of 1.70 s of CPU with the gateway's libraries in the jar and 1.78 s without, so a
+  second class path would gain nothing.
+- **Retries end at the deadline.** The client retried for its own timeout whatever the caller did, so an
+  abandoned write could land two minutes later, over the caller's newer write. Cancelling a write's future
+  now ends its retries.
+- **Granularity belongs to the table.** The gateway's own clock would break the order of assigned
+  timestamps between gateways. Rounding down per request can hide a write behind a native one in the same
+  millisecond. Rounding up makes timestamps run ahead of the clock when both kinds alternate.
+- **`DropRowRange` scans and deletes.** A range tombstone would be faster, but needs a new stored format
+  and its own split handling. Deletes by key need neither.
+- **Filters run after the merge, on a list of cells.** A read without a filter pays two untaken branches
+  per row. Leading column, version and time bounds are pushed into the merge. Labels travel as cells of
+  family 0, so the stored format is unchanged.
+- **Filter work is counted, not timed,** so that the simulation replays it. A tokenizer bounds the
+  expansion of `((a{1000}){1000}){1000}` before RE2/J compiles it, and finds literals, which is how Google's
+  clients express equality.
+
+## Measurements
+
+docs/bigtable.md has the figures of a warm gateway. The machine's load average was 80 to 120 on 32 cores.
+Over four series, the ratio for batched writes was 0.49 to 0.87, and 0.35 once, on a gateway that was still
+compiling. Gets were as low as 0.05 while the JIT compilers of both processes competed for the cores.
+
+**Wrong guess.** Garbage collection took 112 of 1,230 profile samples, so the young generation went from
+128 MiB to 384 MiB. Long scans cost 1.6 to 2.3 µs a row before, and 2.0 to 2.5 µs after, once compiled. The
+change was reverted.
+
+**Open.** Long scans reach about a quarter of the native rate, and at most 480,000 rows/s per gateway. The
+profile is flat: HTTP/2 writes 115 samples, serialization 81, building chunks 47. Encoding chunks straight
+from the packed cells would remove part of the last two, and was not tried.
