@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -62,6 +63,9 @@ final class HttpEndpoint implements AutoCloseable {
   private final Map<String, Route> routesByPath;
   private final @Nullable HttpSecurity security;
   private final HttpServer server;
+
+  /** Bounds the heap that requests use, since a master aggregates every region for each. */
+  private final Semaphore handlerPermits = new Semaphore(2, /* fair= */ true);
 
   HttpEndpoint(Address address, List<Route> routes, @Nullable AccessControl accessControl) {
     this.security = accessControl == null ? null : new HttpSecurity(accessControl);
@@ -147,8 +151,7 @@ final class HttpEndpoint implements AutoCloseable {
     }
     try {
       return checkAccess(exchange, route)
-          .orElseGet(
-              () -> route.handler().apply(parseQuery(exchange.getRequestURI().getRawQuery())));
+          .orElseGet(() -> runHandler(route, parseQuery(exchange.getRequestURI().getRawQuery())));
     } catch (IllegalArgumentException exception) {
       return Response.ofText(400, "invalid query: " + exception.getMessage());
     } catch (StoreException exception) {
@@ -156,6 +159,18 @@ final class HttpEndpoint implements AutoCloseable {
     } catch (RuntimeException defect) {
       LOGGER.error("the request for path={} failed", route.path(), defect);
       return Response.ofText(500, "internal error: see the log of this process");
+    }
+  }
+
+  private Response runHandler(Route route, Map<String, String> parameters) {
+    if (route.sensitivity() == Sensitivity.HEALTH) {
+      return route.handler().apply(parameters);
+    }
+    handlerPermits.acquireUninterruptibly();
+    try {
+      return route.handler().apply(parameters);
+    } finally {
+      handlerPermits.release();
     }
   }
 
