@@ -242,6 +242,9 @@ final class ArenaMemtable implements Memtable {
     private final @Nullable RequestContext context;
     private int prefetchedCount = 1;
 
+    /** Grows with the scan, because most scans leave the memtable after a few rows. */
+    private int nextPrefetchCount = 2;
+
     /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchSum;
@@ -283,7 +286,8 @@ final class ArenaMemtable implements Memtable {
 
     /** Touches the next few entries, which lie far apart, so that their cache misses overlap. */
     private void prefetchEntries() {
-      prefetchedCount = Math.min(position.getRemainingSlotCount(), MAX_PREFETCH_COUNT) - 1;
+      prefetchedCount = Math.min(position.getRemainingSlotCount(), nextPrefetchCount) - 1;
+      nextPrefetchCount = Math.min(2 * nextPrefetchCount, MAX_PREFETCH_COUNT);
       for (int distance = 0; distance <= prefetchedCount; distance++) {
         long record = position.getValue(distance);
         byte[] chunk = arena.getChunk(record);

@@ -61,7 +61,7 @@ final class DecodedBlockCache {
       evictionQueue.add(entry);
       return;
     }
-    sizeBytes -= getEntryBytes(entry.block);
+    sizeBytes -= entry.sizeBytes;
     int bucketIndex = getBucketIndex(entry.fileId, entry.offset);
     if (buckets[bucketIndex] == entry) {
       buckets[bucketIndex] = entry.next;
@@ -85,6 +85,7 @@ final class DecodedBlockCache {
     final long fileId;
     final long offset;
     final Cacheable block;
+    final long sizeBytes;
     @Nullable Entry next;
     boolean isUsed;
 
@@ -92,6 +93,7 @@ final class DecodedBlockCache {
       this.fileId = id.fileId();
       this.offset = id.offset();
       this.block = block;
+      this.sizeBytes = getEntryBytes(block);
       this.next = next;
     }
   }

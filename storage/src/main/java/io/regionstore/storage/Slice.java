@@ -28,6 +28,19 @@ final class Slice {
     set(reader.getArray(), reader.skipBytes(fieldLength), fieldLength);
   }
 
+  /**
+   * Points this slice at the length-prefixed field at {@code fieldOffset}, which is well-formed.
+   */
+  void readField(byte[] newArray, int fieldOffset) {
+    int position = fieldOffset;
+    int fieldLength = 0;
+    for (int shift = 0, group = -1; group < 0; shift += 7) {
+      group = newArray[position++];
+      fieldLength |= (group & 0x7f) << shift;
+    }
+    set(newArray, position, fieldLength);
+  }
+
   void writeField(ByteWriter output) {
     output.writeField(array, offset, length);
   }
@@ -42,6 +55,10 @@ final class Slice {
 
   int getLength() {
     return length;
+  }
+
+  int getEndOffset() {
+    return offset + length;
   }
 
   int compareTo(Slice other) {

@@ -14,36 +14,55 @@ import org.jspecify.annotations.Nullable;
  * <p>An index entry has the last key of what it points to, and {@link BlockHandle}s as its value.
  */
 final class SortedBlock implements Cacheable {
-  private static final int FIELDS_PER_ENTRY = 4;
   private static final int MIN_INDEXED_DELTA_BYTES = 4 << 10;
 
   private final byte[] content;
 
-  /** For each entry, the offset and length of its key and of its value. */
-  private final int[] fields;
+  /** The offset of each entry, and then the length of the content. */
+  private final int[] entryOffsets;
+
+  /**
+   * For each key, the 8 bytes after the prefix that all keys share, padded with zeros. A search
+   * compares these, which lie in a few cache lines, and reads a key only if its head is equal.
+   */
+  private final long[] keyHeads;
+
+  private final int entryCount;
+  private final int prefixOffset;
+  private final int prefixLength;
 
   /** A block ends once it is full, so only its last value can be much larger than a block. */
   private @Nullable CellIndex lastCellIndex;
 
-  private SortedBlock(byte[] content, int[] fields) {
+  private SortedBlock(byte[] content, int[] entryOffsets) {
     this.content = content;
-    this.fields = fields;
+    this.entryOffsets = entryOffsets;
+    entryCount = entryOffsets.length - 1;
+    keyHeads = new long[entryCount];
+    Slice key = hasEntry(0) ? getKey(0) : new Slice();
+    prefixOffset = key.getOffset();
+    prefixLength = hasEntry(0) ? key.getCommonPrefixLength(getKey(entryCount - 1)) : 0;
+    for (int index = 0; index < entryCount; index++) {
+      readKey(index, key);
+      keyHeads[index] =
+          Bytes.getPaddedLong(content, key.getOffset() + prefixLength, key.getEndOffset());
+    }
   }
 
   static SortedBlock decode(byte[] content) {
     var reader = new ByteReader();
     reader.reset(content, 0, content.length);
-    int[] fields = new int[32 * FIELDS_PER_ENTRY];
-    int fieldCount = 0;
+    int[] entryOffsets = new int[32];
+    int entryCount = 0;
     while (reader.hasRemaining()) {
-      if (fieldCount == fields.length) {
-        fields = Arrays.copyOf(fields, 4 * fieldCount);
+      reader.skipBytes(reader.readVarint());
+      reader.skipBytes(reader.readVarint());
+      if (++entryCount == entryOffsets.length) {
+        entryOffsets = Arrays.copyOf(entryOffsets, 4 * entryCount);
       }
-      int length = reader.readVarint();
-      fields[fieldCount++] = reader.skipBytes(length);
-      fields[fieldCount++] = length;
+      entryOffsets[entryCount] = reader.getPosition();
     }
-    return new SortedBlock(content, Arrays.copyOf(fields, fieldCount));
+    return new SortedBlock(content, Arrays.copyOf(entryOffsets, entryCount + 1));
   }
 
   byte[] getContent() {
@@ -51,7 +70,7 @@ final class SortedBlock implements Cacheable {
   }
 
   int getEntryCount() {
-    return fields.length / FIELDS_PER_ENTRY;
+    return entryCount;
   }
 
   boolean hasEntry(int index) {
@@ -59,7 +78,7 @@ final class SortedBlock implements Cacheable {
   }
 
   void readKey(int index, Slice target) {
-    target.set(content, fields[FIELDS_PER_ENTRY * index], fields[FIELDS_PER_ENTRY * index + 1]);
+    target.readField(content, entryOffsets[index]);
   }
 
   Slice getKey(int index) {
@@ -69,18 +88,21 @@ final class SortedBlock implements Cacheable {
   }
 
   void readValue(int index, Slice target) {
-    target.set(content, fields[FIELDS_PER_ENTRY * index + 2], fields[FIELDS_PER_ENTRY * index + 3]);
+    readKey(index, target);
+    target.readField(content, target.getEndOffset());
   }
 
   /** Returns one of the handles in the value of an index entry. */
   BlockHandle getHandle(int index, int handleIndex) {
-    return BlockHandle.decode(
-        content, fields[FIELDS_PER_ENTRY * index + 2] + handleIndex * BlockHandle.ENCODED_BYTES);
+    var value = new Slice();
+    readValue(index, value);
+    return BlockHandle.decode(content, value.getOffset() + handleIndex * BlockHandle.ENCODED_BYTES);
   }
 
   /** Returns the cell index of a large delta. Call it on the event loop. */
   @Nullable CellIndex findCellIndex(int index) {
-    if (index != getEntryCount() - 1 || fields[fields.length - 1] < MIN_INDEXED_DELTA_BYTES) {
+    if (index != getEntryCount() - 1
+        || content.length - entryOffsets[index] < MIN_INDEXED_DELTA_BYTES) {
       return null;
     }
     if (lastCellIndex == null) {
@@ -91,11 +113,24 @@ final class SortedBlock implements Cacheable {
 
   /** Returns the index of the first entry at or above {@code key}, or the entry count. */
   int findCeilingIndex(byte[] key) {
+    int prefixOrder =
+        Arrays.compareUnsigned(
+            content,
+            prefixOffset,
+            prefixOffset + prefixLength,
+            key,
+            0,
+            Math.min(prefixLength, key.length));
+    if (prefixOrder != 0) {
+      return prefixOrder > 0 ? 0 : entryCount;
+    }
+    long head = Bytes.getPaddedLong(key, prefixLength, key.length);
     int low = 0;
     int high = getEntryCount();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (getKey(middle).compareTo(key) < 0) {
+      int order = Long.compareUnsigned(keyHeads[middle], head);
+      if (order < 0 || (order == 0 && getKey(middle).compareTo(key) < 0)) {
         low = middle + 1;
       } else {
         high = middle;
@@ -111,6 +146,6 @@ final class SortedBlock implements Cacheable {
 
   @Override
   public long getSizeBytes() {
-    return content.length + (long) Integer.BYTES * fields.length;
+    return content.length + (long) (Integer.BYTES + Long.BYTES) * entryCount;
   }
 }
