@@ -33,7 +33,10 @@ final class FaultInjector {
     this.diskFaults = new DiskFaults(cluster, admin, random);
   }
 
-  /** Returns a description of the victim, or empty if it is down already or no process reached the failpoint. */
+  /**
+   * Returns a description of the victim, or empty if it is down already or no process reached the
+   * failpoint.
+   */
   Optional<String> injectFault(FaultKind kind, String masterName)
       throws IOException, InterruptedException {
     ProcessStatus victim = chooseVictim(kind, masterName);

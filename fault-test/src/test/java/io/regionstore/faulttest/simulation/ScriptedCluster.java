@@ -29,16 +29,25 @@ final class ScriptedCluster {
   final AsyncTable table;
   private int clientCount;
 
+  /** Starts a cluster without a balancer, and creates the table. */
   ScriptedCluster(long seed, TableDefinition definition, Map<String, String> settings) {
-    simulation = new Simulation(seed);
-    var overrides = new HashMap<>(settings);
-    overrides.put("master.balancer-enabled", "false");
-    cluster = new SimulatedCluster(simulation, overrides);
+    this(new SimulatedCluster(new Simulation(seed), disableBalancer(settings)));
+    await(admin.createTable(definition));
+  }
+
+  ScriptedCluster(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    simulation = cluster.getSimulation();
     simulation.runFor(Duration.ofSeconds(3));
     RegionStoreClient client = createClient();
     admin = client.getAsyncAdmin();
     table = client.getAsyncTable(TABLE);
-    await(admin.createTable(definition));
+  }
+
+  private static Map<String, String> disableBalancer(Map<String, String> settings) {
+    var overrides = new HashMap<>(settings);
+    overrides.put("master.balancer-enabled", "false");
+    return overrides;
   }
 
   static TableDefinition defineTable() {

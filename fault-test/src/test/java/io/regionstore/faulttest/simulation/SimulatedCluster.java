@@ -38,13 +38,17 @@ final class SimulatedCluster {
 
   /** Starts all servers, with {@code fixedSettings} in place of the seed's choices. */
   SimulatedCluster(Simulation simulation, Map<String, String> fixedSettings) {
+    this(simulation, fixedSettings, Math.max(3, simulation.getRandom().nextInt(2, 6)));
+  }
+
+  SimulatedCluster(Simulation simulation, Map<String, String> fixedSettings, int fileServerCount) {
     this.simulation = simulation;
     var values = new HashMap<>(chooseSettings().values());
     values.putAll(fixedSettings);
     this.settings = new Settings(values);
     simulation.getNetwork().setLatency(Duration.ofNanos(choose(30_000, 100_000, 1_000_000)));
     simulation.getCoordination().setLatency(Duration.ofNanos(choose(200_000, 2_000_000)));
-    addNodes(Role.FILE_SERVER, choose(3, 3, 4, 5));
+    addNodes(Role.FILE_SERVER, fileServerCount);
     addNodes(Role.MASTER, 2);
     addNodes(Role.REGION_SERVER, choose(2, 3, 4));
     nodes.forEach(Node::start);

@@ -1,0 +1,155 @@
+package io.regionstore.faulttest.simulation;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.Cell;
+import io.regionstore.client.RegionInfo;
+import io.regionstore.client.Retention;
+import io.regionstore.client.Row;
+import io.regionstore.client.RowMutation;
+import io.regionstore.client.Scan;
+import io.regionstore.client.Selection;
+import io.regionstore.client.TableDefinition;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.simulation.Simulation;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens what each release stored. An image is never rewritten once its release is out; {@code
+ * -Dimage.output=FILE} saves the image of the present code for the next one.
+ */
+class StoredDataTest {
+  private static final int FILE_SERVER_COUNT = 3;
+  private static final int ROW_COUNT = 120;
+
+  @ParameterizedTest
+  @ValueSource(strings = "/stored-data/format-1.zip")
+  void opensTheDataOfARelease(String resourceName) throws IOException {
+    checkImage(
+        ClusterImage.read(
+            requireNonNull(getClass().getResourceAsStream(resourceName), resourceName)));
+  }
+
+  @Test
+  void opensTheDataOfThePresentCode() throws IOException {
+    ClusterImage image = createImage();
+    checkImage(image);
+    String outputPath = System.getProperty("image.output");
+    if (outputPath != null) {
+      image.write(Path.of(outputPath));
+    }
+  }
+
+  /**
+   * Cuts the power of a cluster that has references, an unflushed log and a split in transition.
+   */
+  private static ClusterImage createImage() throws IOException {
+    var simulation = new Simulation(1);
+    var script =
+        new ScriptedCluster(
+            new SimulatedCluster(
+                simulation,
+                Map.of(
+                    "region.automatic-compaction",
+                    "false",
+                    "region.flush-size",
+                    "64MiB",
+                    "region.log-max-size",
+                    "64MiB",
+                    "log.segment-size",
+                    "64KiB",
+                    "storage.max-file-size",
+                    "1GiB",
+                    "master.balancer-enabled",
+                    "false"),
+                FILE_SERVER_COUNT));
+    script.await(
+        script.admin.createTable(
+            TableDefinition.create(TABLE)
+                .withFamily(FAMILY, Retention.keepVersions(2))
+                .withSeriesPrefixLength(2)));
+    writeVersion(script, 1, 0);
+    script.await(script.admin.flushTable(TABLE));
+    script.splitAt(createKey(60));
+    writeVersion(script, 2, 0);
+    script.await(script.table.deleteRow(createKey(0)));
+    script.await(script.admin.flushTable(TABLE));
+    script.splitAt(createKey(30));
+    writeVersion(script, 3, 1);
+    script.await(script.table.deleteRow(createKey(1)));
+    assertThat(script.listRegions()).anyMatch(region -> region.referenceCount() > 0);
+
+    var powerLoss = new CompletableFuture<Void>();
+    simulation.setFailpointListener(
+        (_, failpoint) -> {
+          if (failpoint == Failpoint.SPLIT_PARENT_OFFLINE) {
+            script.cluster.getNodes().forEach(Node::losePower);
+            powerLoss.complete(null);
+          }
+        });
+    CompletableFuture<Void> split =
+        script.admin.splitRegion(TABLE, createKey(90).getBytes(StandardCharsets.UTF_8));
+    script.await(powerLoss);
+    assertThat(split).isNotDone();
+    return ClusterImage.capture(script.cluster);
+  }
+
+  private static void checkImage(ClusterImage image) throws IOException {
+    assertThat(image.contentsByName().keySet()).anyMatch(name -> name.contains("/splits/"));
+    var script = new ScriptedCluster(image.restore(new Simulation(2), FILE_SERVER_COUNT));
+
+    List<Row> rows =
+        script.await(
+            script.table.scanToList(Scan.ALL.withSelection(Selection.NEWEST.withAllVersions())));
+
+    assertThat(rows)
+        .extracting(Row::getKeyAsString)
+        .isEqualTo(IntStream.range(2, ROW_COUNT).mapToObj(StoredDataTest::createKey).toList());
+    for (int index = 2; index < ROW_COUNT; index++) {
+      assertThat(rows.get(index - 2).getCells())
+          .extracting(Cell::getValueAsString)
+          .containsExactly(createValue(index, 3), createValue(index, 2));
+    }
+    script.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(script.listRegions()).hasSize(3).allMatch(RegionInfo::isOnline);
+    assertThat(script.await(script.admin.checkCluster()))
+        .matches(result -> result.violations().isEmpty() && result.splitsInTransition() == 0);
+  }
+
+  /** Writes one batch, which is large enough for the log to compress it. */
+  private static void writeVersion(ScriptedCluster script, int version, int firstIndex) {
+    script
+        .await(
+            script.table.mutateBatch(
+                IntStream.range(firstIndex, ROW_COUNT)
+                    .mapToObj(index -> createMutation(index, version))
+                    .toList()))
+        .throwIfFailed();
+  }
+
+  private static RowMutation createMutation(int index, int version) {
+    return RowMutation.create(createKey(index))
+        .setCell(FAMILY, "q", version, createValue(index, version));
+  }
+
+  private static String createKey(int index) {
+    return "%03d".formatted(index);
+  }
+
+  private static String createValue(int index, int version) {
+    return "row %d, version %d; ".formatted(index, version).repeat(20);
+  }
+}
