@@ -4,10 +4,14 @@ import io.regionstore.client.ClientOptions;
 import io.regionstore.commandsupport.ClientArguments;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.workload.Benchmark;
+import io.regionstore.workload.ClusterDriver;
+import io.regionstore.workload.DebtBenchmark;
+import io.regionstore.workload.DebtOptions;
 import io.regionstore.workload.FleetBenchmark;
 import io.regionstore.workload.FleetOptions;
 import io.regionstore.workload.Report;
-import io.regionstore.workload.StoreDriver;
+import io.regionstore.workload.StampedeBenchmark;
+import io.regionstore.workload.StampedeOptions;
 import io.regionstore.workload.WorkloadBenchmark;
 import io.regionstore.workload.WorkloadOptions;
 import java.util.function.Function;
@@ -46,10 +50,34 @@ public final class BenchCommand {
         cluster, output, driver -> new WorkloadBenchmark(driver, options, output::printProgress));
   }
 
+  @Command(
+      name = "stampede",
+      description =
+          "Split and move regions behind many clients, release them at once, then audit every row.",
+      footer = "%nExample:%n  regionstore bench stampede --vehicles 5000 --regions 200")
+  int runStampede(
+      @Mixin StampedeOptions options, @Mixin ClientArguments cluster, @Mixin OutputArguments output)
+      throws InterruptedException {
+    return runBenchmark(
+        cluster, output, driver -> new StampedeBenchmark(driver, options, output::printProgress));
+  }
+
+  @Command(
+      name = "debt",
+      description =
+          "Split for generations under load, compact the references away, then audit every row. Start the cluster with region.automatic-compaction=false.",
+      footer = "%nExample:%n  regionstore bench debt --rate 5000 --vehicles 10000 --generations 6")
+  int runDebt(
+      @Mixin DebtOptions options, @Mixin ClientArguments cluster, @Mixin OutputArguments output)
+      throws InterruptedException {
+    return runBenchmark(
+        cluster, output, driver -> new DebtBenchmark(driver, options, output::printProgress));
+  }
+
   private static int runBenchmark(
       ClientArguments cluster,
       OutputArguments output,
-      Function<StoreDriver, Benchmark> benchmarkFactory)
+      Function<ClusterDriver, Benchmark> benchmarkFactory)
       throws InterruptedException {
     try (var driver =
         new RegionStoreDriver(

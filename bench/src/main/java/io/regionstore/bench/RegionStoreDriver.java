@@ -3,22 +3,30 @@ package io.regionstore.bench;
 import io.regionstore.client.Admin;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.FamilyDefinition;
+import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Retention;
+import io.regionstore.client.ServerInfo;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.workload.StoreDriver;
+import io.regionstore.workload.ClusterDriver;
 import io.regionstore.workload.TableConnection;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 
 /** Runs benchmarks on a regionstore cluster through the Java client. */
-public final class RegionStoreDriver implements StoreDriver, AutoCloseable {
+public final class RegionStoreDriver implements ClusterDriver, AutoCloseable {
   /** The only family of a benchmark table, which also marks the table as safe to replace. */
   static final String FAMILY = "regionstore_bench";
+
+  private static final int MAX_CONCURRENT_MOVES = 32;
 
   private final ClientOptions clientOptions;
   private final RegionStoreClient client;
@@ -99,6 +107,44 @@ public final class RegionStoreDriver implements StoreDriver, AutoCloseable {
   @Override
   public TableConnection openConnection(String tableName) {
     return new RegionStoreConnection(RegionStoreClient.connect(clientOptions), tableName);
+  }
+
+  @Override
+  public ClientGroup openClientGroup(String tableName, GroupLayout layout) {
+    return new SharedClients(clientOptions, tableName, layout);
+  }
+
+  @Override
+  public int moveRegions(String tableName, List<Region> regions) {
+    List<String> serverNames =
+        admin.getClusterStatus().regionServers().stream().map(ServerInfo::name).toList();
+    Map<Long, String> ownerNames =
+        admin.listRegions(tableName).stream()
+            .collect(Collectors.toMap(RegionInfo::id, RegionInfo::serverName));
+    Semaphore permits = new Semaphore(MAX_CONCURRENT_MOVES);
+    List<CompletableFuture<Boolean>> moves = new ArrayList<>();
+    for (Region region : serverNames.size() < 2 ? List.<Region>of() : regions) {
+      long regionId = Long.parseLong(region.id());
+      int ownerIndex = serverNames.indexOf(ownerNames.getOrDefault(regionId, ""));
+      int distance = 1 + moves.size() % (serverNames.size() - 1);
+      permits.acquireUninterruptibly();
+      moves.add(
+          client
+              .getAsyncAdmin()
+              .moveRegion(regionId, serverNames.get((ownerIndex + distance) % serverNames.size()))
+              // A move fails if its target has died or its region has split, and is not counted.
+              .handle(
+                  (_, failure) -> {
+                    permits.release();
+                    return failure == null;
+                  }));
+    }
+    return (int) moves.stream().filter(CompletableFuture::join).count();
+  }
+
+  @Override
+  public void compactTable(String tableName) {
+    admin.compactTable(tableName);
   }
 
   @Override

@@ -40,7 +40,11 @@ public final class NettyRuntime implements AutoCloseable {
   private final NettyEnvironment environment;
   private final RpcClient client;
   private final RpcServer server;
-  private final Transport transport = new NettyTransport();
+  private final Transport transport;
+  private final Executor resolverExecutor;
+
+  /** {@link #client} and those of {@link #createTransport}. Confined to the event loop. */
+  private final List<RpcClient> clients = new ArrayList<>();
 
   NettyRuntime(
       String threadNamePrefix,
@@ -54,8 +58,10 @@ public final class NettyRuntime implements AutoCloseable {
             loop,
             createPool(threadNamePrefix + "-background", backgroundThreadCount),
             createPool(threadNamePrefix + "-disk", diskThreadCount));
-    Executor resolverExecutor = createPool(threadNamePrefix + "-resolver", RESOLVER_THREAD_COUNT);
+    resolverExecutor = createPool(threadNamePrefix + "-resolver", RESOLVER_THREAD_COUNT);
     client = new RpcClient(sockets, environment, resolverExecutor, maxConnectionCount);
+    clients.add(client);
+    transport = new NettyTransport(client);
     server = new RpcServer(maxConnectionCount);
     scheduleIdleCheck();
   }
@@ -73,6 +79,20 @@ public final class NettyRuntime implements AutoCloseable {
 
   public Transport getTransport() {
     return transport;
+  }
+
+  /**
+   * Returns a further transport on the same event loop, with outbound connections of its own. They
+   * use mutual TLS unless {@code credential} is null.
+   */
+  public Transport createTransport(@Nullable Credential credential) {
+    var addedClient =
+        new RpcClient(sockets, environment, resolverExecutor, MAX_CONNECTIONS_PER_DIRECTION);
+    if (credential != null) {
+      addedClient.enableTls(new ClientTls(credential));
+    }
+    environment.execute(() -> clients.add(addedClient));
+    return new NettyTransport(addedClient);
   }
 
   /** Returns Netty's view of the event loop, for a server of another protocol that shares it. */
@@ -141,7 +161,7 @@ public final class NettyRuntime implements AutoCloseable {
       environment.execute(
           () -> {
             try {
-              client.close();
+              clients.forEach(RpcClient::close);
               server.close();
             } finally {
               pools.forEach(ExecutorService::shutdown);
@@ -159,7 +179,7 @@ public final class NettyRuntime implements AutoCloseable {
         Duration.ofSeconds(1),
         () -> {
           scheduleIdleCheck();
-          client.closeIdleConnections();
+          clients.forEach(RpcClient::closeIdleConnections);
           server.closeIdleConnections();
         });
   }
@@ -185,6 +205,12 @@ public final class NettyRuntime implements AutoCloseable {
   }
 
   private final class NettyTransport implements Transport {
+    private final RpcClient outboundClient;
+
+    NettyTransport(RpcClient outboundClient) {
+      this.outboundClient = outboundClient;
+    }
+
     @Override
     public <Q, R> CompletableFuture<R> call(
         Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
@@ -193,7 +219,7 @@ public final class NettyRuntime implements AutoCloseable {
             "%s was called on thread %s, not on the event loop"
                 .formatted(method.name(), Thread.currentThread().getName()));
       }
-      return client.sendCall(address, method, request, timeout);
+      return outboundClient.sendCall(address, method, request, timeout);
     }
 
     @Override

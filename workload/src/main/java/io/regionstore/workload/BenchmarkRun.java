@@ -5,6 +5,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.workload.LoadGenerator.Pacing;
 import io.regionstore.workload.ReadCheck.Query;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BenchmarkRun implements AutoCloseable {
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Duration MAX_PHASE_DURATION = Duration.ofDays(1);
   private static final int BULK_REQUEST_BYTES = 512 << 10;
   private static final int BULK_THREADS_PER_CLIENT = 4;
   private static final int SERIES_PER_TASK = 128;
@@ -39,20 +41,24 @@ final class BenchmarkRun implements AutoCloseable {
   }
 
   private final StoreDriver driver;
-  private final RunOptions options;
+  private final TableOptions options;
   private final CheckedTable table;
   private final ProgressListener listener;
+  private final List<Long> serverPids;
+  private final SplittableRandom random;
   private final Report report = new Report();
   private final List<TableConnection> connections = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool(BenchmarkRun::createDaemon);
   private final ExecutorService verifier;
 
   BenchmarkRun(
-      StoreDriver driver, RunOptions options, CheckedTable table, ProgressListener listener) {
+      StoreDriver driver, TableOptions options, CheckedTable table, ProgressListener listener) {
     this.driver = driver;
     this.options = options;
     this.table = table;
     this.listener = listener;
+    random = new SplittableRandom(options.seed);
+    serverPids = options instanceof RunOptions runOptions ? runOptions.serverPids : List.of();
     verifier = Executors.newFixedThreadPool(options.clientCount, BenchmarkRun::createDaemon);
   }
 
@@ -72,10 +78,10 @@ final class BenchmarkRun implements AutoCloseable {
 
   /** Creates the table with a region boundary before each of {@code splitSeries}, ascending. */
   void createTable(IntStream splitSeries, int seriesPrefixLength) {
-    if (Double.isNaN(getCpuNanos(options.serverPids))) {
+    if (Double.isNaN(getCpuNanos(serverPids))) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
-          "--server-pids names a process that is not running: " + options.serverPids);
+          "--server-pids names a process that is not running: " + serverPids);
     }
     List<byte[]> splitKeys =
         splitSeries
@@ -158,23 +164,9 @@ final class BenchmarkRun implements AutoCloseable {
       Function<SplittableRandom, OperationSource> sourceFactory,
       Supplier<String> statusSupplier)
       throws InterruptedException {
-    int threadCount = Math.min(connections.size(), pacing.maxInFlightCount());
-    LoadGenerator generator =
-        new LoadGenerator(schedule, pacing, threadCount, verifier, table.getViolations());
-    SplittableRandom random = new SplittableRandom(options.seed);
-    List<Future<?>> tasks = new ArrayList<>();
-    for (int index = 0; index < threadCount; index++) {
-      int threadIndex = index;
-      OperationSource source = sourceFactory.apply(random.split());
-      tasks.add(
-          threads.submit(
-              () -> {
-                generator.sendOperations(threadIndex, source, connections.get(threadIndex));
-                return null;
-              }));
-    }
-    Future<Double> serverCpuNanos =
-        threads.submit(() -> measureCpuNanos(schedule, options.serverPids));
+    LoadGenerator generator = createGenerator(schedule, pacing);
+    List<Future<?>> tasks = startSenders(generator, sourceFactory);
+    Future<Double> serverCpuNanos = threads.submit(() -> measureCpuNanos(schedule, serverPids));
     Future<Double> clientCpuNanos =
         threads.submit(() -> measureCpuNanos(schedule, List.of(ProcessHandle.current().pid())));
     listener.onLoadStarted();
@@ -196,6 +188,48 @@ final class BenchmarkRun implements AutoCloseable {
     double rowCount = (double) generator.getMeasuredRowCount();
     report.addDecimal("server_cpu_us_per_row", getResult("load", serverCpuNanos) / 1000 / rowCount);
     report.addDecimal("client_cpu_us_per_row", getResult("load", clientCpuNanos) / 1000 / rowCount);
+  }
+
+  /** Runs the load for as long as {@code action}, and reports it as {@code phaseName}. */
+  void runLoadDuring(
+      String phaseName,
+      Runnable action,
+      Pacing pacing,
+      Function<SplittableRandom, OperationSource> sourceFactory)
+      throws InterruptedException {
+    Schedule schedule = Schedule.startNow(Duration.ZERO, MAX_PHASE_DURATION);
+    LoadGenerator generator = createGenerator(schedule, pacing);
+    List<Future<?>> tasks = startSenders(generator, sourceFactory);
+    tasks.add(
+        threads.submit(
+            () -> {
+              action.run();
+              generator.stop();
+            }));
+    awaitTasks(phaseName, tasks, () -> "%-10s %s".formatted(phaseName, generator.formatProgress()));
+    report.addDecimal(phaseName + "_seconds", (System.nanoTime() - schedule.startNanos()) / 1e9);
+    generator.addPhaseFigures(report, phaseName);
+  }
+
+  private LoadGenerator createGenerator(Schedule schedule, Pacing pacing) {
+    int threadCount = Math.min(connections.size(), pacing.maxInFlightCount());
+    return new LoadGenerator(schedule, pacing, threadCount, verifier, table.getViolations());
+  }
+
+  private List<Future<?>> startSenders(
+      LoadGenerator generator, Function<SplittableRandom, OperationSource> sourceFactory) {
+    List<Future<?>> tasks = new ArrayList<>();
+    for (int index = 0; index < generator.getThreadCount(); index++) {
+      int threadIndex = index;
+      OperationSource source = sourceFactory.apply(random.split());
+      tasks.add(
+          threads.submit(
+              () -> {
+                generator.sendOperations(threadIndex, source, connections.get(threadIndex));
+                return null;
+              }));
+    }
+    return tasks;
   }
 
   /** Returns the CPU time of the processes during the measurement, or NaN if it is unknown. */

@@ -80,7 +80,11 @@ public final class FleetBenchmark implements Benchmark {
         schedule,
         plan.getPacing(),
         random ->
-            new FleetOperations(table, options.batchSize, plan.getUploadDelayRowCount(), random),
+            new FleetOperations(
+                table,
+                options.batchSize,
+                FleetPlan.getUploadDelayRowCount(options.rowsPerSecond, options.clientCount),
+                random),
         monitor::formatProgress);
     run.getResult("split monitoring", monitoring);
     monitor.addFigures(run.getReport());

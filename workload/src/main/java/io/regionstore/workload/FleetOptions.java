@@ -35,6 +35,19 @@ public final class FleetOptions extends RunOptions {
   int closedLoopConcurrency;
 
   @Option(
+      names = "--regions",
+      paramLabel = "N",
+      converter = CountConverter.class,
+      description = "Regions at the start. Default: 48.")
+  int regionCount = 48;
+
+  @Option(
+      names = "--splits-per-hour",
+      paramLabel = "N",
+      description = "The rate below which splits are requested; 0 requests none. Default: 3600.")
+  int minSplitsPerHour = 3600;
+
+  @Option(
       names = "--no-splits",
       description = "Keep the initial regions: no splits and no stall probes.")
   boolean disablesSplits;

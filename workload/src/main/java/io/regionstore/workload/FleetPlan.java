@@ -5,7 +5,6 @@ import java.util.stream.IntStream;
 
 /** Derives the preload, the region boundaries, the region size and the pacing from the options. */
 final class FleetPlan {
-  static final int INITIAL_REGION_COUNT = 48;
   static final int ROWS_WRITTEN_PER_READ = 20;
   static final int ROWS_PER_MINUTE = 12;
   static final int ROWS_PER_HOUR = 720;
@@ -36,12 +35,12 @@ final class FleetPlan {
    * would all split at once.
    */
   IntStream listFirstVehicles() {
-    return IntStream.range(0, INITIAL_REGION_COUNT)
+    return IntStream.range(0, options.regionCount)
         .map(index -> (int) (options.vehicleCount * getVehicleFractionBefore(index)));
   }
 
-  private static double getVehicleFractionBefore(int regionIndex) {
-    return Math.pow(2, (double) regionIndex / INITIAL_REGION_COUNT) - 1;
+  private double getVehicleFractionBefore(int regionIndex) {
+    return Math.pow(2, (double) regionIndex / options.regionCount) - 1;
   }
 
   /**
@@ -60,14 +59,14 @@ final class FleetPlan {
                 .mapToDouble(this::getPreloadedRowCount)
                 .sum();
     double largestRegionBytes =
-        preloadedBytes * (1 - getVehicleFractionBefore(INITIAL_REGION_COUNT - 1));
+        preloadedBytes * (1 - getVehicleFractionBefore(options.regionCount - 1));
     double bytesPerSecond = (double) options.rowsPerSecond * TelemetryFormat.STORED_ROW_SIZE;
     double seconds = options.warmup.plus(options.duration).toMillis() / 1000.0;
     double steadyMeanBytes = bytesPerSecond / TARGET_SPLITS_PER_SECOND;
     // Large regions reach the steady state too late for a short run on a small preload.
     double finalMeanBytes =
         (preloadedBytes + bytesPerSecond * seconds)
-            / (INITIAL_REGION_COUNT + TARGET_SPLITS_PER_SECOND * seconds);
+            / (options.regionCount + TARGET_SPLITS_PER_SECOND * seconds);
     double limitBytes = Math.min(steadyMeanBytes, finalMeanBytes) / Math.log(2);
     return Math.max(
         MIN_REGION_SIZE_BYTES,
@@ -78,14 +77,18 @@ final class FleetPlan {
     if (options.closedLoopConcurrency > 0) {
       return new Pacing(0, options.closedLoopConcurrency);
     }
-    double operationsPerRow = 1.0 / options.batchSize + 1.0 / ROWS_WRITTEN_PER_READ;
+    return createOpenLoopPacing(options.rowsPerSecond, options.batchSize);
+  }
+
+  static Pacing createOpenLoopPacing(int rowsPerSecond, int batchSize) {
+    double operationsPerRow = 1.0 / batchSize + 1.0 / ROWS_WRITTEN_PER_READ;
     return new Pacing(
-        options.rowsPerSecond * operationsPerRow,
+        rowsPerSecond * operationsPerRow,
         (int) Math.min(MAX_IN_FLIGHT_OPERATION_COUNT, MAX_IN_FLIGHT_ROW_COUNT * operationsPerRow));
   }
 
   /** Returns how many rows a sending thread writes in the 5 s by which an upload is deferred. */
-  long getUploadDelayRowCount() {
-    return 5L * options.rowsPerSecond / options.clientCount;
+  static long getUploadDelayRowCount(int rowsPerSecond, int threadCount) {
+    return 5L * rowsPerSecond / threadCount;
   }
 }

@@ -57,6 +57,8 @@ final class LoadGenerator {
   private final Totals reads = new Totals();
   private final LongAdder failureCount = new LongAdder();
   private final AtomicReference<@Nullable Throwable> lastError = new AtomicReference<>();
+  private volatile long stopNanos;
+  private volatile boolean isStopped;
   private long lastProgressNanos = System.nanoTime();
 
   LoadGenerator(
@@ -68,6 +70,16 @@ final class LoadGenerator {
     this.violations = violations;
   }
 
+  int getThreadCount() {
+    return threadCount;
+  }
+
+  /** Ends the load before its schedule does. Operations that are already due are still sent. */
+  void stop() {
+    stopNanos = System.nanoTime();
+    isStopped = true;
+  }
+
   /** Sends one thread's share of the load, and returns when all of its answers are verified. */
   void sendOperations(int threadIndex, OperationSource source, TableConnection connection)
       throws InterruptedException, TimeoutException {
@@ -76,7 +88,7 @@ final class LoadGenerator {
     boolean isOpenLoop = pacing.operationsPerSecond() > 0;
     for (long index = threadIndex; ; index += threadCount) {
       long dueNanos = getDueNanos(index);
-      if (schedule.hasEnded(dueNanos)) {
+      if (schedule.hasEnded(dueNanos) || (isStopped && dueNanos - stopNanos >= 0)) {
         break;
       }
       Schedule.sleepUntil(dueNanos);
@@ -186,6 +198,12 @@ final class LoadGenerator {
   /** Returns the rows that were written, or for a read-only load read, during the measurement. */
   long getMeasuredRowCount() {
     return (writes.latencies.isEmpty() ? reads : writes).rowCount.sum();
+  }
+
+  void addPhaseFigures(Report report, String phaseName) {
+    writes.latencies.addPercentiles(report, phaseName + "_write");
+    reads.latencies.addPercentiles(report, phaseName + "_read");
+    report.addCount(phaseName + "_failed_count", failureCount.sum());
   }
 
   void addFigures(Report report) {

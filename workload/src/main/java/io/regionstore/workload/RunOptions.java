@@ -8,8 +8,8 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
-/** The picocli options that all benchmarks share. */
-public class RunOptions {
+/** The picocli options of the benchmarks that measure one steady load. */
+public class RunOptions extends TableOptions {
   @Option(
       names = "--duration",
       paramLabel = "TIME",
@@ -25,37 +25,12 @@ public class RunOptions {
   Duration warmup = Duration.ofSeconds(10);
 
   @Option(
-      names = "--seed",
-      paramLabel = "N",
-      description = "Seed of all keys and values. Default: 1.")
-  long seed = 1;
-
-  @Option(
-      names = "--table",
-      paramLabel = "NAME",
-      description =
-          "Table to create. One left by an earlier benchmark is replaced. Default: bench.")
-  String tableName = "bench";
-
-  @Option(
-      names = "--keep-table",
-      description = "Do not drop the table. It is always kept after a violation.")
-  boolean keepsTable;
-
-  @Option(
       names = "--max-region-size",
       paramLabel = "SIZE",
       converter = SizeConverter.class,
       description =
           "Size at which a region splits, such as 64MiB. Default: chosen from the rate and the duration for fleet, and otherwise the default of the store.")
   long maxRegionSizeBytes;
-
-  @Option(
-      names = "--clients",
-      paramLabel = "N",
-      converter = ThreadCountConverter.class,
-      description = "Clients, each with one sending thread. Default: one per 2 cores, at most 8.")
-  int clientCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
 
   @Option(
       names = "--server-pids",

@@ -24,12 +24,15 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link #monitorSplits} runs on one thread, which owns all state that is not volatile.
  */
 final class SplitMonitor {
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Bounds the load that the listings put on the master at 10,000 regions a second. */
+  private static final long POLL_NANOS_PER_REGION = TimeUnit.MICROSECONDS.toNanos(100);
+
   private static final long SETTLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final double NEAR_LIMIT_FRACTION = 0.95;
-  private static final double MIN_SPLITS_PER_SECOND = 1;
-  private static final double MIN_PROBED_SPLITS_PER_SECOND = 0.5;
-  private static final int MAX_REQUEST_COUNT = 8;
+  private static final double MIN_PROBED_FRACTION = 0.5;
+  private static final int MAX_REQUEST_COUNT = 64;
 
   /** A probe on one region. */
   private static final class Watch {
@@ -111,11 +114,12 @@ final class SplitMonitor {
           watchLargestRegions();
           long phaseStartNanos =
               isWarmup ? schedule.startNanos() : schedule.measurementStartNanos();
-          planRequest(tally, (nowNanos - phaseStartNanos) / 1e9);
+          planRequests(tally, (nowNanos - phaseStartNanos) / 1e9);
         }
         sendRequests();
         runningProbes.removeIf(probe -> probe.isDone() && !probe.isCompletedExceptionally());
-        Schedule.sleepUntil(nowNanos + POLL_INTERVAL_NANOS);
+        Schedule.sleepUntil(
+            nowNanos + Math.max(MIN_POLL_INTERVAL_NANOS, POLL_NANOS_PER_REGION * regions.size()));
       }
     } finally {
       for (Watch watch : List.copyOf(watchesByRegionId.values())) {
@@ -187,13 +191,15 @@ final class SplitMonitor {
     }
   }
 
-  /** Selects a region to split if the phase is behind either minimum after {@code seconds}. */
-  private void planRequest(Tally tally, double seconds) {
-    long requestCount = countRequests();
-    boolean isBehind =
-        tally.splitCount + requestCount <= seconds * MIN_SPLITS_PER_SECOND
-            || tally.stallNanos.size() + requestCount + 1 <= seconds * MIN_PROBED_SPLITS_PER_SECOND;
-    if (!isBehind || requestCount >= MAX_REQUEST_COUNT) {
+  /** Selects the regions to split by which the phase is behind a minimum after {@code seconds}. */
+  private void planRequests(Tally tally, double seconds) {
+    double dueCount = seconds * options.minSplitsPerHour / 3600;
+    long missingCount =
+        Math.max(
+            (long) Math.ceil(dueCount) - tally.splitCount,
+            (long) (dueCount * MIN_PROBED_FRACTION) - tally.stallNanos.size());
+    long newRequestCount = Math.min(missingCount, MAX_REQUEST_COUNT) - countRequests();
+    if (newRequestCount <= 0) {
       return;
     }
     List<Region> candidates =
@@ -206,20 +212,23 @@ final class SplitMonitor {
     List<Region> compactedCandidates =
         candidates.stream().filter(region -> region.referenceCount() == 0).toList();
     candidates = compactedCandidates.isEmpty() ? candidates : compactedCandidates;
-    if (!candidates.isEmpty()) {
-      // The median is a typical region, and leaves the larger ones to split by size.
-      Region region = candidates.get(candidates.size() / 2);
-      VehicleRange vehicles = VehicleRange.findInRegion(region, table);
-      startWatch(
-          region,
-          table.getFormat().encodeKey(Positions.pack((vehicles.start() + vehicles.end()) / 2, 0)));
-    }
+    // The median is a typical region, and leaves the larger ones to split by size.
+    candidates.stream()
+        .skip(candidates.size() / 2)
+        .limit(newRequestCount)
+        .forEach(
+            region ->
+                startWatch(region, VehicleRange.findInRegion(region, table).getMiddleKey(table)));
   }
 
   private void sendRequests() {
     for (Watch watch : watchesByRegionId.values()) {
       if (watch.splitKey != null && watch.request == null && watch.coversSplit) {
-        watch.request = driver.splitRegion(options.tableName, watch.region, watch.splitKey);
+        // The probe stops with the split, since the next poll may be seconds away.
+        watch.request =
+            driver
+                .splitRegion(options.tableName, watch.region, watch.splitKey)
+                .thenRun(watch.probe::stop);
       }
     }
   }

@@ -29,6 +29,11 @@ record VehicleRange(int start, int end) {
     return low;
   }
 
+  /** Returns the key that divides the vehicles in half. */
+  byte[] getMiddleKey(CheckedTable table) {
+    return table.getFormat().encodeKey(Positions.pack((start + end) / 2, 0));
+  }
+
   int getVehicleCount() {
     return end - start;
   }
