@@ -83,7 +83,11 @@ final class ServerDirectory {
   }
 
   List<RemoteServer> getServers(FileRecord file) {
-    return FileRecords.getServerNames(file).stream().map(this::getServer).toList();
+    var servers = new ArrayList<RemoteServer>(file.getReplicasCount());
+    for (int index = 0; index < file.getReplicasCount(); index++) {
+      servers.add(getServer(file.getReplicas(index).getServerName()));
+    }
+    return servers;
   }
 
   /** Lists the servers, and reads the address of each unresponsive one and probes it. */

@@ -2,7 +2,6 @@ package io.regionstore.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.regionstore.protocol.FileReference;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one section of a store file through the block cache, in either direction. */
@@ -11,7 +10,7 @@ final class FileCursor extends SourceCursor {
   private static final int MAX_READ_AHEAD_BLOCK_COUNT = 48;
 
   private final BlockLoader loader;
-  private final FileReference file;
+  private final StoreFile file;
   private final FileQuery query;
   private final RequestContext context;
   private final int direction;
@@ -28,7 +27,7 @@ final class FileCursor extends SourceCursor {
   private int rowsPerBlock;
   private int returnedRowCount;
 
-  FileCursor(BlockLoader loader, FileReference file, FileQuery query, RequestContext context) {
+  FileCursor(BlockLoader loader, StoreFile file, FileQuery query, RequestContext context) {
     this.loader = loader;
     this.file = file;
     this.query = query;
@@ -102,7 +101,7 @@ final class FileCursor extends SourceCursor {
   }
 
   private Step enterSection() {
-    FileSummary summary = loader.findSummary(file, context);
+    FileSummary summary = file.findSummary(loader, context);
     if (summary == null) {
       return Step.BLOCKED;
     }

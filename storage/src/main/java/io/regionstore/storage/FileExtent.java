@@ -75,7 +75,7 @@ record FileExtent(
     var cursor =
         new FileCursor(
             loader,
-            file,
+            new StoreFile(file),
             FileQuery.forFirstRows(new KeyBounds(key.toByteArray(), Bytes.EMPTY)),
             context);
     return cursor.advance() == SourceCursor.Step.ENTRY ? cursor : null;

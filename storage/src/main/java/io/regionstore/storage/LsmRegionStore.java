@@ -107,7 +107,7 @@ final class LsmRegionStore implements RegionStore {
         var cursor =
             new FileCursor(
                 sources.loader(),
-                file.reference(),
+                file.storeFile(),
                 FileQuery.forKey(FileQuery.Target.RECEIPT, receiptKey),
                 context);
         if (cursor.advance() == SourceCursor.Step.ENTRY) {

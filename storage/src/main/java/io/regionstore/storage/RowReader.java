@@ -57,7 +57,7 @@ final class RowReader {
     }
     for (SourceSet.BoundedFile file : sources.files()) {
       if (!merger.hasRowDelete() && file.bounds().contains(keySlice)) {
-        addFirstEntry(new FileCursor(sources.loader(), file.reference(), query, context));
+        addFirstEntry(new FileCursor(sources.loader(), file.storeFile(), query, context));
       }
     }
     context.throwIfBlocked();

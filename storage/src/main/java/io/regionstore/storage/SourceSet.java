@@ -27,6 +27,7 @@ record SourceSet(
    */
   record BoundedFile(
       FileReference reference,
+      StoreFile storeFile,
       int age,
       KeyBounds bounds,
       int seriesPrefixLength,
@@ -36,6 +37,7 @@ record SourceSet(
       SeriesBounds series = reference.getSeriesBounds();
       return new BoundedFile(
           reference,
+          new StoreFile(reference),
           age,
           KeyBounds.of(reference).intersect(regionBounds),
           series.getPrefixLength(),
@@ -137,7 +139,7 @@ record SourceSet(
           byte[] openingKey = orderingBounds.getFirstBound(query.isReverse());
           return new MergingCursor.Input(
               new FileCursor(
-                  sources.loader, file.reference(), query.withBounds(fileBounds), context),
+                  sources.loader, file.storeFile(), query.withBounds(fileBounds), context),
               file.age(),
               Arrays.equals(openingKey, query.bounds().getFirstBound(query.isReverse()))
                   ? null
