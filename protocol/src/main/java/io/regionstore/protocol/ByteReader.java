@@ -39,6 +39,10 @@ public final class ByteReader {
   }
 
   public int readVarint() {
+    return position < limit && array[position] >= 0 ? array[position++] : readMultiByteVarint();
+  }
+
+  private int readMultiByteVarint() {
     long value = 0;
     for (int shift = 0; shift < Integer.SIZE; shift += 7) {
       int group = readByte();

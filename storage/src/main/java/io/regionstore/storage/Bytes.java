@@ -45,6 +45,23 @@ final class Bytes {
     return value;
   }
 
+  /** Compares two ranges in unsigned order. For short ones it is faster than the JDK's method. */
+  static int compareRanges(
+      byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
+    int commonLength = Math.min(leftLength, rightLength);
+    if (commonLength > 2 * Long.BYTES) {
+      return Arrays.compareUnsigned(
+          left, leftOffset, leftOffset + leftLength, right, rightOffset, rightOffset + rightLength);
+    }
+    long leftWord = getPaddedLong(left, leftOffset, leftOffset + commonLength);
+    long rightWord = getPaddedLong(right, rightOffset, rightOffset + commonLength);
+    if (leftWord == rightWord && commonLength > Long.BYTES) {
+      leftWord = getLong(left, leftOffset + commonLength - Long.BYTES);
+      rightWord = getLong(right, rightOffset + commonLength - Long.BYTES);
+    }
+    return leftWord == rightWord ? leftLength - rightLength : Long.compareUnsigned(leftWord, rightWord);
+  }
+
   /** Returns the lowest key above the given one. */
   static byte[] createSuccessor(byte[] array, int offset, int length) {
     byte[] successor = new byte[length + 1];

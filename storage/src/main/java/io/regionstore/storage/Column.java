@@ -1,7 +1,6 @@
 package io.regionstore.storage;
 
 import io.regionstore.protocol.MutationCursor;
-import java.util.Arrays;
 
 /** A reusable view of a family id and qualifier. */
 final class Column {
@@ -20,13 +19,13 @@ final class Column {
     if (left.getFamilyId() != right.getFamilyId()) {
       return Integer.compare(left.getFamilyId(), right.getFamilyId());
     }
-    return Arrays.compareUnsigned(
+    return Bytes.compareRanges(
         left.getArray(),
         left.getQualifierOffset(),
-        left.getQualifierOffset() + left.getQualifierLength(),
+        left.getQualifierLength(),
         right.getArray(),
         right.getQualifierOffset(),
-        right.getQualifierOffset() + right.getQualifierLength());
+        right.getQualifierLength());
   }
 
   void set(MutationCursor mutation) {

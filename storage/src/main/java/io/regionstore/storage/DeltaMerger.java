@@ -138,7 +138,8 @@ final class DeltaMerger implements ValueSink {
             return true;
           }
           writeCell(output, cell, filter);
-          if (++selectedCount == filter.selection().getMaxVersions()) {
+          if (++selectedCount == filter.selection().getMaxVersions()
+              || filter.retention().isExpired(rule, visibleCount, timestampMicros)) {
             readers[index].advanceCell();
             break;
           }

@@ -63,6 +63,11 @@ final class DeltaReader {
 
   /** Advances past the leading cells that {@code isSkipped} accepts. */
   void skipCells(Predicate<MutationCursor> isSkipped) {
+    if (!hasCell || !isSkipped.test(cell)) {
+      return;
+    }
+    // Most calls skip one older version, which is cheaper than a search of the index.
+    advanceCell();
     if (cellIndex != null && hasCell && isSkipped.test(cell)) {
       int offset = cellIndex.findSeekOffset(cells, isSkipped);
       if (offset > cell.getOffset()) {

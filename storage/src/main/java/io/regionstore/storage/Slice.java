@@ -70,8 +70,7 @@ final class Slice {
   }
 
   int compareTo(byte[] other, int otherOffset, int otherLength) {
-    return Arrays.compareUnsigned(
-        array, offset, offset + length, other, otherOffset, otherOffset + otherLength);
+    return Bytes.compareRanges(array, offset, length, other, otherOffset, otherLength);
   }
 
   int getCommonPrefixLength(Slice other) {
