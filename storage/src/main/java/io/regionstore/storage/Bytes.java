@@ -59,7 +59,9 @@ final class Bytes {
       leftWord = getLong(left, leftOffset + commonLength - Long.BYTES);
       rightWord = getLong(right, rightOffset + commonLength - Long.BYTES);
     }
-    return leftWord == rightWord ? leftLength - rightLength : Long.compareUnsigned(leftWord, rightWord);
+    return leftWord == rightWord
+        ? leftLength - rightLength
+        : Long.compareUnsigned(leftWord, rightWord);
   }
 
   /** Returns the lowest key above the given one. */
