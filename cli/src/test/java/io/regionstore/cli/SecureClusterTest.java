@@ -254,6 +254,14 @@ class SecureClusterTest {
   }
 
   @Test
+  void faultTestConnectsWithCredential(@TempDir Path outputDirectory) {
+    executeAs("admin", "fault-test --duration 1s --output-directory " + outputDirectory)
+        .expectSuccess();
+
+    assertThat(outputDirectory.resolve("history.jsonl")).content().contains("ACKNOWLEDGED");
+  }
+
+  @Test
   void serverRefusesToStartWithClientCredential(@TempDir Path other) throws IOException {
     Path file =
         Files.writeString(

@@ -2,9 +2,9 @@ package io.regionstore.commandsupport;
 
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
-import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -28,18 +28,11 @@ public final class ClientArguments {
               + " cluster on the default port.")
   private @Nullable String seeds;
 
-  @Option(
-      names = "--credential",
-      paramLabel = "DIRECTORY",
-      defaultValue = "${env:REGIONSTORE_CREDENTIAL}",
-      description = "The credential for a cluster that uses TLS. Default: REGIONSTORE_CREDENTIAL.")
-  private @Nullable String credentialDirectory;
+  @Mixin private CredentialArguments credential = new CredentialArguments();
 
   /** Loads the credential. Returns null if none is given. */
   public @Nullable Credential loadCredential() {
-    return credentialDirectory == null || credentialDirectory.isBlank()
-        ? null
-        : Credential.load(Path.of(credentialDirectory));
+    return credential.loadCredential();
   }
 
   /** Returns the seed addresses, or throws a usage error if they are malformed. */

@@ -6,6 +6,7 @@ import io.regionstore.client.RegionStoreClient;
 import io.regionstore.faulttest.injection.FaultPlan;
 import io.regionstore.faulttest.injection.FaultyNetwork;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop for all clients of a run. Its methods are called on other threads. */
 final class ClientRuntime implements AutoCloseable {
@@ -25,6 +27,13 @@ final class ClientRuntime implements AutoCloseable {
   private final RegionStoreClient adminClient;
 
   ClientRuntime(List<Address> seeds, Supplier<FaultPlan> plan) {
+    this(seeds, plan, null);
+  }
+
+  ClientRuntime(List<Address> seeds, Supplier<FaultPlan> plan, @Nullable Credential credential) {
+    if (credential != null) {
+      runtime.callWithTls(credential);
+    }
     transport =
         new FaultyNetwork(FaultPlan.CLIENTS, getEnvironment().getEventLoop(), plan)
             .wrapTransport(runtime.getTransport());

@@ -1,5 +1,6 @@
 package io.regionstore.faulttest;
 
+import io.regionstore.commandsupport.CredentialArguments;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.commandsupport.ResultFormats;
 import io.regionstore.faulttest.history.Event;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Parameters;
 public final class FaultTestCommand implements Callable<Integer> {
   @Mixin private HarnessArguments harness = new HarnessArguments();
   @Mixin private OutputArguments output = new OutputArguments();
+  @Mixin private CredentialArguments credential = new CredentialArguments();
 
   @Option(
       names = "--duration",
@@ -56,7 +58,8 @@ public final class FaultTestCommand implements Callable<Integer> {
       converter = AddressConverter.class,
       description =
           "Start no cluster and inject nothing: run the workload and the checker on a new table of"
-              + " this cluster. End your own faults before the duration ends.")
+              + " this cluster. End your own faults before the duration ends. With TLS, --credential"
+              + " needs the admin right on '*'.")
   private List<Address> seeds = List.of();
 
   @Override
@@ -91,7 +94,8 @@ public final class FaultTestCommand implements Callable<Integer> {
   }
 
   private void runOnExistingCluster(History history) throws InterruptedException {
-    try (var runtime = new ClientRuntime(seeds, () -> FaultPlan.NONE)) {
+    try (var runtime =
+        new ClientRuntime(seeds, () -> FaultPlan.NONE, credential.loadCredential())) {
       String tableName = "fault-test-" + System.currentTimeMillis();
       var workload = new WorkloadRun(runtime, history, tableName);
       workload.start();
