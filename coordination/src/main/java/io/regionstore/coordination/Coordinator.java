@@ -5,6 +5,7 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import java.nio.file.Path;
@@ -64,6 +65,13 @@ public final class Coordinator implements Service {
     return guard.state() == Future.State.SUCCESS
         ? guard.resultNow().findUnreadyReason()
         : Optional.of("it is starting");
+  }
+
+  @Override
+  public void reportMetrics(MetricSink sink) {
+    if (guard.state() == Future.State.SUCCESS) {
+      guard.resultNow().reportMetrics(sink);
+    }
   }
 
   private CompletableFuture<DiskGuard> createGuard() {

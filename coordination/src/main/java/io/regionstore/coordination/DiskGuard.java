@@ -3,6 +3,7 @@ package io.regionstore.coordination;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,10 @@ final class DiskGuard {
       return Optional.of("it is verifying its disk, in phase " + phase);
     }
     return zooKeeper.isServing() ? Optional.empty() : Optional.of("it is in no quorum");
+  }
+
+  void reportMetrics(MetricSink sink) {
+    sink.addGauge("znodes", "ZooKeeper nodes on this coordinator", zooKeeper.getZnodeCount());
   }
 
   private void runStep() {

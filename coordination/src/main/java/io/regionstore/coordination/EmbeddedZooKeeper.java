@@ -37,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * One ZooKeeper member in this process, and its data in the directory {@code zookeeper}.
  *
  * <p>Without a snapshot, the member starts at zxid -1: it takes no part in an election, and joins a
- * leader that the others have elected. Every method but {@link #isServing} blocks.
+ * leader that the others have elected. Every method but {@link #isServing} and {@link
+ * #getZnodeCount} blocks.
  */
 final class EmbeddedZooKeeper {
   /** ZooKeeper reads these options only from system properties. */
@@ -69,7 +70,7 @@ final class EmbeddedZooKeeper {
   private final Path directory;
   private final int failureTicks;
   private final int joinTicks;
-  private volatile @Nullable QuorumPeer peer;
+  private volatile @Nullable ReloadingPeer peer;
 
   EmbeddedZooKeeper(Settings settings, Ensemble ensemble, Path dataDirectory) {
     this.ensemble = ensemble;
@@ -84,6 +85,12 @@ final class EmbeddedZooKeeper {
   boolean isServing() {
     QuorumPeer currentPeer = peer;
     return currentPeer != null && currentPeer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+  }
+
+  /** Returns the number of znodes in this member's memory, or 0 if it is stopped. */
+  int getZnodeCount() {
+    ReloadingPeer currentPeer = peer;
+    return currentPeer == null ? 0 : currentPeer.database.getNodeCount();
   }
 
   /** Fails now for a port that ZooKeeper would bind only later, such as when it first leads. */
@@ -136,7 +143,7 @@ final class EmbeddedZooKeeper {
 
   /** Starts the member. Returns false if its data cannot be loaded. */
   synchronized boolean start() throws IOException {
-    QuorumPeer newPeer = createPeer();
+    ReloadingPeer newPeer = createPeer();
     try {
       newPeer.start();
       peer = newPeer;
@@ -161,7 +168,7 @@ final class EmbeddedZooKeeper {
     PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
   }
 
-  private QuorumPeer createPeer() throws IOException {
+  private ReloadingPeer createPeer() throws IOException {
     var serversById = new HashMap<Long, QuorumServer>();
     for (int index = 0; index < ensemble.getMemberCount(); index++) {
       long serverId = index + 1L;
