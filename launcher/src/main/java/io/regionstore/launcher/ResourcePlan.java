@@ -36,6 +36,17 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           "-XX:+PerfDisableSharedMem",
           "-Djava.net.preferIPv4Stack=true");
 
+  /** journal/read-path.md has the measurements. */
+  private static final List<String> REGION_SERVER_JVM_OPTIONS =
+      List.of(
+          // Netty frees a chunk as soon as it is empty, and a new one costs the event loop its page
+          // faults. A chunk of 32 MiB is rarely empty, and holds a burst of large frames.
+          "-Dio.netty.allocator.maxOrder=12",
+          // With the default limits, C2 compiles the same chains of callbacks into many callers.
+          "-XX:MaxInlineLevel=7",
+          "-XX:FreqInlineSize=150",
+          "-XX:InlineSmallCode=1000");
+
   static ResourcePlan createForMachine(ClusterDefinition cluster) {
     return new ResourcePlan(
         cluster.cpuList().countCpus(),
@@ -93,6 +104,9 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     if ((role == Role.FILE_SERVER || role == Role.REGION_SERVER) && hasTransparentHugePages()) {
       options.add("-XX:+UseTransparentHugePages");
     }
+    if (role == Role.REGION_SERVER) {
+      options.addAll(REGION_SERVER_JVM_OPTIONS);
+    }
     return options;
   }
 
@@ -103,7 +117,13 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   private static List<String> getRegionServerCollectorOptions(long heapBytes) {
     String initialHeapOption = "-Xms" + heapBytes / MIB + "m";
     return hasShenandoah()
-        ? List.of(initialHeapOption, "-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational")
+        ? List.of(
+            initialHeapOption,
+            "-XX:+UseShenandoahGC",
+            "-XX:ShenandoahGCMode=generational",
+            // By default, two of its threads wake every millisecond.
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:ShenandoahControlIntervalMin=10")
         : List.of(initialHeapOption, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
   }
 

@@ -27,6 +27,9 @@ final class FileCursor extends SourceCursor {
   private int rowsPerBlock;
   private int returnedRowCount;
 
+  @SuppressWarnings("UnusedVariable")
+  private int touchedSum;
+
   FileCursor(BlockLoader loader, StoreFile file, FileQuery query, RequestContext context) {
     this.loader = loader;
     this.file = file;
@@ -185,6 +188,15 @@ final class FileCursor extends SourceCursor {
           query.isReverse()
               ? block.findEndIndex(query.bounds())
               : block.findCeilingIndex(query.bounds().start()) - 1;
+    }
+    int likelyRowCount =
+        Math.min(query.expectedRowCount() - returnedRowCount, block.getEntryCount());
+    if (query.target() == FileQuery.Target.SERIES && returnedRowCount == 0) {
+      likelyRowCount = Math.min(likelyRowCount, estimateRemainingCount() + 1);
+    }
+    if (likelyRowCount > 1) {
+      touchedSum +=
+          block.touchEntries(entryIndex + direction, entryIndex + direction * likelyRowCount);
     }
     return Step.ENTRY;
   }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An index entry has the last key of what it points to, and {@link BlockHandle}s as its value.
  */
 final class SortedBlock implements Cacheable {
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_TOUCHED_BYTES = 12 << 10;
   private static final int MIN_INDEXED_DELTA_BYTES = 4 << 10;
 
   private final byte[] content;
@@ -109,6 +111,21 @@ final class SortedBlock implements Cacheable {
       lastCellIndex = new CellIndex();
     }
     return lastCellIndex;
+  }
+
+  /**
+   * Loads the cache lines of the entries between two indexes, so that their misses overlap. The
+   * caller stores the result, which keeps the compiler from removing the loads.
+   */
+  int touchEntries(int firstIndex, int lastIndex) {
+    int startOffset = entryOffsets[Math.clamp(Math.min(firstIndex, lastIndex), 0, entryCount)];
+    int endOffset = entryOffsets[Math.clamp(Math.max(firstIndex, lastIndex) + 1L, 0, entryCount)];
+    int length = Math.min(endOffset - startOffset, MAX_TOUCHED_BYTES);
+    int sum = 0;
+    for (int offset = startOffset; offset < startOffset + length; offset += CACHE_LINE_BYTES) {
+      sum += content[offset];
+    }
+    return sum;
   }
 
   /** Returns the index of the first entry at or above {@code key}, or the entry count. */
