@@ -1,0 +1,76 @@
+# Fault testing on real processes
+
+**Problem.** The simulation has no JVM start, no ZooKeeper, no sockets and no CPU contention. A second harness
+has to cover those, with the same workload and checker.
+
+## Choices
+
+- **Linearizability per row, just in time.** The checker keeps the set of configurations that explain the results
+  so far. A write with an unknown outcome stays open forever, so the workload allows four open writes per key.
+  A backtracking search was rejected on argument: it is fastest on correct histories and may not end on a wrong one.
+- **A scan is a read of every key that it covered.** One check then finds missing, stale and resurrected rows.
+- **Faults are a file that every process polls.** A partition or a full disk then survives the victim's restart,
+  and a server has no extra endpoint.
+- **A partition holds messages and delivers them late**, as TCP does. The simulation covers dropped ones.
+- **Lost writes come from an undo log** in a wrapper around the disk. With the two `sync()` calls removed from
+  `ReplicaPages`, the first power loss lost the table's creation, and the run failed.
+- **A file without a reachable replica is a violation only in the last check.** While its servers are down, that
+  report is true and harmless, and a lost file never returns.
+
+## Findings
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| After a power loss, each region server registered three or four times before it joined | Calls to the master timed out after 400 ms, while heartbeats tolerate 1 s. With answers delayed by 600 ms in the simulation, a dead server's regions never opened | The timeout is 3 s, and a call ends as soon as a newer master is known. `RecoveryTest.recoversWhileEveryAnswerOfTheMasterIsSlow` |
+| Settling after a power loss took 37 s and 41 s | JVM starts took 13 s on saturated CPUs. Then the two masters deposed each other every 5 s: each stalled just after its activation, and a single answer had reset the other's doubled timeout | The timeout resets only after the successor has been active for 3 s. `RecoveryTest.deposedMasterToleratesOnePauseOfItsNewSuccessor` |
+| Settling took 12.7 s after a coordinator was wiped | The owner's deletion of a journal record was lost, and the master waited for the record to be 10 s old | A record whose parent is gone is deleted at once. `RecoveryTest.deletesJournalRecordOfCommittedSplitWithoutWaitingForItsAge` |
+| `check` took 2 to 6 s for a few hundred files | 256 catalog buckets, listed 8 at a time, and each step waits for a quorum write | 64 at a time. There is no regression test |
+| ZooKeeper logged `First digest mismatch` about a second after a follower rejoined | Probably transactions replayed onto a fuzzy snapshot. This is not proven | Every run now compares all records of all coordinators at its end. No difference has appeared |
+| The harness crashed when it drew a victim | It drew from all roles, and a new role had no process | It names its four roles |
+
+## Open
+
+- **The split p99 fails in some runs.** A run has one fault per ten splits, and one split is nearly always in flight.
+  So each outage of over 2 s (a power loss, both masters down, three of four file servers down) costs one split,
+  and three or four of them exceed 1% of a run. The limit and the workload were left as they are.
+- **A first activation in a JVM is slow.** From claim to active took a median of 1.3 s in 54 first activations, and
+  0.4 s in 17 later ones, on saturated CPUs. A standby could load its classes in advance.
+- **A killed region server's ranges took 1.0 to 1.7 s to serve**, at 20,000 rows/s, and the target is 1 s. The master
+  reassigned them 40 to 80 ms after its verdict. The rest is the open and the replay, often on a JVM that had started
+  seconds before. It has not been profiled.
+- **A drain moves 32 regions at once through one serial commit queue.** On saturated CPUs, a rolling restart
+  stalled some ranges for 3.5 s.
+- **A move that is offline needs ZooKeeper** for its last flush, so a coordinator failover can stall that range.
+
+## Runs
+
+All on 10 cores that were shared with builds and tests, with three or four clusters at a time, at a load average of
+55 to 170 on 32 cores. From seed 500 on, the JVMs had a class data sharing archive, and three clusters ran instead
+of four. Both shorten restarts, so the later settling times do not show the effect of the fixes alone.
+
+| seed | faults | splits | split p99, ms | p99 of splits that overlap a fault, ms | longest settling, s | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 25 | 288 | 1,724 | 2,299 | 12.7 | none |
+| 2 | 22 | 242 | 4,680 | 13,121 | 25.1 | none |
+| 3 | 26 | 291 | 1,209 | 1,279 | 13.0 | none |
+| 100 | 30 | 464 | 2,295 | 2,470 | 7.5 | split p99 |
+| 200 | 28 | 308 | 3,405 | 3,975 | 16.0 | split p99 |
+| 300 | 31 | 232 | 9,226 | 28,593 | 30.0 | none |
+| 400 | 34 | 266 | 5,484 | 5,484 | 41.3 | settling |
+| 500 | 68 | 548 | 1,900 | 5,211 | 13.4 | none |
+| 600 | 47 | 580 | 1,750 | 2,055 | 7.9 | none |
+| 700 | 54 | 590 | 1,740 | 2,502 | 12.0 | none |
+| 501 | 40 | 416 | 3,298 | 3,938 | 15.0 | split p99 |
+| 601 | 48 | 515 | 1,826 | 1,921 | 9.8 | none |
+| 701 | 38 | 421 | 2,430 | 4,880 | 17.2 | split p99 |
+| 502 | 57 | 610 | 2,138 | 2,518 | 7.0 | split p99 |
+| 602 | 35 | 615 | 2,063 | 3,170 | 16.0 | split p99 |
+| 702 | 55 | 664 | 1,109 | 1,490 | 4.2 | none |
+| 503 | 50 | 480 | 2,760 | 3,355 | 10.2 | split p99 |
+| 603 | 52 | 669 | 1,476 | 2,267 | 6.9 | none |
+| 703 | 54 | 555 | 1,646 | 2,319 | 13.8 | none |
+
+In all: 794 faults, 8,754 splits and 1,552,328 acknowledged row operations, with no lost, repeated or misordered
+row. Seeds 1 to 3 ran for 150 s and the others for 240 s. A run with fewer than 300 splits is not judged on its p99.
+Seeds 502, 503, 602, 603, 702 and 703 ran with every fix above; the earlier ones also
+counted a few faults whose victim was down already. No run was repeated, except those that the harness's own crash had ended.
