@@ -7,6 +7,7 @@ import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.Memtable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,12 +77,24 @@ final class LogReplayer {
     recoveriesByLogId.forEach(
         (logId, group) -> {
           var router = new EntryRouter(group, position);
+          long startNanos = host.environment().getEventLoop().getMonotonicNanos();
           replays.add(
               logService
                   .replayLog(logId, router.getLowestFromLsn(), router)
-                  .thenRun(() -> host.timestamps().advanceTo(router.maxTimestampMicros)));
+                  .thenRun(() -> finishReplay(logId, router, startNanos)));
         });
     return Futures.awaitAll(replays).thenCompose(_ -> replayFromPosition(recoveries, position + 1));
+  }
+
+  private void finishReplay(long logId, EntryRouter router, long startNanos) {
+    host.timestamps().advanceTo(router.maxTimestampMicros);
+    LOGGER.info(
+        "Replayed {} bytes of logId={} for {} regions in {} ms",
+        router.entryBytes,
+        logId,
+        router.recoveries.size(),
+        Duration.ofNanos(host.environment().getEventLoop().getMonotonicNanos() - startNanos)
+            .toMillis());
   }
 
   /** The replay reads only {@code record}, which is immutable, and never {@code region}. */
@@ -105,6 +118,7 @@ final class LogReplayer {
     private final Map<Long, RangeIndex<Recovery>> rangesByTableId;
     private final RowEntryCursor rows = new RowEntryCursor();
     private long maxTimestampMicros;
+    private long entryBytes;
 
     EntryRouter(List<Recovery> recoveries, int position) {
       this.recoveries = recoveries;
@@ -126,6 +140,7 @@ final class LogReplayer {
 
     @Override
     public void accept(long lsn, byte[] bytes, int offset, int length) {
+      entryBytes += length;
       LogEntry.Header header = LogEntry.read(bytes, offset, length, rows);
       maxTimestampMicros = Math.max(maxTimestampMicros, header.maxTimestampMicros());
       RangeIndex<Recovery> ranges = rangesByTableId.get(header.tableId());
