@@ -15,10 +15,16 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Reads ranges from a file's replicas. It moves to the next replica at once after a failure, and
  * also when an answer takes several times as long as usual.
+ *
+ * <p>A bulk read also waits for its own transfer, and for those ahead of it on the connection. A
+ * hedge cannot shorten either if the network is the limit, and adds a copy to the network's load.
  */
 final class HedgedReader {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
   private static final int HEDGE_LATENCY_FACTOR = 4;
+
+  /** 20 MB/s: one reader's share of a 1 Gbit/s link while several servers replay a log. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 50;
 
   private final EventLoop loop;
   private final String localHost;
@@ -93,25 +99,40 @@ final class HedgedReader {
       }
       RemoteServer server = servers.get(calledCount++);
       long startNanos = loop.getMonotonicNanos();
-      hedgeTimer =
-          loop.schedule(
-              readClass.getHedgeDelay(),
-              () -> {
-                server.reportReadFailure();
-                callNextServer();
-              });
+      scheduleHedge(server);
       AsyncLoops.observe(
           server.call(readClass.method, range, READ_TIMEOUT),
           (bytes, failure) -> {
             if (failure != null) {
               server.reportReadFailure();
               addFailure(failure);
-            } else if (!result.isDone()) {
+              return;
+            }
+            if (!range.isSmall()) {
+              server.reportBulkAnswer();
+            }
+            if (!result.isDone()) {
               hedgeTimer.cancel();
               readClass.recordLatency(loop.getMonotonicNanos() - startNanos);
               result.complete(bytes);
             }
           });
+    }
+
+    private void scheduleHedge(RemoteServer server) {
+      long bulkAnswerCount = server.getBulkAnswerCount();
+      long transferNanos = range.isSmall() ? 0 : range.length() * TRANSFER_NANOS_PER_BYTE;
+      hedgeTimer =
+          loop.schedule(
+              readClass.getHedgeDelay().plusNanos(transferNanos),
+              () -> {
+                if (!range.isSmall() && server.getBulkAnswerCount() > bulkAnswerCount) {
+                  scheduleHedge(server);
+                } else {
+                  server.reportReadFailure();
+                  callNextServer();
+                }
+              });
     }
 
     private void addFailure(Throwable failure) {

@@ -36,6 +36,7 @@ final class RemoteServer {
   private long lastResponsiveNanos;
   private long writePenaltyEndNanos;
   private long readPenaltyEndNanos;
+  private long bulkAnswerCount;
 
   RemoteServer(ProcessContext context, Catalog catalog, String name) {
     this.context = context;
@@ -94,6 +95,15 @@ final class RemoteServer {
   /** Makes reads prefer other servers for a while. */
   void reportReadFailure() {
     readPenaltyEndNanos = loop.getMonotonicNanos() + READ_PENALTY.toNanos();
+  }
+
+  void reportBulkAnswer() {
+    bulkAnswerCount++;
+  }
+
+  /** Returns the number of bulk reads that the server has answered. */
+  long getBulkAnswerCount() {
+    return bulkAnswerCount;
   }
 
   /** Calls the server. The message of a failure begins with the server's name. */

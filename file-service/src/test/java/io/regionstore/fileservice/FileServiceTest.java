@@ -11,12 +11,14 @@ import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Writing, reading and deleting, with at most one faulty file server. Times are simulated. */
@@ -139,6 +141,36 @@ class FileServiceTest {
             });
 
     assertThat(elapsed).isLessThan(Duration.ofMillis(60));
+  }
+
+  @Test
+  void sendsBulkReadsOnceWhileTheirAnswersQueueOnSlowLink() {
+    long fileId = cluster.writeStoreFile(client, createContent(6, RangeRequest.MAX_LENGTH));
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    var isBulkRead = NetworkRule.matchRequests(FileMethods.READ_BULK);
+    for (int position = 1; position <= 8; position++) {
+      network.delayMessages(isBulkRead, Duration.ofMillis(150L * position)).limitTo(1);
+    }
+    NetworkRule extraRequests = network.dropMessages(isBulkRead);
+
+    cluster.await(
+        Futures.awaitAll(
+            Stream.generate(() -> client.files().read(fileId, 0, RangeRequest.MAX_LENGTH))
+                .limit(8)
+                .toList()));
+
+    assertThat(extraRequests.getMatchCount()).isZero();
+  }
+
+  @Test
+  void hedgesBulkReadAgainstPausedServer() {
+    long fileId = cluster.writeStoreFile(client, CONTENT);
+    cluster.getReplicaNodes(client, fileId).getFirst().process.pause();
+
+    assertThat(
+            cluster.measureTime(
+                () -> cluster.assertContent(client, fileId, CONTENT, CONTENT.length)))
+        .isLessThan(Duration.ofMillis(150));
   }
 
   @Test
