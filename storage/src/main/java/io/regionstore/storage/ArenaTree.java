@@ -221,6 +221,9 @@ final class ArenaTree {
     long node = root;
     for (int level = innerLevelCount; level > 0; level--) {
       node = nodes.getValue(node, findChildIndex(node, key));
+      if (level <= 2) {
+        nodes.touchNode(node);
+      }
     }
     return node;
   }

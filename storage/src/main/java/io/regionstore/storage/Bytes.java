@@ -38,6 +38,9 @@ final class Bytes {
     if (endOffset - offset >= Long.BYTES) {
       return getLong(array, offset);
     }
+    if (endOffset > offset && array.length - offset >= Long.BYTES) {
+      return getLong(array, offset) & ~(-1L >>> (Byte.SIZE * (endOffset - offset)));
+    }
     long value = 0;
     for (int index = offset; index < endOffset; index++) {
       value |= (array[index] & 0xffL) << (Byte.SIZE * (Long.BYTES - 1 - (index - offset)));

@@ -1,13 +1,14 @@
 package io.regionstore.storage;
 
 import io.regionstore.runtime.Futures;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Merges cursors into one that has each key once, with the values of all sources. */
 final class MergingCursor extends SourceCursor {
+  private static final int SPARE_INPUT_COUNT = 6;
   private static final int MAX_PREFETCHED_INPUT_COUNT = 16;
 
   /** Inputs that are created only when the merge approaches them. */
@@ -20,11 +21,16 @@ final class MergingCursor extends SourceCursor {
   private final DeferredInputs deferredInputs;
   private final boolean isReverse;
 
-  /** The inputs that have a key, at most one of them unopened. The next in scan order is last. */
-  private final List<Input> sortedInputs = new ArrayList<>();
+  /**
+   * The first {@code sortedCount} inputs have a key, and the one that is next in scan order is last
+   * among them. At most one of them is unopened. The others, up to {@code inputCount}, are current:
+   * they hold the current key, oldest first, or have yet to advance. An input that stays ahead of
+   * the others thus never moves.
+   */
+  private Input[] inputs;
 
-  /** The inputs that hold the current key, newest first, or that have yet to advance. */
-  private final List<Input> currentInputs = new ArrayList<>();
+  private int sortedCount;
+  private int inputCount;
 
   /** Merges {@code sources}, which are given newest first. */
   MergingCursor(List<SourceCursor> sources, boolean isReverse) {
@@ -36,8 +42,9 @@ final class MergingCursor extends SourceCursor {
     this.sources = sources;
     this.deferredInputs = deferredInputs;
     this.isReverse = isReverse;
+    this.inputs = new Input[sources.size() + SPARE_INPUT_COUNT];
     for (int age = 0; age < sources.size(); age++) {
-      currentInputs.add(new Input(sources.get(age), age, null));
+      addCurrentInput(new Input(sources.get(age), age, null));
     }
     addDeferredInput();
   }
@@ -45,14 +52,14 @@ final class MergingCursor extends SourceCursor {
   @Override
   Step advance() {
     while (advanceCurrentInputs()) {
-      if (sortedInputs.isEmpty()) {
+      if (sortedCount == 0) {
         return Step.END;
       }
       Input first = takeNextInput();
       Slice firstKey = first.cursor.key;
-      while (!sortedInputs.isEmpty()
-          && sortedInputs.getLast().isOpen == first.isOpen
-          && sortedInputs.getLast().cursor.key.compareTo(firstKey) == 0) {
+      while (sortedCount > 0
+          && inputs[sortedCount - 1].isOpen == first.isOpen
+          && inputs[sortedCount - 1].cursor.key.compareTo(firstKey) == 0) {
         takeNextInput();
       }
       if (first.isOpen) {
@@ -65,8 +72,8 @@ final class MergingCursor extends SourceCursor {
 
   @Override
   void emitValues(ValueSink sink) {
-    for (int index = 0; index < currentInputs.size(); index++) {
-      currentInputs.get(index).cursor.emitValues(sink);
+    for (int index = inputCount - 1; index >= sortedCount; index--) {
+      inputs[index].cursor.emitValues(sink);
     }
   }
 
@@ -81,11 +88,12 @@ final class MergingCursor extends SourceCursor {
    */
   void prefetchInputs(int entryCount) {
     long missingCount = entryCount;
-    for (Input input : currentInputs) {
-      missingCount -= input.cursor.estimateRemainingCount();
+    for (int index = sortedCount; index < inputCount; index++) {
+      missingCount -= inputs[index].cursor.estimateRemainingCount();
     }
-    int maxInputCount = currentInputs.size() + MAX_PREFETCHED_INPUT_COUNT;
-    while (missingCount > 0 && !sortedInputs.isEmpty() && currentInputs.size() < maxInputCount) {
+    for (int count = 0;
+        count < MAX_PREFETCHED_INPUT_COUNT && missingCount > 0 && sortedCount > 0;
+        count++) {
       Input input = takeNextInput();
       Step step = input.isOpen ? Step.ENTRY : input.cursor.advance();
       if (step != Step.END) {
@@ -96,8 +104,7 @@ final class MergingCursor extends SourceCursor {
 
   /** Moves the input that is next in scan order to the current ones. */
   private Input takeNextInput() {
-    Input input = sortedInputs.removeLast();
-    currentInputs.add(input);
+    Input input = inputs[--sortedCount];
     if (!input.isOpen) {
       addDeferredInput();
     }
@@ -109,37 +116,51 @@ final class MergingCursor extends SourceCursor {
     for (Input input = deferredInputs.pollInput();
         input != null;
         input = deferredInputs.pollInput()) {
+      addCurrentInput(input);
       if (input.openingKey != null) {
         input.cursor.key.set(input.openingKey, 0, input.openingKey.length);
-        insertSorted(input);
+        sortCurrentInput(inputCount - 1);
         return;
       }
-      currentInputs.add(input);
     }
   }
 
   /** Tries every input, so that all loads start together. Returns false if one is blocked. */
   private boolean advanceCurrentInputs() {
-    for (int index = currentInputs.size() - 1; index >= 0; index--) {
-      Input input = currentInputs.get(index);
-      Step step = input.cursor.advance();
-      if (step != Step.BLOCKED) {
-        currentInputs.remove(index);
-      }
-      if (step == Step.ENTRY) {
-        input.isOpen = true;
-        insertSorted(input);
+    for (int index = sortedCount; index < inputCount; ) {
+      Input input = inputs[index];
+      switch (input.cursor.advance()) {
+        case ENTRY -> {
+          input.isOpen = true;
+          sortCurrentInput(index++);
+        }
+        case END -> inputs[index] = inputs[--inputCount];
+        case BLOCKED -> index++;
       }
     }
-    return currentInputs.isEmpty();
+    return sortedCount == inputCount;
   }
 
-  private void insertSorted(Input input) {
-    int index = sortedInputs.size();
-    while (index > 0 && precedes(sortedInputs.get(index - 1), input)) {
-      index--;
+  private void addCurrentInput(Input input) {
+    if (inputCount == inputs.length) {
+      inputs = Arrays.copyOf(inputs, 2 * inputCount);
     }
-    sortedInputs.add(index, input);
+    inputs[inputCount++] = input;
+  }
+
+  /** Moves a current input among the sorted ones. The other current ones may change their order. */
+  private void sortCurrentInput(int currentIndex) {
+    Input input = inputs[currentIndex];
+    int index = sortedCount++;
+    if (index != currentIndex) {
+      inputs[currentIndex] = inputs[index];
+    }
+    for (; index > 0 && precedes(inputs[index - 1], input); index--) {
+      inputs[index] = inputs[index - 1];
+    }
+    if (index != currentIndex) {
+      inputs[index] = input;
+    }
   }
 
   /** Orders by key, then unopened before open, then newest first. */

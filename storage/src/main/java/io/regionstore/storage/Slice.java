@@ -16,8 +16,12 @@ final class Slice {
     return slice;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   void set(byte[] newArray, int newOffset, int newLength) {
-    array = newArray;
+    // Storing a reference runs the collector's barriers, and the array is usually the same.
+    if (array != newArray) {
+      array = newArray;
+    }
     offset = newOffset;
     length = newLength;
   }

@@ -55,12 +55,19 @@ final class TreeNodes {
     for (long node : nodes) {
       sum += arena.getChunk(node).length;
     }
+    touchedSum += sum;
     for (long node : nodes) {
-      byte[] chunk = arena.getChunk(node);
-      int nodeOffset = Arena.getOffset(node);
-      for (int offset = 0; offset < NODE_BYTES; offset += CACHE_LINE_BYTES) {
-        sum += chunk[nodeOffset + offset];
-      }
+      touchNode(node);
+    }
+  }
+
+  /** Loads every cache line of {@code node} at once. A search would wait for three in turn. */
+  void touchNode(long node) {
+    byte[] chunk = arena.getChunk(node);
+    int nodeOffset = Arena.getOffset(node);
+    int sum = 0;
+    for (int offset = 0; offset < NODE_BYTES; offset += CACHE_LINE_BYTES) {
+      sum += chunk[nodeOffset + offset];
     }
     touchedSum += sum;
   }
