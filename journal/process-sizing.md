@@ -60,3 +60,8 @@ a second did not justify a second artifact that has to match the jar.
 `cluster stop` sends SIGKILL to every process. SIGTERM would make each region server move its regions
 to servers that are also stopping. Acknowledged writes are durable either way, and every restart now
 exercises crash recovery. The cost is a log replay at the next start.
+
+## Later
+
+On an isolated machine under overload, ZGC stalled allocations until servers were declared dead. Region
+servers now use Shenandoah: see [read-path.md](read-path.md).

@@ -1,0 +1,71 @@
+# Read path: block cache, collector and compiler
+
+A dashboard read cost about 74 µs of a region server's event loop, and G1 paused for 6 to 13 ms several
+times a second. The goals were 15 to 20 µs and no visible pause. **The pause goal is met; the CPU goal is
+not.**
+
+All figures come from one 8-core VM that also ran the generator, with 3 region servers and 4 file
+servers. Each is **one run**, and other VMs shared the host: two runs of nearly the same code at
+160,000 rows/s had a median write latency of 32 ms and of 2.3 s. So the tables give CPU samples, pause
+logs and disk reads, which varied less. "Loop µs a read" is the profiler's samples under `ReadHandler`
+and `BlockLoader` on one server, without the RPC layer's sends.
+
+## Collector
+
+`bench fleet --rate 80000 --duration 25s` (40 s for ZGC).
+
+| collector | cache | pause p50, p90, max in ms | server µs a row | remark |
+| --- | --- | --- | --- | --- |
+| ZGC | old | | | Allocation stalls; a server was silent for 1 s and declared dead, and each recovery caused the next. 14,000 rows/s |
+| G1, 64 MiB young, 4 threads | old | 8.7, 18, 26 | 65.8 | |
+| G1, 64 MiB young, 1 thread | new | 7.4, 13, 43 | 61.6 | |
+| generational Shenandoah | old | 0.05, 0.8, 4.3 | 69.0 | |
+| **generational Shenandoah** | new | 0.05, 0.8, 3.2 | 65.8 | |
+
+All but ZGC had transparent huge pages, which ZGC cannot use where the kernel denies them to shared
+memory. ZGC got one run and no tuning.
+
+**Wrong guess:** that G1 would pause for 1 to 2 ms once the cache no longer churned. Single pauses took
+3 ms, but the median on a saturated machine stayed at 7 ms. Shenandoah costs about 6% more CPU, and is
+the only one that leaves room for a p99 of 10 ms. With 260,000 rows/s offered, more than the machine
+could take, it had no degenerated or full cycle, and its longest pause was 8 ms.
+
+The heap is not pre-touched, to keep the start short. The first seconds of load pay for the page faults.
+
+## Block cache
+
+The old cache kept every loaded block decoded. The new one keeps blocks compressed in reused slabs,
+takes the blocks of each flush, and decodes into the long-lived tier only on the fourth use. It landed
+together with two other changes, and the three were not measured apart: the default size rose from 256
+to 384 MiB within nearly the same heap, a scan creates a file's cursor only when it reaches the file, and
+a miss also starts the loads of the older files that the scan will need.
+
+| at 80,000 rows/s, G1 | before | after |
+| --- | --- | --- |
+| disk reads a second, compactions included | 2,750 | 1,640 |
+| loop µs a read | 74 | 60 |
+| read p99 and p99.9, ms | 207, 447 | 70, 108 |
+
+**Failed at first:** read-ahead stopped at the first cached block. With scattered blocks in the cache, two
+full scans made 469 reads where the test allows 70. It now reads through them.
+
+## Smaller steps
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| Key heads in decoded blocks; a memtable scan prefetches 2 rows at first, not 12 | loop µs a read at 160,000 rows/s | 51 | 42, 46, 49 |
+| Inlining limits (7 levels, 150 and 1,000 bytes) | C2 seconds in a whole run, 3 servers | 52 | 31 |
+| | seconds of the servers' own threads | 211 | 213 |
+| Netty chunks of 32 MiB, not 4 | loop samples in `memset` and `brk`, fleet | 6% | below 0.7% each |
+| That, word-wise comparison, and fewer steps per column | `many-columns`, operations/s | 13,200 | 16,900 |
+| | `large-values`, operations/s | 509 | 626 |
+
+## What remains
+
+At 260,000 rows/s offered, a read took about 41 µs, and the profile was flat: 21% in the memtable, 14% in
+decompression, 9% in filters, 7% in cache lookups, 7% in block searches, 6% in starting loads, and 9% in
+merging and copying rows. A third of all that is in attempts that follow a miss. Nearly every leaf is a
+CPU cache miss, at 350 to 500 ns each on this VM, and a 12-row read visits three or four files.
+
+Not built: a cache of each hot series' newest rows across files, which would remove the per-file work
+for about 70% of reads; and decompression off the event loop, which limits a full scan of one region.
