@@ -44,8 +44,8 @@ final class CertificateAuthority {
     }
   }
 
-  /** A certificate is valid from this long before its creation, for peers whose clock is behind. */
-  private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
+  /** A machine whose clock is behind, even reset by a power loss, must accept a certificate. */
+  private static final Instant VALIDITY_START = Instant.EPOCH;
 
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
   private static final int SERIAL_NUMBER_BITS = 127;
@@ -113,7 +113,7 @@ final class CertificateAuthority {
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(SERIAL_NUMBER_BITS, new SecureRandom()),
-            Date.from(Instant.now().minus(CLOCK_TOLERANCE)),
+            Date.from(VALIDITY_START),
             Date.from(expiry),
             subject,
             key)

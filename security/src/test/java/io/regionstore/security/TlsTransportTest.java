@@ -12,6 +12,7 @@ import io.regionstore.rpc.CallGuard;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.rpc.PemFile;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -118,6 +119,16 @@ class TlsTransportTest {
         clientCredential, startServer(expiringServer), "the server's certificate has expired");
     assertThatThrownBy(() -> Credential.load(expiringDirectory))
         .hasMessageContaining("the certificate expired at");
+  }
+
+  @Test
+  void certificatesAreValidOnClockThatWasReset() throws IOException {
+    var authority = PemFile.readCertificates(serverCredential.getServerAuthorityFile()).getFirst();
+
+    assertThat(
+            List.of(
+                authority, serverCredential.getCertificate(), clientCredential.getCertificate()))
+        .allSatisfy(certificate -> assertThat(certificate.getNotBefore()).hasTime(0));
   }
 
   @Test
