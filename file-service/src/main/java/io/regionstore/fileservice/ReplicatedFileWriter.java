@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +59,7 @@ final class ReplicatedFileWriter implements FileWriter {
   private final ServerDirectory directory;
   private final Listener listener;
   private final WriterMethods methods;
+  private final BarrierSender barrierSender;
 
   /** The replicas that have failed no call. */
   private final List<ReplicaStream> replicas = new ArrayList<>();
@@ -86,6 +86,7 @@ final class ReplicatedFileWriter implements FileWriter {
     this.kind = kind;
     this.directory = directory;
     this.listener = listener;
+    this.barrierSender = new BarrierSender(loop, this::callBarrier);
     boolean isLog = kind == FileKind.LOG_SEGMENT;
     this.methods = isLog ? FileMethods.LOG_SEGMENT_WRITER : FileMethods.STORE_FILE_WRITER;
     for (ServerStatus server : servers) {
@@ -101,15 +102,19 @@ final class ReplicatedFileWriter implements FileWriter {
   /** Creates the replicas on {@code servers}, which the constructor was given. */
   CompletableFuture<Void> createReplicas(List<ServerStatus> servers) {
     Iterator<ServerStatus> statuses = servers.iterator();
-    return callQuorum(
-        methods.create(),
-        replica ->
-            CreateRequest.newBuilder()
-                .setFileId(fileId)
-                .setIncarnation(replica.getIncarnation())
-                .setGeneration(statuses.next().getGeneration())
-                .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
-                .build());
+    var calls = new ArrayList<CompletableFuture<NoContent>>();
+    for (ReplicaStream replica : List.copyOf(replicas)) {
+      CreateRequest request =
+          CreateRequest.newBuilder()
+              .setFileId(fileId)
+              .setIncarnation(replica.getIncarnation())
+              .setGeneration(statuses.next().getGeneration())
+              .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
+              .build();
+      calls.add(callReplica(replica, methods.create(), request));
+    }
+    return AsyncLoops.awaitQuorum(calls, FileRecords.WRITE_QUORUM, methods.create().name())
+        .exceptionallyCompose(this::failWithCloseReason);
   }
 
   @Override
@@ -139,8 +144,13 @@ final class ReplicatedFileWriter implements FileWriter {
 
   @Override
   public CompletableFuture<Void> confirmNotFenced() {
-    // Recovery does not fence a sealed file, so no barrier may be sent once a seal has begun.
-    return isOpen() ? callQuorum(methods.barrier(), this::createWriterRequest) : refuseCall();
+    if (!isOpen()) {
+      return refuseCall();
+    }
+    dropLaggingReplica();
+    return barrierSender
+        .sendBarrier(List.copyOf(replicas), methods.barrier().name())
+        .exceptionallyCompose(this::failWithCloseReason);
   }
 
   @Override
@@ -279,23 +289,27 @@ final class ReplicatedFileWriter implements FileWriter {
     }
   }
 
-  private <Q> CompletableFuture<Void> callQuorum(
-      RpcMethod<Q, NoContent> method, Function<ReplicaStream, Q> createRequest) {
-    dropLaggingReplica();
-    var calls = new ArrayList<CompletableFuture<NoContent>>();
-    for (ReplicaStream replica : List.copyOf(replicas)) {
-      calls.add(
-          replica
-              .call(method, createRequest.apply(replica))
-              .whenComplete(
-                  (response, failure) -> {
-                    if (failure != null) {
-                      dropReplica(replica, Futures.unwrap(failure));
-                    }
-                  }));
-    }
-    return AsyncLoops.awaitQuorum(calls, FileRecords.WRITE_QUORUM, method.name())
-        .exceptionallyCompose(failure -> failedFuture(closeReason != null ? closeReason : failure));
+  private CompletableFuture<?> callBarrier(ReplicaStream replica) {
+    // Recovery does not fence a sealed file, so no barrier may be sent once a seal has begun.
+    return isOpen()
+        ? callReplica(replica, methods.barrier(), createWriterRequest(replica))
+        : refuseCall();
+  }
+
+  private <Q> CompletableFuture<NoContent> callReplica(
+      ReplicaStream replica, RpcMethod<Q, NoContent> method, Q request) {
+    return replica
+        .call(method, request)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null) {
+                dropReplica(replica, Futures.unwrap(failure));
+              }
+            });
+  }
+
+  private CompletableFuture<Void> failWithCloseReason(Throwable failure) {
+    return failedFuture(closeReason != null ? closeReason : failure);
   }
 
   private void dropLaggingReplica() {

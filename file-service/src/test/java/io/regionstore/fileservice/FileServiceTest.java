@@ -3,11 +3,13 @@ package io.regionstore.fileservice;
 import static io.regionstore.fileservice.SimulatedFileCluster.CREATOR_ID;
 import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileService.FileSummary;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
@@ -220,6 +222,33 @@ class FileServiceTest {
     assertThat(cluster.getReplicaNodes(client, cluster.createLogSegment(client).getFileId()))
         .hasSize(3)
         .doesNotContain(cluster.nodes.getFirst());
+  }
+
+  @Test
+  void sendsFrequentBarriersToTwoReplicasAndFailsOverToTheThird() {
+    FileWriter writer = cluster.createLogSegment(client);
+    cluster.await(writer.confirmNotFenced());
+    var destinations = new ArrayList<Address>();
+    cluster
+        .simulation
+        .getNetwork()
+        .dropMessages(
+            message -> {
+              if (message.method().equals(FileMethods.LOG_SEGMENT_WRITER.barrier())
+                  && !message.isReply()) {
+                destinations.add(message.destination());
+              }
+              return false;
+            });
+    cluster.await(writer.confirmNotFenced());
+    assertThat(destinations).hasSize(2);
+
+    cluster.simulation.getNetwork().isolate(destinations.getFirst());
+    assertThat(cluster.measureTime(() -> cluster.await(writer.confirmNotFenced())))
+        .isLessThan(Duration.ofMillis(5));
+    cluster.simulation.getNetwork().isolate(destinations.get(1));
+    assertThatThrownBy(() -> cluster.await(writer.confirmNotFenced()))
+        .hasMessageContaining("fewer than two replicas");
   }
 
   @Test

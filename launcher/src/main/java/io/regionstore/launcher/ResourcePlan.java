@@ -47,6 +47,16 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           "-XX:FreqInlineSize=150",
           "-XX:InlineSmallCode=1000");
 
+  /**
+   * Gives background and compiler threads the nice value 5, so that they delay the event loop less.
+   * A lower priority starves flushes under overload. See journal/log-speed.md.
+   */
+  private static final List<String> THREAD_PRIORITY_OPTIONS =
+      List.of(
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority1_To_OSPriority=5",
+          "-XX:CompilerThreadPriority=5");
+
   static ResourcePlan createForMachine(ClusterDefinition cluster) {
     return new ResourcePlan(
         cluster.cpuList().countCpus(),
@@ -96,11 +106,13 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           // Little survives, but a pause that promotes into untouched pages waits for their faults.
           case FILE_SERVER ->
               List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn48m", "-XX:+AlwaysPreTouch");
-          // large.
           case GATEWAY -> List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn128m");
           case MASTER, COORDINATOR ->
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
         });
+    if (role == Role.FILE_SERVER || role == Role.REGION_SERVER) {
+      options.addAll(THREAD_PRIORITY_OPTIONS);
+    }
     if ((role == Role.FILE_SERVER || role == Role.REGION_SERVER) && hasTransparentHugePages()) {
       options.add("-XX:+UseTransparentHugePages");
     }

@@ -33,9 +33,7 @@ final class Batch {
   void finish() {
     if (!isFinished) {
       isFinished = true;
-      int payloadBytes = getSizeBytes() - BatchHeader.SIZE_BYTES;
-      int checksum = BatchHeader.computeChecksum(getBytes(), BatchHeader.SIZE_BYTES, payloadBytes);
-      new BatchHeader(payloadBytes, firstLsn, checksum).encode(getBytes());
+      BatchHeader.writeHeader(getBytes(), getSizeBytes(), firstLsn, /* isCompressed= */ false);
     }
   }
 

@@ -10,33 +10,38 @@ import java.util.zip.CRC32C;
  * the last may be incomplete. All integers are big-endian.
  *
  * <pre>
- * batch  = header entry+
+ * batch  = header (entry+ | entryBytes:int32 lz4Block)
  * header = format:int32 payloadBytes:int32 firstLsn:int64 payloadChecksum:int32 checksum:int32
  * entry  = length:int32 byte[length]
  * </pre>
  *
- * {@code format} is "RSL" and the version, 1. {@code payloadChecksum} is the CRC32C of the entries.
- * {@code checksum} is that of the 20 bytes before it, so that a damaged length cannot make a batch
- * look incomplete.
+ * {@code format} is "RSL" and a byte: 1 for plain entries, or 2 for entries in one LZ4 block.
+ * {@code payloadChecksum} is the CRC32C of the stored bytes after the header. {@code checksum} is
+ * that of the 20 bytes before it, so that a damaged length cannot make a batch look incomplete.
  */
-record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum) {
+record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum, boolean isCompressed) {
   static final int SIZE_BYTES = 24;
 
   /** Exceeds the largest entry, of 100 MiB, plus a full batch before it. */
   static final int MAX_PAYLOAD_BYTES = 128 << 20;
 
-  private static final int FORMAT = 0x52534C01;
+  private static final int PLAIN_FORMAT = 0x52534C01;
+  private static final int COMPRESSED_FORMAT = 0x52534C02;
   private static final int CHECKED_BYTES = 20;
 
   /** Decodes the header at {@code offset}, or throws {@code CORRUPTED}. */
   static BatchHeader decode(byte[] bytes, int offset) {
     ByteBuffer input = ByteBuffer.wrap(bytes, offset, SIZE_BYTES);
     int format = input.getInt();
-    var header = new BatchHeader(input.getInt(), input.getLong(), input.getInt());
+    var header =
+        new BatchHeader(
+            input.getInt(), input.getLong(), input.getInt(), format == COMPRESSED_FORMAT);
     if (input.getInt() != computeChecksum(bytes, offset, CHECKED_BYTES)) {
       throw new StoreException(ErrorCode.CORRUPTED, "a log batch header fails its checksum");
     }
-    if (format != FORMAT || header.payloadBytes < 0 || header.payloadBytes > MAX_PAYLOAD_BYTES) {
+    if ((format != PLAIN_FORMAT && !header.isCompressed)
+        || header.payloadBytes < 0
+        || header.payloadBytes > MAX_PAYLOAD_BYTES) {
       throw new StoreException(
           ErrorCode.CORRUPTED,
           "unsupported log batch with format=%08x payloadBytes=%d"
@@ -51,13 +56,14 @@ record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum) {
     return (int) checksum.getValue();
   }
 
-  /** Writes this header at the start of {@code bytes}. */
-  void encode(byte[] bytes) {
+  /** Writes the header of the batch in the first {@code sizeBytes} of {@code bytes}. */
+  static void writeHeader(byte[] bytes, int sizeBytes, long firstLsn, boolean isCompressed) {
+    int payloadBytes = sizeBytes - SIZE_BYTES;
     ByteBuffer.wrap(bytes)
-        .putInt(FORMAT)
+        .putInt(isCompressed ? COMPRESSED_FORMAT : PLAIN_FORMAT)
         .putInt(payloadBytes)
         .putLong(firstLsn)
-        .putInt(payloadChecksum)
+        .putInt(computeChecksum(bytes, SIZE_BYTES, payloadBytes))
         .putInt(computeChecksum(bytes, 0, CHECKED_BYTES));
   }
 

@@ -17,11 +17,19 @@ public final class LogSettings {
       Setting.ofDuration(
           "log.group-commit-interval",
           "1ms",
-          "The least time between two group commits, or two read barriers, while requests overlap."
+          "The least time between two group commits while requests overlap."
               + " It grows up to fourfold with the size of the commits. A longer interval saves"
               + " fsyncs and messages. A single writer never waits for it.");
 
-  public static final List<Setting<?>> ALL = List.of(SEGMENT_SIZE, GROUP_COMMIT_INTERVAL);
+  public static final Setting<Boolean> COMPRESSION =
+      Setting.ofBoolean(
+          "log.compression",
+          "true",
+          "Compresses large group commits with LZ4. This saves network and disk bandwidth, and"
+              + " costs time on the region server's event loop.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(SEGMENT_SIZE, GROUP_COMMIT_INTERVAL, COMPRESSION);
 
   private LogSettings() {}
 }

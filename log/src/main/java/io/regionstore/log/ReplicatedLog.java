@@ -8,6 +8,7 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,9 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   private static final int MAX_INTERVAL_FACTOR = 4;
 
+  /** Barriers that no append carries may be this much more frequent, since they need no fsync. */
+  private static final int BARRIERS_PER_INTERVAL = 4;
+
   /** How long appends may stall, while barriers are answered, before the log reports a stall. */
   private static final Duration DISK_STALL_GRACE = Duration.ofSeconds(10);
 
@@ -49,6 +53,8 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private final long logId;
   private final long segmentSizeBytes;
   private final long groupCommitIntervalNanos;
+  private final boolean usesCompression;
+  private final BatchCompressor compressor = new BatchCompressor();
   private final SegmentChain segments;
   private final BatchQueue batches;
   private final BarrierQueue barriers;
@@ -73,6 +79,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     this.lastAnswerNanos = loop.getMonotonicNanos();
     this.segmentSizeBytes = context.settings().get(LogSettings.SEGMENT_SIZE);
     this.groupCommitIntervalNanos = interval.toNanos();
+    this.usesCompression = context.settings().get(LogSettings.COMPRESSION);
     this.batches = new BatchQueue(loop);
     this.barriers = new BarrierQueue(loop);
     this.appendPacer = new SendPacer(loop, this::sendBatches);
@@ -205,6 +212,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     }
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.wrap.
   private void sendBatch(Segment segment, Batch batch) {
     long intervalNanos =
         Math.min(
@@ -215,13 +223,15 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     // less time than the pacing of their own message may.
     boolean carriesBarriers = barriers.hasUnsent() && lastAppendLatencyNanos <= intervalNanos;
     long barrierSequence = carriesBarriers ? barriers.markSent() : 0;
+    ByteBuffer plain = ByteBuffer.wrap(batch.getBytes(), 0, batch.getSizeBytes());
+    ByteBuffer encoded = usesCompression ? compressor.compressBatch(plain) : plain;
     long sendNanos = loop.getMonotonicNanos();
     appendPacer.recordSend(intervalNanos);
     // The next append is due first, and can carry the barriers that arrive until then.
     barrierPacer.recordSend(intervalNanos + groupCommitIntervalNanos / 2);
     awaitAnswer(
         segment,
-        segment.getWriter().append(batch.getBytes(), 0, batch.getSizeBytes()),
+        segment.getWriter().append(encoded.array(), 0, encoded.limit()),
         () -> {
           lastAppendLatencyNanos = loop.getMonotonicNanos() - sendNanos;
           batches.removeDurableBatch(batch);
@@ -241,7 +251,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     }
     long barrierSequence = barriers.markSent();
     isBarrierInFlight = true;
-    barrierPacer.recordSend(groupCommitIntervalNanos);
+    barrierPacer.recordSend(groupCommitIntervalNanos / BARRIERS_PER_INTERVAL);
     awaitAnswer(
         segment,
         segment.getWriter().confirmNotFenced(),

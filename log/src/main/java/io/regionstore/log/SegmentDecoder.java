@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
  */
 final class SegmentDecoder {
   private final EntryConsumer consumer;
+  private final BatchCompressor compressor = new BatchCompressor();
 
   /** Collects a header, or a whole batch once its header is known. */
   private ByteBuffer partialBatch = ByteBuffer.allocate(BatchHeader.SIZE_BYTES);
@@ -69,12 +70,15 @@ final class SegmentDecoder {
       throw createCorruption("fails its checksum");
     }
     ByteBuffer payload = ByteBuffer.wrap(bytes, payloadOffset, header.payloadBytes());
+    if (header.isCompressed()) {
+      payload = compressor.decompressPayload(payload);
+    }
     while (payload.hasRemaining()) {
       int length = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();
       if (length < 0 || length > payload.remaining()) {
         throw createCorruption("has an entry with invalid length=" + length);
       }
-      consumer.accept(nextLsn++, bytes, payload.position(), length);
+      consumer.accept(nextLsn++, payload.array(), payload.position(), length);
       payload.position(payload.position() + length);
     }
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -85,16 +86,38 @@ class SegmentDecoderTest {
   }
 
   @Test
+  void decodesCompressedBatchesOfVaryingSize() {
+    var compressor = new BatchCompressor();
+    var output = new ByteArrayOutputStream();
+    List<ByteString> expectedEntries = new ArrayList<>();
+    for (int repeatCount : List.of(2_000, 1, 9_000, 3_000)) {
+      ByteString entry = ByteString.copyFromUtf8(("count=" + repeatCount).repeat(repeatCount));
+      var batch = new Batch(expectedEntries.size() + 1, 0, new byte[BatchHeader.SIZE_BYTES]);
+      batch.addEntry(entry.toByteArray(), 0, entry.size());
+      batch.finish();
+      ByteBuffer encoded =
+          compressor.compressBatch(ByteBuffer.wrap(batch.getBytes(), 0, batch.getSizeBytes()));
+      output.write(encoded.array(), 0, encoded.limit());
+      expectedEntries.add(entry);
+    }
+    List<ByteString> entries = new ArrayList<>();
+    decodeInRandomChunks(output.toByteArray(), new Random(1), entries);
+
+    assertThat(output.size()).isLessThan(2_000);
+    assertThat(entries).isEqualTo(expectedEntries);
+  }
+
+  @Test
   void rejectsRandomPayloadWithValidChecksums() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       var random = new Random(seed);
       int payloadBytes = random.nextInt(1, 100);
       byte[] bytes = new byte[BatchHeader.SIZE_BYTES + payloadBytes];
       random.nextBytes(bytes);
-      int checksum = BatchHeader.computeChecksum(bytes, BatchHeader.SIZE_BYTES, payloadBytes);
-      new BatchHeader(payloadBytes, 1, checksum).encode(bytes);
+      boolean isCompressed = seed % 2 == 0;
+      BatchHeader.writeHeader(bytes, bytes.length, 1, isCompressed);
       assertThatThrownBy(() -> decodeInRandomChunks(bytes, random, new ArrayList<>()))
-          .hasMessageContaining("invalid length");
+          .hasMessageContaining(isCompressed ? "compressed log batch" : "invalid length");
     }
   }
 }

@@ -51,14 +51,16 @@ public final class NettyRuntime implements AutoCloseable {
       int backgroundThreadCount,
       int diskThreadCount,
       int maxConnectionCount) {
-    sockets = new Sockets(createThreadFactory(threadNamePrefix + "-loop"));
+    sockets = new Sockets(createThreadFactory(threadNamePrefix + "-loop", Thread.NORM_PRIORITY));
     loop = sockets.getLoop();
     environment =
         new NettyEnvironment(
             loop,
-            createPool(threadNamePrefix + "-background", backgroundThreadCount),
-            createPool(threadNamePrefix + "-disk", diskThreadCount));
-    resolverExecutor = createPool(threadNamePrefix + "-resolver", RESOLVER_THREAD_COUNT);
+            createPool(
+                threadNamePrefix + "-background", backgroundThreadCount, Thread.MIN_PRIORITY),
+            createPool(threadNamePrefix + "-disk", diskThreadCount, Thread.NORM_PRIORITY));
+    resolverExecutor =
+        createPool(threadNamePrefix + "-resolver", RESOLVER_THREAD_COUNT, Thread.NORM_PRIORITY);
     client = new RpcClient(sockets, environment, resolverExecutor, maxConnectionCount);
     clients.add(client);
     transport = new NettyTransport(client);
@@ -185,7 +187,7 @@ public final class NettyRuntime implements AutoCloseable {
   }
 
   /** The queue has no bound of its own: each submitter limits its outstanding tasks. */
-  private Executor createPool(String name, int threadCount) {
+  private Executor createPool(String name, int threadCount, int priority) {
     int poolSize = Math.max(1, threadCount);
     var pool =
         new ThreadPoolExecutor(
@@ -194,14 +196,14 @@ public final class NettyRuntime implements AutoCloseable {
             THREAD_IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            createThreadFactory(name));
+            createThreadFactory(name, priority));
     pool.allowCoreThreadTimeOut(true);
     pools.add(pool);
     return pool;
   }
 
-  private static DefaultThreadFactory createThreadFactory(String name) {
-    return new DefaultThreadFactory(name, /* daemon= */ true);
+  private static DefaultThreadFactory createThreadFactory(String name, int priority) {
+    return new DefaultThreadFactory(name, /* daemon= */ true, priority);
   }
 
   private final class NettyTransport implements Transport {
