@@ -7,6 +7,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +24,8 @@ import java.util.function.Function;
  * that failed are asked again.
  */
 final class HedgedCall<R> {
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
+  private static final Duration FIRST_HEDGE_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(800);
 
   private final EventLoop loop;
   private final Function<Address, CompletableFuture<R>> sender;
@@ -49,11 +51,12 @@ final class HedgedCall<R> {
   /** Fails with a server's definite error, or with {@code UNAVAILABLE} and every server's error. */
   CompletableFuture<R> start(Duration retryWindow) {
     retryEndNanos = loop.getMonotonicNanos() + retryWindow.toNanos();
-    sendHedge();
+    sendHedge(FIRST_HEDGE_DELAY);
     return result;
   }
 
-  private void sendHedge() {
+  /** The delay doubles, since several slow servers indicate an overload that hedges add to. */
+  private void sendHedge(Duration delay) {
     if (result.isDone()) {
       return;
     }
@@ -63,7 +66,8 @@ final class HedgedCall<R> {
     } else if (!failedServers.isEmpty() && loop.getMonotonicNanos() - retryEndNanos < 0) {
       sendAttempt(failedServers.remove());
     }
-    loop.schedule(HEDGE_DELAY, this::sendHedge);
+    Duration nextDelay = Collections.min(List.of(delay.multipliedBy(2), MAX_HEDGE_DELAY));
+    loop.schedule(delay, () -> sendHedge(nextDelay));
   }
 
   private void sendAttempt(Address server) {

@@ -8,8 +8,10 @@ import io.regionstore.protocol.LocateResponse;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -80,7 +82,16 @@ final class ServerDirectory {
       return fetchClusterInfo().thenCompose(unused -> locate(request));
     }
     refreshIfOlderThan(MAX_REFRESH_INTERVAL_NANOS);
-    return callAnyServer(listServers(), DataMethods.LOCATE, request);
+    if (lookupServers.size() < 2) {
+      return callAnyServer(listServers(), DataMethods.LOCATE, request);
+    }
+    // Slow region servers indicate a stampede, which must not turn towards the masters.
+    return callAnyServer(lookupServers, DataMethods.LOCATE, request)
+        .exceptionallyCompose(
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.UNAVAILABLE
+                    ? callAnyServer(options.seeds(), DataMethods.LOCATE, request)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Turns to another server after an answer that did not help, since its map may be stale. */
