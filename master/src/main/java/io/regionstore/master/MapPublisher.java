@@ -5,6 +5,7 @@ import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.ClusterMap;
+import io.regionstore.region.LocationBlocks;
 import io.regionstore.rpc.Address;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,7 +24,8 @@ final class MapPublisher {
   private final MetadataState state;
   private final Address masterAddress;
   private final ClusterMap map = new ClusterMap();
-  private final Deque<ClusterMapUpdate> history = new ArrayDeque<>();
+  private final Deque<RetainedUpdate> history = new ArrayDeque<>();
+  private final long initialDigest;
   private int historyWeight;
   private ClusterMapUpdate cachedSnapshot = ClusterMapUpdate.getDefaultInstance();
 
@@ -36,6 +38,7 @@ final class MapPublisher {
     state.getRows().forEach(row -> addChange(snapshot, RowChange.ABSENT, row));
     map.applyUpdate(
         snapshot.setClusterInfo(createClusterInfo(state.getServers().stream())).build());
+    initialDigest = map.getDigest();
   }
 
   ClusterMap getMap() {
@@ -60,28 +63,38 @@ final class MapPublisher {
     }
   }
 
-  boolean needsSnapshot(long baseVersion) {
-    return history.isEmpty() || baseVersion < history.getFirst().getBaseVersion();
-  }
-
-  /** Returns the update that brings a copy at {@code baseVersion}, which is behind, up to date. */
-  ClusterMapUpdate createUpdate(long baseVersion) {
-    if (needsSnapshot(baseVersion)) {
-      if (cachedSnapshot.getVersion() != map.getVersion()) {
-        cachedSnapshot = map.createSnapshot();
+  /** Returns the update that brings the copy of {@code server}, which is behind, up to date. */
+  ClusterMapUpdate createUpdate(ServerSession server) {
+    ClusterMapUpdate.Builder update = ClusterMapUpdate.newBuilder();
+    long baseVersion = server.mapVersion;
+    if (baseVersion == 0
+        && initialDigest != 0
+        && server.mapDigest == initialDigest
+        && isInHistory(1)) {
+      // The server has this term's first version from the previous master.
+      update.setBaseDigest(initialDigest);
+      baseVersion = 1;
+    } else if (!isInHistory(baseVersion)) {
+      if (!isInHistory(cachedSnapshot.getVersion())) {
+        cachedSnapshot = LocationBlocks.packLocations(map.createSnapshot());
       }
-      return cachedSnapshot;
+      update.mergeFrom(cachedSnapshot);
+      baseVersion = cachedSnapshot.getVersion();
     }
-    ClusterMapUpdate.Builder merged = ClusterMapUpdate.newBuilder();
     history.reversed().stream()
         .limit(map.getVersion() - baseVersion)
         .toList()
         .reversed()
-        .forEach(merged::mergeFrom);
-    if (merged.hasClusterInfo()) {
-      merged.setClusterInfo(map.getClusterInfo()); // mergeFrom concatenates the address lists.
+        .forEach(retained -> update.mergeFrom(retained.update()));
+    if (update.hasClusterInfo() || server.mapVersion == 0) {
+      update.setClusterInfo(map.getClusterInfo()); // mergeFrom concatenates the address lists.
     }
-    return merged.setBaseVersion(baseVersion).build();
+    return update.setBaseVersion(baseVersion).setVersion(map.getVersion()).build();
+  }
+
+  /** Returns whether every update after {@code version} is retained. */
+  private boolean isInHistory(long version) {
+    return version >= map.getVersion() - history.size();
   }
 
   static RegionLocation createLocation(RegionRecord record, String address) {
@@ -112,10 +125,11 @@ final class MapPublisher {
     ClusterMapUpdate update =
         builder.setBaseVersion(map.getVersion()).setVersion(map.getVersion() + 1).build();
     map.applyUpdate(update);
-    history.addLast(update);
-    historyWeight += getWeight(update);
+    history.addLast(
+        new RetainedUpdate(LocationBlocks.packLocations(update), 10 + update.getLocationsCount()));
+    historyWeight += history.getLast().weight();
     while (historyWeight > MAX_HISTORY_WEIGHT) {
-      historyWeight -= getWeight(history.removeFirst());
+      historyWeight -= history.removeFirst().weight();
     }
   }
 
@@ -127,7 +141,5 @@ final class MapPublisher {
         .build();
   }
 
-  private static int getWeight(ClusterMapUpdate update) {
-    return 10 + update.getLocationsCount();
-  }
+  private record RetainedUpdate(ClusterMapUpdate update, int weight) {}
 }

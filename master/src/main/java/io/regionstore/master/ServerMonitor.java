@@ -35,8 +35,8 @@ final class ServerMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerMonitor.class);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
 
-  /** Bounds the map snapshots in flight after a failover, when every server needs one. */
-  private static final int MAX_SNAPSHOT_LOCATIONS_IN_FLIGHT = 200_000;
+  /** Bounds the map updates in flight, so that heartbeats do not queue behind them. */
+  private static final int MAX_MAP_BYTES_IN_FLIGHT = 8 << 20;
 
   private final MasterTerm term;
   private final MetadataStore store;
@@ -52,7 +52,7 @@ final class ServerMonitor {
   /** A server whose map is below this version gets an update without waiting for the interval. */
   private long urgentMapVersion = 1;
 
-  private int snapshotsInFlight;
+  private long mapBytesInFlight;
   private long lastJoinNanos;
 
   ServerMonitor(MasterTerm term, MetadataStore store, MapPublisher publisher, ClusterClock clock) {
@@ -245,9 +245,7 @@ final class ServerMonitor {
     return canSendTime(session)
         && !session.isMapUpdateInFlight
         && session.mapVersion < publisher.getMap().getVersion()
-        && ((long) snapshotsInFlight * store.getState().getRegionCount()
-                < MAX_SNAPSHOT_LOCATIONS_IN_FLIGHT
-            || !publisher.needsSnapshot(session.mapVersion));
+        && mapBytesInFlight < MAX_MAP_BYTES_IN_FLIGHT;
   }
 
   /** Sends one heartbeat. The future completes normally once its outcome has been processed. */
@@ -259,9 +257,9 @@ final class ServerMonitor {
             .setClusterTimeMicros(canSendTime(session) ? clock.getTimeMicros() : 0)
             .setIsReportRequested(isReportRequested);
     if (canSendMapUpdate(session)) {
-      builder.setMapUpdate(publisher.createUpdate(session.mapVersion));
+      builder.setMapUpdate(publisher.createUpdate(session));
       session.isMapUpdateInFlight = true;
-      snapshotsInFlight += builder.getMapUpdate().getIsSnapshot() ? 1 : 0;
+      mapBytesInFlight += builder.getMapUpdate().getSerializedSize();
     }
     HeartbeatRequest request = builder.build();
     long sendNanos = term.getNowNanos();
@@ -272,7 +270,7 @@ final class ServerMonitor {
             (response, failure) -> {
               if (request.hasMapUpdate()) {
                 session.isMapUpdateInFlight = false;
-                snapshotsInFlight -= request.getMapUpdate().getIsSnapshot() ? 1 : 0;
+                mapBytesInFlight -= request.getMapUpdate().getSerializedSize();
               }
               if (term.isActive() && sessionsById.containsKey(session.getId())) {
                 if (failure == null) {
@@ -300,9 +298,12 @@ final class ServerMonitor {
     detector.recordResponse(session.getId(), Duration.ofMillis(response.getLogStallMillis()));
     clock.recordSample(session.getId(), response.getWallClockMicros(), roundTripNanos);
     session.isDraining |= response.getIsDraining();
+    session.mapDigest = response.getMapDigest();
     // Responses can overtake each other, and a map's version never falls within a term.
     session.mapVersion = Math.max(session.mapVersion, response.getMapVersion());
-    if (request.getMapUpdate().getIsSnapshot() || isFirstAnswer) {
+    boolean wasAtBound =
+        mapBytesInFlight + request.getMapUpdate().getSerializedSize() >= MAX_MAP_BYTES_IN_FLIGHT;
+    if (wasAtBound || isFirstAnswer) {
       // Either can release an update that was withheld from another server.
       List.copyOf(sessionsById.values()).forEach(this::pushMapTo);
     } else {

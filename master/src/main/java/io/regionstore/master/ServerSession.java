@@ -18,6 +18,7 @@ final class ServerSession {
 
   boolean isDraining;
   long mapVersion;
+  long mapDigest;
   boolean isMapUpdateInFlight;
   ServerLoad load;
   List<SplitReport> splits = List.of();

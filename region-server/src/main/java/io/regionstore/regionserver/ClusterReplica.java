@@ -51,6 +51,9 @@ final class ClusterReplica implements ClusterView {
   }
 
   private boolean isApplicable(ClusterMapUpdate update) {
+    if (update.getBaseDigest() != 0) {
+      return mapTerm < newestTerm && update.getBaseDigest() == map.getDigest();
+    }
     return update.getIsSnapshot()
         ? mapTerm < newestTerm || update.getVersion() > map.getVersion()
         : mapTerm == newestTerm && update.getBaseVersion() == map.getVersion();
@@ -59,6 +62,10 @@ final class ClusterReplica implements ClusterView {
   /** Returns the map's version, or 0 if it does not come from the newest master. */
   long getMapVersion() {
     return mapTerm == newestTerm ? map.getVersion() : 0;
+  }
+
+  long getMapDigest() {
+    return map.getDigest();
   }
 
   ClusterInfo getClusterInfo() {

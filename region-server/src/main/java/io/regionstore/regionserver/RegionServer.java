@@ -196,6 +196,7 @@ public final class RegionServer implements Service {
     }
     return HeartbeatResponse.newBuilder()
         .setMapVersion(cluster.getMapVersion())
+        .setMapDigest(cluster.getMapDigest())
         .setWallClockMicros(process.environment().getWallClockMicros())
         .setLogStallMillis(
             Math.clamp(incarnation.log.getStallDuration().toMillis(), 0, Integer.MAX_VALUE))

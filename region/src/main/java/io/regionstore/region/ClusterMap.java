@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +31,18 @@ public final class ClusterMap {
   private ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
   private long version;
 
+  /** The exclusive or of the hashes of all schemas and locations. */
+  private long digest;
+
   /** Applies {@code update}. The caller has checked that it follows this map's version. */
   public void applyUpdate(ClusterMapUpdate update) {
     if (update.getIsSnapshot()) {
       List.copyOf(schemasById.keySet()).forEach(this::removeTable);
     }
     update.getSchemasList().forEach(this::putSchema);
+    update
+        .getLocationBlocksList()
+        .forEach(block -> LocationBlocks.unpackLocations(block).forEach(this::putLocation));
     update.getLocationsList().forEach(this::putLocation);
     update.getDroppedTableIdsList().forEach(this::removeTable);
     if (update.hasClusterInfo()) {
@@ -58,6 +65,11 @@ public final class ClusterMap {
 
   public long getVersion() {
     return version;
+  }
+
+  /** Returns a value that two maps share only if their schemas and locations are equal. */
+  public long getDigest() {
+    return digest;
   }
 
   public ClusterInfo getClusterInfo() {
@@ -110,7 +122,7 @@ public final class ClusterMap {
   }
 
   private void putSchema(TableSchema schema) {
-    schemasById.put(schema.getTableId(), schema);
+    digest ^= hashSchema(schema) ^ hashSchema(schemasById.put(schema.getTableId(), schema));
     // A table that was dropped and created again keeps its name under the higher id.
     schemasByName.merge(
         schema.getName(),
@@ -123,7 +135,8 @@ public final class ClusterMap {
         locationsByTableId.computeIfAbsent(
             location.getTableId(), _ -> new TreeMap<>(KeyRange.KEY_ORDER));
     // Regions only divide, so a daughter replaces its parent, or its sibling has done so already.
-    locations.put(location.getStartKey(), location);
+    digest ^=
+        hashLocation(location) ^ hashLocation(locations.put(location.getStartKey(), location));
   }
 
   private void removeTable(long tableId) {
@@ -131,6 +144,24 @@ public final class ClusterMap {
     if (schema != null) {
       schemasByName.remove(schema.getName(), schema);
     }
-    locationsByTableId.remove(tableId);
+    digest ^= hashSchema(schema);
+    NavigableMap<ByteString, RegionLocation> locations = locationsByTableId.remove(tableId);
+    if (locations != null) {
+      locations.values().forEach(location -> digest ^= hashLocation(location));
+    }
+  }
+
+  private static long hashSchema(@Nullable TableSchema schema) {
+    return schema == null ? 0 : hashPair(~schema.getTableId(), schema.getVersion());
+  }
+
+  /** Every change of a region's range or owner raises its epoch. */
+  private static long hashLocation(@Nullable RegionLocation location) {
+    return location == null ? 0 : hashPair(location.getRegionId(), location.getEpoch());
+  }
+
+  /** The first output of a {@link SplittableRandom} is a full 64-bit mix of its seed. */
+  private static long hashPair(long id, long revision) {
+    return new SplittableRandom(new SplittableRandom(id).nextLong() + revision).nextLong();
   }
 }
