@@ -32,3 +32,6 @@ The master's detector is unchanged: its input was wrong. The two changes were me
 | after, two runs | 219,736 and 215,108 | 0 | 0 |
 
 The rate exceeds the offer because the backlog of the warm-up drains.
+
+With 400,000 rows/s offered, twice the capacity, the cluster served 206,935 rows/s and declared no server dead.
+Single seconds still fell to 9,100 and 37,516 rows/s. Their cause was not examined.

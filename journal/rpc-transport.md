@@ -35,7 +35,7 @@ other load (load average 6 to 14), so differences below about 40% mean nothing.
 | encode through `toByteArray` | 0.82, 0.93 | 2.90, 3.51 | 57, 62 | 25.9, 24.0 |
 
 The client's loop costs 0.9 to 1.1 µs at 256 in flight. Encoding in place shows most there for 44 KB:
-23 and 26 µs against 34 and 31. The allocators do not differ, so the default stays. The cost per call
+23 and 26 µs against 34 and 31. The allocators do not differ at these sizes (but see log-speed.md). The cost per call
 falls with depth, so at 32 in flight it is mostly the fixed cost of a loop turn, and the 1.5 µs target
 is met only at greater depth.
 
