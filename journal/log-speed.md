@@ -25,6 +25,7 @@ A region server's loop ran 52% of the time and waited for a core 31% of the time
 | Small commits overwrite zeros that were written ahead in steps of up to 512 KiB | one put in flight, p50 | 1.44 ms | 1.04 ms |
 | Frequent barriers go to two replicas | 32 gets in flight, server CPU a get | 85 µs | 65 µs |
 | Barriers are paced at 0.25 ms, not 1 ms | 32 gets in flight | 29,300/s, p50 1.03 ms | 40,500/s, p50 0.60 ms |
+| The same | 256 gets in flight | 117,000/s | 131,000/s |
 | LZ4 on commits | 150,000 rows/s, disk writes | 359 MB/s | 264 MB/s |
 | Background and compiler threads at nice 5 | 80,000 rows/s, write p99 | 46 ms | 33 ms |
 | Netty's pooled allocator | 200,000 rows/s, share of a file server's CPU that zeroes new buffers | 10.7% | under 0.4% |
