@@ -13,16 +13,21 @@ final class FlushScheduler {
   /** Each move leaves frozen memtables in the other regions, and every read consults them. */
   private static final int MAX_FROZEN_MEMTABLES = 6;
 
+  /** Large flushes save compaction work, which is worth a longer replay only under heavy writes. */
+  private static final Duration HEAVY_WRITE_INTERVAL = Duration.ofSeconds(4);
+
   private final HostContext host;
   private final Flusher flusher;
   private final long flushSizeBytes;
   private final long memoryThresholdBytes;
   private final long logMaxSizeBytes;
   private final int maxConcurrentFlushes;
+  private long lastTableFlushNanos;
 
   FlushScheduler(HostContext host, Flusher flusher) {
     this.host = host;
     this.flusher = flusher;
+    lastTableFlushNanos = host.environment().getEventLoop().getMonotonicNanos();
     long memoryBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
     flushSizeBytes = host.settings().get(RegionSettings.FLUSH_SIZE);
     // The other half takes the writes that arrive during the flush.
@@ -50,6 +55,9 @@ final class FlushScheduler {
   }
 
   private void startFlushes() {
+    long elapsedNanos = host.environment().getEventLoop().getMonotonicNanos() - lastTableFlushNanos;
+    boolean isWrittenHeavily = elapsedNanos < HEAVY_WRITE_INTERVAL.toNanos();
+    long memtableLimitBytes = isWrittenHeavily ? flushSizeBytes : flushSizeBytes / 2;
     long truncationLsn = host.log().findTruncationLsn(logMaxSizeBytes);
     List<List<Region>> tables =
         host.regions().listTableIds().stream()
@@ -69,7 +77,7 @@ final class FlushScheduler {
       if (flusher.getRunningCount() >= maxConcurrentFlushes) {
         return;
       }
-      if (regions.getFirst().getActiveMemtable().getSizeBytes() >= flushSizeBytes
+      if (regions.getFirst().getActiveMemtable().getSizeBytes() >= memtableLimitBytes
           || regions.stream().anyMatch(region -> region.getOldestUnflushedLsn() <= truncationLsn)) {
         flushTable(regions);
       } else {
@@ -79,6 +87,7 @@ final class FlushScheduler {
   }
 
   private void flushTable(List<Region> regions) {
+    lastTableFlushNanos = host.environment().getEventLoop().getMonotonicNanos();
     flusher.freezeTable(regions.getFirst().getTableId());
     flushRegions(regions.stream());
   }

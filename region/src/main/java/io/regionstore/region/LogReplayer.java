@@ -49,17 +49,29 @@ final class LogReplayer {
     List<Recovery> recoveries =
         regions.stream()
             .filter(region -> region.getRecord().getRedoPointsCount() > 1)
-            .map(
-                region ->
-                    new Recovery(
-                        region,
-                        region.getRecord(),
-                        host.getSchema(region.getTableId()),
-                        host.engine().createMemtable()))
+            .map(this::startRecovery)
             .toList();
-    return replayFromPosition(recoveries, 0)
-        .whenComplete(
-            (_, failure) -> recoveries.forEach(recovery -> recovery.finish(failure == null)));
+    CompletableFuture<Void> replay = replayFromPosition(recoveries, 0);
+    // After a failure too, the insertions end before the memtables are released.
+    return Futures.awaitEnd(replay)
+        .thenCompose(
+            _ ->
+                Futures.awaitAll(
+                    recoveries.stream().map(recovery -> recovery.buffer.finish()).toList()))
+        .thenCompose(_ -> replay)
+        .whenCompleteAsync(
+            (_, failure) -> recoveries.forEach(recovery -> recovery.finish(failure == null)),
+            host.environment().getEventLoop());
+  }
+
+  private Recovery startRecovery(Region region) {
+    TableSchema schema = host.getSchema(region.getTableId());
+    Memtable memtable = host.engine().createMemtable();
+    return new Recovery(
+        region,
+        region.getRecord(),
+        memtable,
+        new RecoveryBuffer(memtable, schema, host.environment().getBackgroundExecutor()));
   }
 
   /** Replays each region's redo point at {@code position}, reading each log once, then the next. */
@@ -99,7 +111,7 @@ final class LogReplayer {
 
   /** The replay reads only {@code record}, which is immutable, and never {@code region}. */
   private record Recovery(
-      Region region, RegionRecord record, TableSchema schema, Memtable memtable) {
+      Region region, RegionRecord record, Memtable memtable, RecoveryBuffer buffer) {
     /** Even an empty memtable is kept: its flush releases the earlier owners' logs. */
     void finish(boolean isComplete) {
       if (isComplete && region.isOwned()) {
@@ -147,7 +159,7 @@ final class LogReplayer {
       while (ranges != null && rows.advance()) {
         Recovery recovery = ranges.find(bytes, rows.getKeyOffset(), rows.getKeyLength());
         if (recovery != null && lsn > getFromLsn(recovery)) {
-          recovery.memtable.addRecoveredEntry(rows, recovery.schema);
+          recovery.buffer.addEntry(rows);
         }
       }
     }

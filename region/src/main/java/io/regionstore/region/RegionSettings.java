@@ -14,7 +14,7 @@ public final class RegionSettings {
       Setting.ofSize(
           "region.flush-size",
           "256MiB",
-          "The size at which a server flushes the memtable that its regions of one table share.");
+          "The size at which a server flushes the memtable that its regions of one table share. Half of it suffices 4 s after the last flush, which shortens the replay after a crash.");
   public static final Setting<Long> LOG_MAX_SIZE =
       Setting.ofSize(
           "region.log-max-size",

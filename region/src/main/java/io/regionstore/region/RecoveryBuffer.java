@@ -1,0 +1,60 @@
+package io.regionstore.region;
+
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.Futures;
+import io.regionstore.storage.Memtable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Carries one region's recovered rows into its memtable, in order.
+ *
+ * <p>Rows arrive in log order, which alternates between regions. Collecting them and inserting a
+ * batch at a time keeps the region's tree in the processor's cache, and lets regions insert in
+ * parallel. One thread at a time calls this class.
+ */
+final class RecoveryBuffer {
+  private static final int BATCH_BYTES = 256 << 10;
+
+  private final Memtable memtable;
+  private final TableSchema schema;
+  private final Executor backgroundExecutor;
+  private ByteWriter batch = new ByteWriter(0);
+  private CompletableFuture<Void> lastInsertion = Futures.completedVoid();
+
+  RecoveryBuffer(Memtable memtable, TableSchema schema, Executor backgroundExecutor) {
+    this.memtable = memtable;
+    this.schema = schema;
+    this.backgroundExecutor = backgroundExecutor;
+  }
+
+  /** Copies the current entry of {@code entry}. */
+  void addEntry(RowEntryCursor entry) {
+    if (batch.getLength() + entry.getLength() > BATCH_BYTES) {
+      submitBatch();
+      batch = new ByteWriter(BATCH_BYTES);
+    }
+    batch.writeBytes(entry.getArray(), entry.getOffset(), entry.getLength());
+  }
+
+  /** Completes, on a background thread, when the memtable has every entry. */
+  CompletableFuture<Void> finish() {
+    submitBatch();
+    return lastInsertion;
+  }
+
+  private void submitBatch() {
+    ByteWriter entries = batch;
+    lastInsertion = lastInsertion.thenRunAsync(() -> insertEntries(entries), backgroundExecutor);
+  }
+
+  private void insertEntries(ByteWriter entries) {
+    var entry = new RowEntryCursor();
+    entry.reset(entries.getArray(), 0, entries.getLength());
+    while (entry.advance()) {
+      memtable.addRecoveredEntry(entry, schema);
+    }
+  }
+}
