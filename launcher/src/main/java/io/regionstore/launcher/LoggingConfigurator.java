@@ -30,8 +30,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
 
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
-    if (System.getProperty("logback.configurationFile") != null
-        || ClassLoader.getSystemResource("logback-test.xml") != null) {
+    if (System.getProperty("logback.configurationFile") != null) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
     var encoder = new PatternLayoutEncoder();
