@@ -6,7 +6,8 @@ import java.util.List;
  * The state of all replicas at about one moment.
  *
  * @param underReplicatedFileCount sealed files with fewer than three intact replicas on responsive
- *     file servers that are not being drained, and open files that have lost a replica's disk
+ *     file servers that are not being drained, and open files that have lost a replica's disk. An
+ *     open or empty file also counts while it is on a server that is being drained
  * @param unavailableFiles sealed files with no intact replica on a responsive file server
  */
 public record FileHealthReport(

@@ -199,6 +199,9 @@ public final class FileRepairer {
     /** Has the responsive targets confirm or make their copy, and returns whether three did. */
     private CompletableFuture<Boolean> copyToTargets() {
       long length = file.getSealedLength();
+      if (length == 0) {
+        return completedFuture(isComplete());
+      }
       List<RemoteServer> sources =
           Stream.concat(holders.stream(), directory.getServers(file).stream()).distinct().toList();
       Duration timeout =

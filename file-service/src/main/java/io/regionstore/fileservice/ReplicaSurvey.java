@@ -83,7 +83,7 @@ final class ReplicaSurvey {
       FileRecord file = entry.getValue();
       if (isUnderReplicated(fileId, file)) {
         underReplicatedCount++;
-        if (file.hasSealedLength() && findHolders(fileId, file).isEmpty()) {
+        if (file.getSealedLength() > 0 && findHolders(fileId, file).isEmpty()) {
           unavailableFiles.add(new UnavailableFile(fileId, FileRecords.getServerNames(file)));
         }
       }
@@ -133,11 +133,19 @@ final class ReplicaSurvey {
 
   private boolean isUnderReplicated(long fileId, FileRecord file) {
     if (!file.hasSealedLength()) {
-      return file.getReplicasList().stream().anyMatch(this::hasLostDisk);
+      return file.getReplicasList().stream().anyMatch(this::hasLostDisk)
+          || isOnDecommissioningServer(file);
     }
-    return file.getSealedLength() > 0
-        && findHolders(fileId, file).stream().filter(it -> !it.getIsDecommissioning()).count()
-            < FileRecords.REPLICA_COUNT;
+    if (file.getSealedLength() == 0) {
+      // An idle log keeps empty segments. They have nothing to lose, but must leave the server too.
+      return isOnDecommissioningServer(file);
+    }
+    return findHolders(fileId, file).stream().filter(it -> !it.getIsDecommissioning()).count()
+        < FileRecords.REPLICA_COUNT;
+  }
+
+  private boolean isOnDecommissioningServer(FileRecord file) {
+    return findInventories(file).anyMatch(inventory -> inventory.status().getIsDecommissioning());
   }
 
   private boolean hasLostDisk(ReplicaLocation replica) {

@@ -4,6 +4,7 @@ import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
+import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.fileservice.wire.FileRequest;
@@ -84,6 +85,26 @@ class FileRepairerTest {
 
     assertThat(victim.findReplicaName(fileId)).isEmpty();
     cluster.assertReplica(client, spare, fileId, CONTENT);
+  }
+
+  @Test
+  void drainsEmptySegmentAndCountsItWhileItIsOpen() {
+    FileWriter segment = cluster.await(client.files().createFile(FileKind.LOG_SEGMENT, 1));
+    cluster.addNode();
+    victim.settings = victim.settings.withValue(FileServiceSettings.DECOMMISSION, "true");
+    victim.restartAfter(() -> {});
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(30);
+    assertThat(cluster.await(repairer.checkHealth()).underReplicatedFileCount()).isEqualTo(1);
+
+    cluster.await(segment.seal());
+    cluster.waitUntilHealthy(repairer);
+    cluster.runForSeconds(15);
+
+    assertThat(victim.findReplicaName(segment.getFileId())).isEmpty();
+    assertThat(cluster.getReplicaNodes(client, segment.getFileId()))
+        .hasSize(3)
+        .doesNotContain(victim);
   }
 
   @Test
