@@ -4,6 +4,8 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
@@ -29,6 +31,11 @@ final class ClientContext {
   final RetryTiming timing;
   final OperationIdGenerator operationIds;
   final ServerDirectory directory;
+
+  /**
+   * The routers whose deadline check is scheduled, which include all with an unfinished operation.
+   */
+  final Set<TableRouter> activeRouters = new LinkedHashSet<>();
 
   private volatile boolean isClosed;
   private long pendingBytes;

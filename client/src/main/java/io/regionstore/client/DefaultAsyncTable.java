@@ -128,11 +128,6 @@ final class DefaultAsyncTable implements AsyncTable {
         .thenApply(unused -> rowCount.get());
   }
 
-  /** Runs on the event loop. */
-  void abortOperations() {
-    router.abortOperations();
-  }
-
   /** Submits {@code action}, whose argument tells whether the returned future is cancelled. */
   private <T> CompletableFuture<T> submitWrite(
       long payloadBytes, Function<BooleanSupplier, CompletableFuture<T>> action) {

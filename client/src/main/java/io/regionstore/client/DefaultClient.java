@@ -2,16 +2,23 @@ package io.regionstore.client;
 
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Wires the parts of one client together. Thread-safe. */
 final class DefaultClient implements RegionStoreClient {
+  /** A table that has left the cache keeps working for its holders. */
+  static final int MAX_CACHED_TABLE_COUNT = 10_000;
+
   private final ClientContext context;
   private final BlockingCaller caller;
   private final DefaultAsyncAdmin admin;
   private final Runnable runtimeCloser;
-  private final Map<String, DefaultAsyncTable> tablesByName = new ConcurrentSkipListMap<>();
+
+  /** Least recently used first. Guarded by itself. */
+  private final Map<String, AsyncTable> tablesByName =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   /** {@code runtimeCloser} stops the event loop after its queued tasks, if the client owns it. */
   DefaultClient(
@@ -29,8 +36,15 @@ final class DefaultClient implements RegionStoreClient {
 
   @Override
   public AsyncTable getAsyncTable(String name) {
-    return tablesByName.computeIfAbsent(
-        name, unused -> new DefaultAsyncTable(name, context, caller));
+    synchronized (tablesByName) {
+      AsyncTable table =
+          tablesByName.computeIfAbsent(
+              name, unused -> new DefaultAsyncTable(name, context, caller));
+      if (tablesByName.size() > MAX_CACHED_TABLE_COUNT) {
+        tablesByName.remove(tablesByName.keySet().iterator().next());
+      }
+      return table;
+    }
   }
 
   @Override
@@ -52,7 +66,7 @@ final class DefaultClient implements RegionStoreClient {
   }
 
   private void abortOperations() {
-    tablesByName.values().forEach(DefaultAsyncTable::abortOperations);
+    List.copyOf(context.activeRouters).forEach(TableRouter::abortOperations);
     admin.abortCalls();
   }
 }

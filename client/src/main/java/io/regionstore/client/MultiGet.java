@@ -2,7 +2,6 @@ package io.regionstore.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a list of keys, with one request per server. It fails as soon as one row does. */
@@ -68,13 +68,11 @@ final class MultiGet {
   }
 
   private void sendRequest(Schema schema, Address server, List<RowRead> reads, int sizeBytes) {
-    // A response cannot tell a row without cells from an absent one, so the client drops the cells.
-    CellSelection cells = schema.encodeSelection(selection).toBuilder().clearIsKeysOnly().build();
     GetRequest.Builder request =
         GetRequest.newBuilder()
             .setTableId(schema.getTableId())
             .setSchemaVersion(schema.getVersion())
-            .setSelection(cells);
+            .setSelection(schema.encodeSelection(selection));
     reads.forEach(read -> request.addKeys(UnsafeByteOperations.unsafeWrap(read.key)));
     router.calls.sendCall(
         server,
@@ -86,15 +84,15 @@ final class MultiGet {
 
   private void handleResponse(Schema schema, Call<RowRead> call, GetResponse response) {
     response.getRefusalsList().forEach(refusal -> router.retryPolicy.handleRefusal(call, refusal));
+    Set<Integer> presentRowIndexes = Set.copyOf(response.getPresentRowIndexesList());
     for (int index = 0; index < response.getRowsCount(); index++) {
       RowRead read = call.operations.get(index);
       ByteString cells = response.getRows(index);
       if (call.tryRelease(read)) {
         router.finish(read);
         finishedCount++;
-        if (!cells.isEmpty()) {
-          Row row = schema.decodeRow(read.key, selection.isKeysOnly ? ByteString.EMPTY : cells);
-          rows.set(read.index, Optional.of(row));
+        if (!cells.isEmpty() || presentRowIndexes.contains(index)) {
+          rows.set(read.index, Optional.of(schema.decodeRow(read.key, cells)));
         }
       }
     }

@@ -23,7 +23,6 @@ final class TableRouter {
 
   private final OperationList unfinishedOperations = new OperationList();
   private final long timeoutNanos;
-  private boolean isCheckScheduled;
 
   TableRouter(String tableName, ClientContext context) {
     this.tableName = tableName;
@@ -107,8 +106,7 @@ final class TableRouter {
 
   private void scheduleCheck() {
     Operation oldest = unfinishedOperations.getOldest();
-    if (!isCheckScheduled && oldest != null) {
-      isCheckScheduled = true;
+    if (oldest != null && context.activeRouters.add(this)) {
       long delayNanos = Math.min(CHECK_INTERVAL_NANOS, getRemainingNanos(oldest));
       context.loop.schedule(Duration.ofNanos(delayNanos), this::checkOperations);
     }
@@ -120,7 +118,7 @@ final class TableRouter {
       fail(oldest, ErrorCode.UNAVAILABLE, describeTimeout(oldest));
     }
     calls.rescueStalledCalls();
-    isCheckScheduled = false;
+    context.activeRouters.remove(this);
     scheduleCheck();
   }
 

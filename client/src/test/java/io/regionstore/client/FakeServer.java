@@ -172,6 +172,9 @@ final class FakeServer {
       var refusal = checkKey(request.getTableId(), request.getSchemaVersion(), key, false);
       if (refusal == null) {
         response.addRows(selectCells(cluster.cellsByKey.get(key), request.getSelection()));
+        if (request.getSelection().getIsKeysOnly() && cluster.cellsByKey.containsKey(key)) {
+          response.addPresentRowIndexes(index);
+        }
       } else {
         response.addRows(ByteString.EMPTY).addRefusals(refusal.addRowIndexes(index));
       }

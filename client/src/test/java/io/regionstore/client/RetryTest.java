@@ -193,6 +193,23 @@ class RetryTest extends SimulatedClientTest {
     assertThatThrownBy(() -> await(putValue("row", "value"))).hasMessage("the client is closed");
   }
 
+  @Test
+  void evictsLeastRecentlyUsedTableAndStillAbortsItsOperationsAtClose() {
+    writeRows(1);
+    firstServer.process.pause();
+    CompletableFuture<Void> write = putValue("row", "value");
+    runForMillis(10);
+
+    for (int index = 0; index < DefaultClient.MAX_CACHED_TABLE_COUNT; index++) {
+      client.getAsyncTable("table" + index);
+    }
+    assertThat(client.getAsyncTable(FakeCluster.TABLE_NAME)).isNotSameAs(table);
+    client.close();
+
+    assertThatThrownBy(() -> awaitWithinMillis(write, 1))
+        .isInstanceOf(OutcomeUnknownException.class);
+  }
+
   private CompletableFuture<Void> putWithLostReply(String key, String value) {
     NetworkRule loss = network.dropMessages(matchReplies(DataMethods.WRITE)).limitTo(1);
     CompletableFuture<Void> write = putValue(key, value);

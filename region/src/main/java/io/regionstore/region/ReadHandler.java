@@ -88,7 +88,11 @@ final class ReadHandler {
           refusals.add(index, Refusals.createInvalid(exception));
         }
       }
-      response.addRows(cells);
+      if (request.getSelection().getIsKeysOnly() && !cells.isEmpty()) {
+        response.addRows(ByteString.EMPTY).addPresentRowIndexes(index);
+      } else {
+        response.addRows(cells);
+      }
       responseBytes += cells.size() + context.takeFilterCostBytes();
     }
     if (!loads.isEmpty()) {
