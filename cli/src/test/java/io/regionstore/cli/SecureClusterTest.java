@@ -10,14 +10,17 @@ import com.google.bigtable.admin.v2.ListTablesResponse;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
 import io.grpc.Channel;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.TlsChannelCredentials;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.regionstore.client.BulkWriter;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.RowMutation;
 import io.regionstore.client.Table;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.LocalPorts;
@@ -47,6 +50,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -262,6 +266,39 @@ class SecureClusterTest {
   }
 
   @Test
+  void revocationEndsOpenGatewayStream() throws IOException {
+    executeAs("admin", "table create streamed --family f").expectSuccess();
+    var options =
+        ClientOptions.forSeeds(cluster.formatSeeds())
+            .withCredential(Credential.load(getClientDirectory("admin")));
+    // 30 MB exceed the largest flow control window of the caller.
+    try (var client = RegionStoreClient.connect(options);
+        BulkWriter writer = client.getTable("streamed").newBulkWriter()) {
+      for (int index = 0; index < 300; index++) {
+        writer.add(RowMutation.create("row" + index).setCell("f", "q", new byte[100_000]));
+      }
+    }
+    createClient("streamer", "streamed read");
+    callGateway(
+        "streamer",
+        channel -> {
+          Iterator<ReadRowsResponse> responses = startRead(channel, "streamed");
+          responses.next();
+
+          executeAs("admin", "security revoke streamer").expectSuccess();
+          await()
+              .atMost(TIMEOUT)
+              .untilAsserted(
+                  () ->
+                      assertThatThrownBy(() -> readTable(channel, "streamed"))
+                          .hasMessageStartingWith("PERMISSION_DENIED"));
+
+          assertThatThrownBy(() -> responses.forEachRemaining(_ -> {}))
+              .hasMessageStartingWith("PERMISSION_DENIED");
+        });
+  }
+
+  @Test
   void serverRefusesToStartWithClientCredential(@TempDir Path other) throws IOException {
     Path file =
         Files.writeString(
@@ -302,11 +339,13 @@ class SecureClusterTest {
   }
 
   private static String readTable(Channel channel, String tableName) {
+    return startRead(channel, tableName).next().toString();
+  }
+
+  private static Iterator<ReadRowsResponse> startRead(Channel channel, String tableName) {
     return BigtableGrpc.newBlockingStub(channel)
         .readRows(
-            ReadRowsRequest.newBuilder().setTableName(INSTANCE + "/tables/" + tableName).build())
-        .next()
-        .toString();
+            ReadRowsRequest.newBuilder().setTableName(INSTANCE + "/tables/" + tableName).build());
   }
 
   /**

@@ -10,6 +10,7 @@ import com.google.bigtable.v2.PingAndWarmRequest;
 import com.google.bigtable.v2.PingAndWarmResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
+import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the clients and the examples against one cluster of real processes. */
 class GatewayTest {
+  private static final int MAX_READ_PAGES = 8;
   private static final String ROUND_LINE_PREFIX = "round ";
   private static final String EXPECTED_DASHBOARD =
       """
@@ -74,6 +77,7 @@ class GatewayTest {
         new ClusterOptions()
             .setBasePort(LocalPorts.findFreeBasePort())
             .addGateway()
+            .putSetting("gateway.max-read-pages", String.valueOf(MAX_READ_PAGES))
             .setJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
     String installerOutput =
         new String(installer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
@@ -166,6 +170,26 @@ class GatewayTest {
   }
 
   @Test
+  void servesMoreConcurrentReadsThanPermitsAfterCancellations() {
+    Table table = createTable("limited");
+    writeRows(table, 300, 100_000);
+    var pausedCalls = new ArrayList<Context.CancellableContext>();
+    for (int count = 0; count < 2 * MAX_READ_PAGES; count++) {
+      pausedCalls.add(Context.current().withCancellation());
+      pausedCalls.getLast().run(() -> createStub().readRows(createRequest(table).build()));
+    }
+    List<Iterator<ReadRowsResponse>> queuedReads =
+        Stream.generate(() -> createStub().readRows(createRequest(table).setRowsLimit(1).build()))
+            .limit(2 * MAX_READ_PAGES)
+            .toList();
+
+    pausedCalls.forEach(Context.CancellableContext::close);
+
+    assertThat(queuedReads)
+        .allSatisfy(responses -> assertThat(collectResponses(responses)).isNotEmpty());
+  }
+
+  @Test
   void reportsProgressOfFilteredScanOnlyOnRequest() {
     Table table = createTable("progress");
     List<String> keys = writeRows(table, 10_000, 1);
@@ -198,6 +222,20 @@ class GatewayTest {
     var request = ReadRowsRequest.newBuilder().setTableName("vehicles").build();
     assertThatThrownBy(() -> collectResponses(createStub().readRows(request)))
         .hasMessageStartingWith("INVALID_ARGUMENT: expected projects/");
+  }
+
+  @Test
+  void returnsPresentRowsWithoutCellsInKeysOnlyGet() {
+    Table table = createTable("keys");
+    writeRows(table, 2, 10);
+    List<byte[]> keys =
+        Stream.of("00001", "absent", "00000")
+            .map(key -> key.getBytes(StandardCharsets.UTF_8))
+            .toList();
+
+    assertThat(table.getAll(keys, Selection.NEWEST.withKeysOnly()))
+        .map(row -> row.map(Row::getCells))
+        .containsExactly(Optional.of(List.of()), Optional.empty(), Optional.of(List.of()));
   }
 
   @Test

@@ -28,16 +28,19 @@ import java.util.concurrent.CompletableFuture;
 /** The service {@code google.bigtable.v2.Bigtable}. Inherited methods return UNIMPLEMENTED. */
 final class DataService extends BigtableGrpc.BigtableImplBase {
   private final RegionStoreClient client;
+  private final ReadPermits readPermits;
 
-  DataService(RegionStoreClient client) {
+  DataService(RegionStoreClient client, ReadPermits readPermits) {
     this.client = client;
+    this.readPermits = readPermits;
   }
 
   @Override
   public void readRows(ReadRowsRequest request, StreamObserver<ReadRowsResponse> observer) {
     try {
       var plan = new ReadPlan(getTable(request.getTableName()), request);
-      new ReadRowsCall(plan, request, (ServerCallStreamObserver<ReadRowsResponse>) observer)
+      new ReadRowsCall(
+              plan, readPermits, request, (ServerCallStreamObserver<ReadRowsResponse>) observer)
           .start();
     } catch (RuntimeException failure) {
       Calls.sendFailure(observer, failure);

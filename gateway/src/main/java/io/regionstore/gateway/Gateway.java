@@ -65,6 +65,9 @@ public final class Gateway implements Service {
             transport,
             ClientOptions.forSeeds(settings.get(GatewaySettings.SEEDS))
                 .withOperationTimeout(settings.get(GatewaySettings.OPERATION_TIMEOUT)));
+    var readPermits =
+        new ReadPermits(
+            runtime.getEnvironment().getEventLoop(), settings.get(GatewaySettings.MAX_READ_PAGES));
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
             .channelType(runtime.getServerChannelClass())
@@ -75,7 +78,7 @@ public final class Gateway implements Service {
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .permitKeepAliveTime(MIN_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .addService(new DataService(client))
+            .addService(new DataService(client, readPermits))
             .addService(new TableAdminService(client))
             .intercept(new FeatureInterceptor());
     if (accessControl != null) {

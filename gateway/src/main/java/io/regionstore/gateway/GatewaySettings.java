@@ -21,7 +21,14 @@ public final class GatewaySettings {
           "How long the gateway retries a write or one page of a read, unless the caller's deadline"
               + " is earlier. At most `2m`.");
 
-  public static final List<Setting<?>> ALL = List.of(SEEDS, OPERATION_TIMEOUT);
+  public static final Setting<Integer> MAX_READ_PAGES =
+      Setting.ofCount(
+          "gateway.max-read-pages",
+          "1024",
+          "The pages of rows that all `ReadRows` calls may read or buffer at a time. A call needs at"
+              + " least one until it ends, also while its caller does not read. Further calls wait.");
+
+  public static final List<Setting<?>> ALL = List.of(SEEDS, OPERATION_TIMEOUT, MAX_READ_PAGES);
 
   private GatewaySettings() {}
 }

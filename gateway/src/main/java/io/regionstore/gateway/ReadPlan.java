@@ -35,6 +35,10 @@ final class ReadPlan {
     this.remainingRanges = new ArrayDeque<>(isReverse ? ranges.reversed() : ranges);
   }
 
+  String getTableName() {
+    return table.getName();
+  }
+
   boolean hasNextReader() {
     return !remainingRanges.isEmpty();
   }

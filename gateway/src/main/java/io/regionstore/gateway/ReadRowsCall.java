@@ -9,6 +9,7 @@ import io.regionstore.client.PageReader;
 import io.regionstore.client.Row;
 import io.regionstore.client.ScanPage;
 import io.regionstore.runtime.Futures;
+import io.regionstore.security.Right;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -16,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One call of {@code ReadRows}. It takes the next page only when the transport has accepted all
- * responses of the previous one, so a slow caller holds a bounded number of pages.
+ * responses of the previous one, so a slow caller holds a bounded number of pages. The caller's
+ * right is checked again before each response, so a revocation ends the stream.
  */
 final class ReadRowsCall {
   /**
@@ -31,54 +33,79 @@ final class ReadRowsCall {
   }
 
   private final ReadPlan plan;
+  private final ReadPermits permits;
   private final boolean isReverse;
   private final ServerCallStreamObserver<ReadRowsResponse> observer;
   private final Context context = Context.current();
   private final Deque<PendingPage> pendingPages = new ArrayDeque<>();
   private final Deque<ReadRowsResponse> responses = new ArrayDeque<>();
+  private final Runnable permitWaiter = this::handleFirstPermit;
   private long remainingRowCount;
+  private int permitCount;
   private boolean isAwaitingPage;
   private boolean isClosed;
 
   ReadRowsCall(
-      ReadPlan plan, ReadRowsRequest request, ServerCallStreamObserver<ReadRowsResponse> observer) {
+      ReadPlan plan,
+      ReadPermits permits,
+      ReadRowsRequest request,
+      ServerCallStreamObserver<ReadRowsResponse> observer) {
     Statuses.checkArgument(request.getRowsLimit() >= 0, "rows_limit is negative");
     this.plan = plan;
+    this.permits = permits;
     this.isReverse = request.getReversed();
     this.observer = observer;
     this.remainingRowCount = request.getRowsLimit() == 0 ? Long.MAX_VALUE : request.getRowsLimit();
   }
 
   void start() {
-    observer.setOnCancelHandler(() -> isClosed = true);
+    observer.setOnCancelHandler(this::closeCall);
     observer.setOnReadyHandler(this::continueCall);
-    continueCall();
+    permits.acquirePermit(permitWaiter);
   }
 
-  /** Runs until the call ends, or has to wait for a page or for the caller. */
+  private void handleFirstPermit() {
+    permitCount = 1;
+    if (isClosed) {
+      closeCall();
+    } else {
+      context.run(this::continueCall);
+    }
+  }
+
+  private void closeCall() {
+    isClosed = true;
+    permits.removeWaiter(permitWaiter);
+    permits.releasePermits(permitCount);
+    permitCount = 0;
+  }
+
+  /** Runs until the call ends, or has to wait for a permit, a page or the caller. */
   private void continueCall() {
     try {
-      while (!isClosed && !isAwaitingPage && (responses.isEmpty() || observer.isReady())) {
+      while (!isClosed
+          && permitCount > 0
+          && !isAwaitingPage
+          && (responses.isEmpty() || observer.isReady())) {
         if (responses.isEmpty()) {
           takeNextPage();
         } else {
+          AccessInterceptor.getCurrentRights().checkRight(Right.READ, plan.getTableName());
           observer.onNext(responses.removeFirst());
         }
       }
     } catch (RuntimeException failure) {
-      isClosed = true;
+      closeCall();
       Calls.sendFailure(observer, failure);
     }
   }
 
   private void takeNextPage() {
-    while (remainingRowCount > 0
-        && pendingPages.size() < MAX_OPEN_READER_COUNT
-        && plan.hasNextReader()) {
+    while (remainingRowCount > 0 && plan.hasNextReader() && tryReserveReader()) {
       pendingPages.addLast(new PendingPage(plan.openNextReader(remainingRowCount)));
     }
     if (remainingRowCount == 0 || pendingPages.isEmpty()) {
-      isClosed = true;
+      closeCall();
       observer.onCompleted();
     } else if (pendingPages.getFirst().page().isDone()) {
       encodePage(pendingPages.removeFirst());
@@ -86,6 +113,15 @@ final class ReadRowsCall {
       isAwaitingPage = true;
       Futures.handleOutcome(pendingPages.getFirst().page(), _ -> resumeCall(), _ -> resumeCall());
     }
+  }
+
+  private boolean tryReserveReader() {
+    if (pendingPages.size() == permitCount
+        && permitCount < MAX_OPEN_READER_COUNT
+        && permits.tryAcquireExtraPermit()) {
+      permitCount++;
+    }
+    return pendingPages.size() < permitCount;
   }
 
   private void resumeCall() {

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 /** Maps Bigtable's resource names to table names. Every project and instance is the one cluster. */
 final class ResourceNames {
   private static final Pattern TABLE =
-      Pattern.compile("projects/[^/]+/instances/[^/]+/tables/([^/]+)");
+      Pattern.compile("projects/[^/]+/instances/[^/]+/tables/([^/]{1,128})");
 
   private ResourceNames() {}
 
