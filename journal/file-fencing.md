@@ -26,7 +26,7 @@ shorten a log. Two repairers may run at once.
 - **File ids are random 63-bit numbers**, and the catalog refuses one that is in use. A counter would have 600
   servers contend for one record at a cold start. Drawing a deleted id again is harmful only while something still names it.
 - **Repair lists a server before it copies**, and unlists one only at the version at which three others
-  confirmed. A server removes a stray itself, after its own read of the catalog, in turn with copies of that file.
+  confirmed. A server removes an unlisted replica itself, after its own read of the catalog, in turn with copies of that file.
 - **Clients probe five servers a second** and list them every five seconds. Reading each server's record, which
   changes every two seconds, would cost clients times servers reads.
 
@@ -61,5 +61,5 @@ One rule was removed at a time. The last row survived until its test was added.
 | New id for a disk that is behind | `neverLetsOldDiskVouchWhoseFirstRegistrationFailed` |
 | Corruption is not a torn tail | `neverTakesChecksumErrorForEndOfLog` |
 | Copy of the prefix | `sealsAtOnceOnTwoReplicasThatHaveNotRestartedAndCopiesThePrefix` |
-| Catalog read before a stray is removed | `keepsReplicaThatStaleSurveyCallsStray` |
+| Catalog read before an unlisted replica is removed | `keepsReplicaThatStaleSurveyCallsUnlisted` |
 | Three confirmations before unlisting | `keepsDeadServerListedWhileNoOtherCanReplaceIt` |

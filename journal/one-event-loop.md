@@ -24,7 +24,7 @@ These were reasoned about, not built.
 
 ## Decision
 
-One loop. A large machine runs several region servers, which the requirements assume anyway.
+One loop. A large machine runs several region servers.
 
 The hard part is that a read may need a block from the file service. The storage engine does not wait:
 it starts the load and throws `BlockMissException`, and the request runs again from its routing. That

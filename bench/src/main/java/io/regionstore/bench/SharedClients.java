@@ -62,17 +62,16 @@ final class SharedClients implements ClusterDriver.ClientGroup {
 
   private static Address fetchMasterAddress(NettyRuntime runtime, ClientOptions options) {
     ClusterInfo info =
-        Futures.completedVoid()
-            .thenComposeAsync(
-                _ ->
+        Futures.invokeOn(
+                runtime.getEnvironment().getEventLoop(),
+                () ->
                     runtime
                         .getTransport()
                         .call(
                             options.seeds().getFirst(),
                             DataMethods.GET_CLUSTER_INFO,
                             Empty.getDefaultInstance(),
-                            options.connectTimeout()),
-                runtime.getEnvironment().getEventLoop())
+                            options.connectTimeout()))
             .join();
     return Address.parse(info.getMasterAddress());
   }

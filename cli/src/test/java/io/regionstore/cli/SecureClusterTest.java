@@ -401,10 +401,9 @@ class SecureClusterTest {
     try (var runtime = NettyRuntime.create("test", 1, 1)) {
       runtime.callWithTls(Credential.load(credentialDirectory));
       CompletableFuture<R> result =
-          Futures.completedVoid()
-              .thenComposeAsync(
-                  _ -> runtime.getTransport().call(address, method, request, TIMEOUT),
-                  runtime.getEnvironment().getEventLoop());
+          Futures.invokeOn(
+              runtime.getEnvironment().getEventLoop(),
+              () -> runtime.getTransport().call(address, method, request, TIMEOUT));
       Futures.awaitEnd(result).join();
       return result;
     }

@@ -67,17 +67,17 @@ final class CallTracker {
   }
 
   /** Runs periodically while the table has unfinished operations. */
-  void rescueStalledCalls() {
+  void rerouteStalledCalls() {
     for (ServerCalls serverCalls : List.copyOf(callsByServer.values())) {
       boolean isSilent = hasStalled(serverCalls.silentSinceNanos);
       serverCalls.calls.stream()
           .takeWhile(call -> isSilent || hasStalled(call.sentNanos))
           .toList()
-          .forEach(call -> rescueCall(call, isSilent));
+          .forEach(call -> rerouteCall(call, isSilent));
     }
   }
 
-  private void rescueCall(Call<?> call, boolean isServerSilent) {
+  private void rerouteCall(Call<?> call, boolean isServerSilent) {
     if (isServerSilent) {
       context.directory.demoteServer(call.server);
     }

@@ -117,7 +117,7 @@ final class TableRouter {
         (oldest = unfinishedOperations.getOldest()) != null && getRemainingNanos(oldest) <= 0; ) {
       fail(oldest, ErrorCode.UNAVAILABLE, describeTimeout(oldest));
     }
-    calls.rescueStalledCalls();
+    calls.rerouteStalledCalls();
     context.activeRouters.remove(this);
     scheduleCheck();
   }

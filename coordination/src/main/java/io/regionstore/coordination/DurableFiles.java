@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -52,8 +53,7 @@ final class DurableFiles {
                 ErrorCode.UNAVAILABLE, "coordinator I/O error: " + exception, exception);
           }
         };
-    return CompletableFuture.supplyAsync(supplier, environment.getDiskExecutor())
-        .whenCompleteAsync((_, _) -> {}, environment.getEventLoop());
+    return Futures.computeOn(environment.getDiskExecutor(), environment.getEventLoop(), supplier);
   }
 
   /** Replaces the content of {@code fileName} in {@code directory} atomically. */

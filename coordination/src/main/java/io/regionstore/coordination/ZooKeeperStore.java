@@ -7,7 +7,6 @@ import io.regionstore.coordination.ZooKeeperSession.Request;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.nio.charset.StandardCharsets;
@@ -213,15 +212,8 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
 
   private <T> CompletableFuture<T> retryWithinWindow(
       Predicate<Throwable> isRetryable, Supplier<CompletableFuture<T>> attempt) {
-    EventLoop loop = environment.getEventLoop();
-    long startNanos = loop.getMonotonicNanos();
-    return Futures.retry(
-        environment,
-        failure ->
-            !isClosed
-                && isRetryable.test(failure)
-                && loop.getMonotonicNanos() - startNanos < RETRY_WINDOW.toNanos(),
-        attempt);
+    return Futures.retryFor(
+        environment, RETRY_WINDOW, failure -> !isClosed && isRetryable.test(failure), attempt);
   }
 
   private static void checkRecord(String path, byte[] value) {

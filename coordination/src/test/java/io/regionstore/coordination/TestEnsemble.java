@@ -1,6 +1,5 @@
 package io.regionstore.coordination;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.awaitility.Awaitility.await;
 
 import io.regionstore.rpc.Address;
@@ -175,8 +174,7 @@ final class TestEnsemble implements AutoCloseable {
   }
 
   private static <T> T runOnLoop(Environment environment, Supplier<CompletableFuture<T>> action) {
-    return completedFuture(action)
-        .thenComposeAsync(Supplier::get, environment.getEventLoop())
+    return Futures.invokeOn(environment.getEventLoop(), action)
         .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .join();
   }

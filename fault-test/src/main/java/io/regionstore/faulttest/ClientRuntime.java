@@ -59,8 +59,7 @@ final class ClientRuntime implements AutoCloseable {
   }
 
   <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> action) {
-    return Futures.completedVoid()
-        .thenComposeAsync(_ -> action.get(), getEnvironment().getEventLoop());
+    return Futures.invokeOn(getEnvironment().getEventLoop(), action);
   }
 
   @Override

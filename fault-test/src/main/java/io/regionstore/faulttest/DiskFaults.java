@@ -41,7 +41,7 @@ final class DiskFaults {
   }
 
   /** Returns {@code candidate}, or else the file server whose disk is still being repaired. */
-  ProcessStatus selectVictim(ProcessStatus candidate) {
+  ProcessStatus selectTarget(ProcessStatus candidate) {
     if (candidate.role() != Role.FILE_SERVER) {
       return candidate;
     }
@@ -53,30 +53,30 @@ final class DiskFaults {
     return lastFileServer;
   }
 
-  void wipeDisk(ProcessStatus victim) throws IOException {
-    cluster.signalProcess(victim.name(), Signal.KILL);
-    Directories.deleteRecursively(victim.dataDirectory());
+  void wipeDisk(ProcessStatus target) throws IOException {
+    cluster.signalProcess(target.name(), Signal.KILL);
+    Directories.deleteRecursively(target.dataDirectory());
   }
 
-  void rollBackDisk(ProcessStatus victim) throws IOException, InterruptedException {
-    Path snapshot = victim.dataDirectory().resolveSibling("snapshot");
-    cluster.signalProcess(victim.name(), Signal.KILL);
-    try (Stream<Path> paths = Files.walk(victim.dataDirectory())) {
+  void rollBackDisk(ProcessStatus target) throws IOException, InterruptedException {
+    Path snapshot = target.dataDirectory().resolveSibling("snapshot");
+    cluster.signalProcess(target.name(), Signal.KILL);
+    try (Stream<Path> paths = Files.walk(target.dataDirectory())) {
       for (Path path : paths.toList()) {
-        Files.copy(path, snapshot.resolve(victim.dataDirectory().relativize(path)));
+        Files.copy(path, snapshot.resolve(target.dataDirectory().relativize(path)));
       }
     }
     cluster.undoFaults();
     Thread.sleep(ROLLBACK_DISTANCE);
-    wipeDisk(victim);
-    Files.move(snapshot, victim.dataDirectory());
+    wipeDisk(target);
+    Files.move(snapshot, target.dataDirectory());
   }
 
   /** Inverts one byte in each of some files, near the start, where no file is merely reserved. */
-  void corruptDisk(ProcessStatus victim) throws IOException {
-    cluster.signalProcess(victim.name(), Signal.KILL);
+  void corruptDisk(ProcessStatus target) throws IOException {
+    cluster.signalProcess(target.name(), Signal.KILL);
     var files = new ArrayList<Path>();
-    try (Stream<Path> paths = Files.walk(victim.dataDirectory())) {
+    try (Stream<Path> paths = Files.walk(target.dataDirectory())) {
       paths
           .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
           .forEach(files::add);

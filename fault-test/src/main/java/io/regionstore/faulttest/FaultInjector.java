@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Injects one fault at a time, with seeded victims. {@link FaultyCluster#undoFaults} ends them. */
+/** Injects one fault at a time, with seeded targets. {@link FaultyCluster#undoFaults} ends them. */
 final class FaultInjector {
   private static final Duration FAILPOINT_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_LINK_DELAY_MILLIS = 400;
@@ -34,14 +34,14 @@ final class FaultInjector {
   }
 
   /**
-   * Returns a description of the victim, or empty if it is down already or no process reached the
+   * Returns a description of the target, or empty if it is down already or no process reached the
    * failpoint.
    */
   Optional<String> injectFault(FaultKind kind, String masterName)
       throws IOException, InterruptedException {
-    ProcessStatus victim = chooseVictim(kind, masterName);
-    String name = victim.name();
-    if (!victim.isRunning()) {
+    ProcessStatus target = chooseTarget(kind, masterName);
+    String name = target.name();
+    if (!target.isRunning()) {
       return Optional.empty();
     }
     switch (kind) {
@@ -49,11 +49,11 @@ final class FaultInjector {
       case PAUSE -> cluster.signalProcess(name, Signal.STOP);
       case TERMINATE -> cluster.signalProcess(name, Signal.TERM);
       case ROLLING_RESTART -> {
-        for (ProcessStatus process : cluster.listProcesses(victim.role())) {
+        for (ProcessStatus process : cluster.listProcesses(target.role())) {
           cluster.undoFaults();
           cluster.signalProcess(process.name(), Signal.TERM);
         }
-        return Optional.of(victim.role().toString());
+        return Optional.of(target.role().toString());
       }
       case KILL_AT_FAILPOINT -> {
         return signalAtFailpoint(Signal.KILL, masterName);
@@ -62,7 +62,7 @@ final class FaultInjector {
         return signalAtFailpoint(Signal.STOP, masterName);
       }
       case FULL_PARTITION, PARTIAL_PARTITION, ONE_WAY_PARTITION, SLOW_LINKS -> {
-        return Optional.of(name + " " + degradeLinks(kind, victim));
+        return Optional.of(name + " " + degradeLinks(kind, target));
       }
       case CLOCK_JUMP ->
           // From a second to about 35 years, in either direction.
@@ -73,46 +73,46 @@ final class FaultInjector {
       case SLOW_DISK ->
           addProcessFault(name, Effect.DISK_DELAY, random.nextInt(MAX_SYNC_DELAY_MILLIS));
       case FULL_DISK -> {
-        List<ProcessStatus> victims = addOtherFileServers(victim);
-        for (ProcessStatus process : victims) {
+        List<ProcessStatus> targets = addOtherFileServers(target);
+        for (ProcessStatus process : targets) {
           addProcessFault(process.name(), Effect.DISK_FULL, 0);
         }
-        return Optional.of(formatNames(victims));
+        return Optional.of(formatNames(targets));
       }
       case LOST_WRITES, POWER_LOSS -> {
-        List<ProcessStatus> victims =
-            kind == FaultKind.POWER_LOSS ? cluster.listProcesses() : addOtherFileServers(victim);
-        cluster.cutPower(victims, random.nextLong());
-        return Optional.of(kind == FaultKind.POWER_LOSS ? "all" : formatNames(victims));
+        List<ProcessStatus> targets =
+            kind == FaultKind.POWER_LOSS ? cluster.listProcesses() : addOtherFileServers(target);
+        cluster.cutPower(targets, random.nextLong());
+        return Optional.of(kind == FaultKind.POWER_LOSS ? "all" : formatNames(targets));
       }
-      case WIPED_DISK -> diskFaults.wipeDisk(victim);
-      case ROLLED_BACK_DISK -> diskFaults.rollBackDisk(victim);
-      case CORRUPTED_DISK -> diskFaults.corruptDisk(victim);
+      case WIPED_DISK -> diskFaults.wipeDisk(target);
+      case ROLLED_BACK_DISK -> diskFaults.rollBackDisk(target);
+      case CORRUPTED_DISK -> diskFaults.corruptDisk(target);
     }
     return Optional.of(name);
   }
 
-  /** Returns the links that cut {@code victim} off from {@code peers} in both directions. */
-  static List<Link> createPartition(ProcessStatus victim, List<String> peers) {
-    return createLinks(victim, peers, FaultPlan.PARTITION_DELAY_MILLIS);
+  /** Returns the links that cut {@code target} off from {@code peers} in both directions. */
+  static List<Link> createPartition(ProcessStatus target, List<String> peers) {
+    return createLinks(target, peers, FaultPlan.PARTITION_DELAY_MILLIS);
   }
 
-  /** Returns every node that {@code victim} can have a link to. */
-  static List<String> listPeers(FaultyCluster cluster, ProcessStatus victim) {
+  /** Returns every node that {@code target} can have a link to. */
+  static List<String> listPeers(FaultyCluster cluster, ProcessStatus target) {
     return Stream.concat(
             Stream.of(FaultPlan.CLIENTS, FaultPlan.COORDINATION),
             cluster.listProcesses().stream()
                 .filter(
-                    peer -> peer.role() != Role.COORDINATOR && !peer.name().equals(victim.name()))
+                    peer -> peer.role() != Role.COORDINATOR && !peer.name().equals(target.name()))
                 .map(peer -> peer.address().toString()))
         .toList();
   }
 
-  private ProcessStatus chooseVictim(FaultKind kind, String masterName) {
+  private ProcessStatus chooseTarget(FaultKind kind, String masterName) {
     return switch (kind) {
       case SLOW_DISK, FULL_DISK, LOST_WRITES -> chooseProcess(Role.FILE_SERVER);
       case WIPED_DISK, ROLLED_BACK_DISK, CORRUPTED_DISK ->
-          diskFaults.selectVictim(
+          diskFaults.selectTarget(
               chooseProcess(random.nextInt(3) == 0 ? Role.COORDINATOR : Role.FILE_SERVER));
       case FULL_PARTITION, PARTIAL_PARTITION, ONE_WAY_PARTITION, SLOW_LINKS, CLOCK_JUMP ->
           chooseAmongRoles(masterName, Role.REGION_SERVER, Role.MASTER, Role.FILE_SERVER);
@@ -135,7 +135,7 @@ final class FaultInjector {
         Arrays.stream(Failpoint.values()).filter(step -> step.name().startsWith("SPLIT_")).toList();
     Failpoint failpoint =
         chooseElement(random.nextInt(3) == 0 ? failpoints : List.of(Failpoint.values()));
-    Optional<String> firstVictim =
+    Optional<String> firstTarget =
         switch (failpoint) {
           case MASTER_ELECTED, MASTER_PREDECESSOR_FENCED -> Optional.of(masterName);
           case LOG_RECORD_FENCED,
@@ -148,22 +148,22 @@ final class FaultInjector {
           default -> Optional.empty();
         };
     cluster.enableFailpoint(failpoint);
-    if (firstVictim.isPresent()) {
-      cluster.signalProcess(firstVictim.get(), Signal.KILL);
+    if (firstTarget.isPresent()) {
+      cluster.signalProcess(firstTarget.get(), Signal.KILL);
     }
-    Optional<String> victim = cluster.awaitFailpoint(FAILPOINT_TIMEOUT);
-    if (victim.isPresent()) {
-      cluster.signalProcess(victim.get(), signal);
+    Optional<String> target = cluster.awaitFailpoint(FAILPOINT_TIMEOUT);
+    if (target.isPresent()) {
+      cluster.signalProcess(target.get(), signal);
     }
     cluster.disableFailpoint();
-    String prefix = firstVictim.map(name -> name + " killed, then ").orElse("");
-    return victim.map(name -> prefix + name + " at " + failpoint).or(() -> firstVictim);
+    String prefix = firstTarget.map(name -> name + " killed, then ").orElse("");
+    return target.map(name -> prefix + name + " at " + failpoint).or(() -> firstTarget);
   }
 
   /** Returns a description of the links. */
-  private String degradeLinks(FaultKind kind, ProcessStatus victim) throws IOException {
+  private String degradeLinks(FaultKind kind, ProcessStatus target) throws IOException {
     List<String> peers =
-        listPeers(cluster, victim).stream()
+        listPeers(cluster, target).stream()
             .filter(
                 peer ->
                     (kind != FaultKind.PARTIAL_PARTITION && !peer.equals(FaultPlan.CLIENTS))
@@ -173,12 +173,12 @@ final class FaultInjector {
     int delayMillis = random.nextInt(1, MAX_LINK_DELAY_MILLIS);
     List<Link> links =
         switch (kind) {
-          case SLOW_LINKS -> createLinks(victim, peers, delayMillis);
+          case SLOW_LINKS -> createLinks(target, peers, delayMillis);
           case ONE_WAY_PARTITION ->
-              createPartition(victim, peers).stream()
+              createPartition(target, peers).stream()
                   .filter(link -> peers.contains(link.target()) == isOutbound)
                   .toList();
-          default -> createPartition(victim, peers);
+          default -> createPartition(target, peers);
         };
     cluster.updatePlan(plan -> plan.withLinks(links));
     return switch (kind) {
@@ -188,18 +188,18 @@ final class FaultInjector {
     };
   }
 
-  private static List<Link> createLinks(ProcessStatus victim, List<String> peers, int delayMillis) {
-    String node = victim.address().toString();
+  private static List<Link> createLinks(ProcessStatus target, List<String> peers, int delayMillis) {
+    String node = target.address().toString();
     return peers.stream()
         .flatMap(
             peer -> Stream.of(new Link(node, peer, delayMillis), new Link(peer, node, delayMillis)))
         .toList();
   }
 
-  private List<ProcessStatus> addOtherFileServers(ProcessStatus victim) {
+  private List<ProcessStatus> addOtherFileServers(ProcessStatus target) {
     double probability = chooseElement(List.of(0.0, 0.0, 0.5, 1.0));
     return cluster.listProcesses(Role.FILE_SERVER).stream()
-        .filter(server -> server.name().equals(victim.name()) || random.nextDouble() < probability)
+        .filter(server -> server.name().equals(target.name()) || random.nextDouble() < probability)
         .toList();
   }
 

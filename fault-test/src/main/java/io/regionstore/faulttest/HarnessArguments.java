@@ -35,7 +35,7 @@ final class HarnessArguments {
       names = "--seed",
       paramLabel = "N",
       description =
-          "Chooses the faults and their victims. Timing still varies. Default: ${DEFAULT-VALUE}.")
+          "Chooses the faults and their targets. Timing still varies. Default: ${DEFAULT-VALUE}.")
   long seed = 1;
 
   Path createOutputDirectory() throws IOException {

@@ -147,7 +147,7 @@ final class RecoveryCommand implements Callable<Integer> {
 
   private record Trials(
       FaultyCluster cluster, Admin admin, RecoveryLoad load, RandomGenerator random) {
-    /** The fault stays in force until every range has served again without the victim. */
+    /** The fault stays in force until every range has served again without the target. */
     long measureStall(Scenario scenario) throws IOException, InterruptedException {
       Thread.sleep(TRIAL_INTERVAL);
       load.takeMaxStallNanos();
@@ -168,9 +168,9 @@ final class RecoveryCommand implements Callable<Integer> {
         case REGION_SERVER_KILLED, REGION_SERVER_PAUSED ->
             cluster.signalProcess(findBusiestServer(), signal);
         case REGION_SERVER_CUT_OFF -> {
-          ProcessStatus victim = cluster.getProcess(findBusiestServer());
-          List<String> peers = FaultInjector.listPeers(cluster, victim);
-          cluster.updatePlan(plan -> plan.withLinks(FaultInjector.createPartition(victim, peers)));
+          ProcessStatus target = cluster.getProcess(findBusiestServer());
+          List<String> peers = FaultInjector.listPeers(cluster, target);
+          cluster.updatePlan(plan -> plan.withLinks(FaultInjector.createPartition(target, peers)));
         }
         case REGION_SERVER_KILLED_IN_SPLIT -> {
           Failpoint failpoint =

@@ -1,11 +1,9 @@
 package io.regionstore.fileservice;
 
-import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -44,26 +42,6 @@ final class AsyncLoops {
         IntStream.range(0, Math.min(maxRunningCount, items.size()))
             .mapToObj(_ -> repeatWhile(loop, iterator::hasNext, () -> task.apply(iterator.next())))
             .toList());
-  }
-
-  /** Runs {@code computation} on the background executor, and completes on the event loop. */
-  static <T> CompletableFuture<T> computeInBackground(
-      Environment environment, Supplier<T> computation) {
-    return CompletableFuture.supplyAsync(computation, environment.getBackgroundExecutor())
-        .whenCompleteAsync((_, _) -> {}, environment.getEventLoop());
-  }
-
-  /** Repeats {@code attempt} after transient failures, and starts none after {@code timeout}. */
-  static <T> CompletableFuture<T> retryFor(
-      Environment environment, Duration timeout, Supplier<CompletableFuture<T>> attempt) {
-    EventLoop loop = environment.getEventLoop();
-    long startNanos = loop.getMonotonicNanos();
-    return Futures.retry(
-        environment,
-        failure ->
-            Futures.isTransient(failure)
-                && loop.getMonotonicNanos() - startNanos < timeout.toNanos(),
-        attempt);
   }
 
   /**

@@ -2,9 +2,9 @@ package io.regionstore.fileservice;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.runtime.ErrorCode;
@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /**
  * The file service's records in the coordination store. No other class knows their paths, so the
@@ -115,7 +115,7 @@ final class Catalog {
   }
 
   private <T> CompletableFuture<Optional<Versioned<T>>> readRecord(
-      String path, Parser<T> parser, Function<T, Integer> getFormatVersion) {
+      String path, Parser<T> parser, ToIntFunction<T> getFormatVersion) {
     return store
         .read(path)
         .thenApply(
@@ -123,22 +123,8 @@ final class Catalog {
                 stored.map(
                     it ->
                         new Versioned<>(
-                            parseRecord(path, it.value(), parser, getFormatVersion),
+                            StoredMessages.parseVersioned(
+                                parser, it.value(), path, getFormatVersion, FORMAT_VERSION),
                             it.version())));
-  }
-
-  private static <T> T parseRecord(
-      String path, byte[] bytes, Parser<T> parser, Function<T, Integer> getFormatVersion) {
-    try {
-      T value = parser.parseFrom(bytes);
-      int formatVersion = getFormatVersion.apply(value);
-      if (formatVersion != FORMAT_VERSION) {
-        throw new InvalidProtocolBufferException("unsupported formatVersion=" + formatVersion);
-      }
-      return value;
-    } catch (InvalidProtocolBufferException exception) {
-      throw new StoreException(
-          ErrorCode.CORRUPTED, "cannot decode %s: %s".formatted(path, exception.getMessage()));
-    }
   }
 }

@@ -49,8 +49,8 @@ final class FileMethods {
       defineMethod(303, "DeleteReplica", Lane.CONTROL, FileRequest.parser());
 
   /** Deletes the replica if the catalog, which the server reads itself, does not list it. */
-  static final RpcMethod<FileRequest, NoContent> DELETE_IF_STRAY =
-      defineMethod(304, "DeleteStrayReplica", Lane.BULK, FileRequest.parser());
+  static final RpcMethod<FileRequest, NoContent> DELETE_IF_UNLISTED =
+      defineMethod(304, "DeleteUnlistedReplica", Lane.BULK, FileRequest.parser());
 
   static final RpcMethod<InventoryRequest, InventoryResponse> LIST_REPLICAS =
       RpcMethod.ofProtobuf(

@@ -13,6 +13,7 @@ import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,9 +55,10 @@ final class FileRecovery {
 
   /** Returns the sealed record. */
   CompletableFuture<FileRecord> run() {
-    return AsyncLoops.retryFor(
+    return Futures.retryFor(
         environment,
         lostReplicaTimeout.plus(EXTRA_RETRY_TIME),
+        Futures::isTransient,
         () ->
             catalog
                 .readExistingFile(fileId)

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Restores three replicas of every sealed file, drains decommissioned servers, and has stray
+ * Restores three replicas of every sealed file, drains decommissioned servers, and has unlisted
  * replicas removed.
  *
  * <p>Several repairers may run at once. A server is listed before it receives a copy, and is
@@ -74,7 +74,7 @@ public final class FileRepairer {
   /** Surveys the catalog and the file servers now. Fails if the catalog cannot be read. */
   public CompletableFuture<FileHealthReport> checkHealth() {
     return ReplicaSurvey.collect(environment, client)
-        .thenCompose(survey -> AsyncLoops.computeInBackground(environment, survey::createReport));
+        .thenCompose(survey -> Futures.computeInBackground(environment, survey::createReport));
   }
 
   private CompletableFuture<?> runPass() {
@@ -83,7 +83,7 @@ public final class FileRepairer {
             survey -> {
               fileCount = survey.getFileCount();
               return CompletableFuture.allOf(
-                  processAll(survey::findStrays, this::removeStray),
+                  processAll(survey::findUnlistedReplicas, this::removeUnlistedReplica),
                   processAll(
                       survey::findFilesToRepair,
                       entry -> repairFile(survey, entry.getKey(), entry.getValue())));
@@ -93,7 +93,7 @@ public final class FileRepairer {
   /** Applies {@code action} to all results of {@code query}. The next pass retries a failed one. */
   private <T> CompletableFuture<Void> processAll(
       Supplier<List<T>> query, Function<T, CompletableFuture<?>> action) {
-    return AsyncLoops.computeInBackground(environment, query)
+    return Futures.computeInBackground(environment, query)
         .thenCompose(
             items ->
                 AsyncLoops.forEach(
@@ -103,16 +103,16 @@ public final class FileRepairer {
                     item -> {
                       CompletableFuture<?> result = action.apply(item);
                       Futures.logFailure(result, "a repair step");
-                      return result.handle((_, _) -> item);
+                      return Futures.awaitEnd(result);
                     }));
   }
 
-  private CompletableFuture<?> removeStray(ReplicaSurvey.Stray stray) {
-    RemoteServer server = directory.getServer(stray.serverName());
-    FileRequest request = FileRequest.newBuilder().setFileId(stray.fileId()).build();
+  private CompletableFuture<?> removeUnlistedReplica(ReplicaSurvey.UnlistedReplica replica) {
+    RemoteServer server = directory.getServer(replica.serverName());
+    FileRequest request = FileRequest.newBuilder().setFileId(replica.fileId()).build();
     return isClosed || !server.isResponsive()
         ? Futures.completedVoid()
-        : server.call(FileMethods.DELETE_IF_STRAY, request, MIN_CALL_TIMEOUT);
+        : server.call(FileMethods.DELETE_IF_UNLISTED, request, MIN_CALL_TIMEOUT);
   }
 
   private CompletableFuture<Void> repairFile(

@@ -102,7 +102,7 @@ public final class FileServiceClient implements FileService {
     }
     return recovery
         .whenComplete((file, failure) -> recoveriesByFileId.remove(fileId))
-        .thenApply(file -> rememberSealedFile(fileId, file));
+        .thenApply(file -> cacheSealedFile(fileId, file));
   }
 
   @Override
@@ -132,7 +132,7 @@ public final class FileServiceClient implements FileService {
     return retryBriefly(cache::listFiles)
         .thenCompose(
             files ->
-                AsyncLoops.computeInBackground(
+                Futures.computeInBackground(
                     environment,
                     () ->
                         files.entrySet().stream()
@@ -247,10 +247,10 @@ public final class FileServiceClient implements FileService {
                                     fileId,
                                     file.version(),
                                     file.value().toBuilder().setSealedLength(length).build())))
-        .thenApply(file -> rememberSealedFile(fileId, file.value()));
+        .thenApply(file -> cacheSealedFile(fileId, file.value()));
   }
 
-  private long rememberSealedFile(long fileId, FileRecord file) {
+  private long cacheSealedFile(long fileId, FileRecord file) {
     finalLengthsByFileId.remove(fileId);
     cache.putFile(fileId, file);
     return file.getSealedLength();
@@ -311,7 +311,7 @@ public final class FileServiceClient implements FileService {
   }
 
   private <T> CompletableFuture<T> retryBriefly(Supplier<CompletableFuture<T>> attempt) {
-    return AsyncLoops.retryFor(environment, RETRY_TIME, attempt);
+    return Futures.retryFor(environment, RETRY_TIME, Futures::isTransient, attempt);
   }
 
   private static FileSummary summarizeFile(long fileId, FileRecord file) {

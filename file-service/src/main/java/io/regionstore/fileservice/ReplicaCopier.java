@@ -48,7 +48,7 @@ final class ReplicaCopier {
   }
 
   /** Deletes the replica if its file is deleted, or is sealed and does not list this server. */
-  CompletableFuture<Void> deleteIfStray(long fileId, Runnable deletion) {
+  CompletableFuture<Void> deleteIfUnlisted(long fileId, Runnable deletion) {
     return runExclusively(
         fileId,
         () ->

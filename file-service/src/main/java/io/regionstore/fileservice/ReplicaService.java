@@ -73,9 +73,9 @@ final class ReplicaService {
         FileMethods.DELETE,
         request -> Futures.completedVoid().thenRun(() -> deleteReplica(request.getFileId())));
     serveCommand(
-        FileMethods.DELETE_IF_STRAY,
+        FileMethods.DELETE_IF_UNLISTED,
         request ->
-            copier.deleteIfStray(request.getFileId(), () -> deleteReplica(request.getFileId())));
+            copier.deleteIfUnlisted(request.getFileId(), () -> deleteReplica(request.getFileId())));
   }
 
   /** Refuses all later calls. */

@@ -34,7 +34,7 @@ final class ReplicaSurvey {
   private record Inventory(ServerStatus status, Map<Long, ReplicaSummary> replicas) {}
 
   /** A replica that the catalog does not list. */
-  record Stray(String serverName, long fileId) {}
+  record UnlistedReplica(String serverName, long fileId) {}
 
   private final Map<Long, FileRecord> files;
   private final Map<String, Inventory> inventories = new TreeMap<>();
@@ -60,7 +60,7 @@ final class ReplicaSurvey {
             client.getDirectory().getServers(),
             MAX_CONCURRENT_CALLS,
             server -> addInventory(loop, server))
-        .thenCompose(_ -> AsyncLoops.computeInBackground(environment, this::findDoubtfulFileIds))
+        .thenCompose(_ -> Futures.computeInBackground(environment, this::findUnconfirmedFileIds))
         .thenCompose(
             fileIds ->
                 AsyncLoops.forEach(
@@ -104,18 +104,18 @@ final class ReplicaSurvey {
         .toList();
   }
 
-  List<Stray> findStrays() {
-    var strays = new ArrayList<Stray>();
+  List<UnlistedReplica> findUnlistedReplicas() {
+    var unlistedReplicas = new ArrayList<UnlistedReplica>();
     inventories.forEach(
         (serverName, inventory) -> {
           for (long fileId : inventory.replicas().keySet()) {
             FileRecord file = files.get(fileId);
             if (file == null || !FileRecords.getServerNames(file).contains(serverName)) {
-              strays.add(new Stray(serverName, fileId));
+              unlistedReplicas.add(new UnlistedReplica(serverName, fileId));
             }
           }
         });
-    return strays;
+    return unlistedReplicas;
   }
 
   /** Returns the listed servers that hold all of a sealed file, with no known damage. */
@@ -154,9 +154,9 @@ final class ReplicaSurvey {
   }
 
   /** Returns the files whose cached record the inventories contradict, or cannot confirm. */
-  private Set<Long> findDoubtfulFileIds() {
+  private Set<Long> findUnconfirmedFileIds() {
     var fileIds = new TreeSet<Long>();
-    findStrays().forEach(stray -> fileIds.add(stray.fileId()));
+    findUnlistedReplicas().forEach(replica -> fileIds.add(replica.fileId()));
     files.forEach(
         (fileId, file) -> {
           if (file.hasSealedLength()

@@ -17,46 +17,46 @@ class FileRepairerTest {
   private final SimulatedFileCluster cluster = new SimulatedFileCluster(1, 3);
   private final Client client = cluster.startClient();
   private final long fileId = cluster.writeStoreFile(client, CONTENT);
-  private final Node victim = cluster.nodes.getFirst();
+  private final Node target = cluster.nodes.getFirst();
 
   @Test
   void refillsEmptyDisk() {
-    victim.restartAfter(victim.disk::wipe);
+    target.restartAfter(target.disk::wipe);
 
     cluster.waitUntilHealthy(cluster.startRepairer());
 
-    cluster.assertReplica(client, victim, fileId, CONTENT);
+    cluster.assertReplica(client, target, fileId, CONTENT);
   }
 
   @Test
   void replacesDeadServerAndRemovesItsReplicaWhenItReturns() {
     Node spare = cluster.addNode();
-    victim.process.kill();
+    target.process.kill();
     FileRepairer repairer = cluster.startRepairer();
     cluster.startRepairer();
     assertThat(cluster.await(repairer.checkHealth()).underReplicatedFileCount()).isEqualTo(1);
 
     cluster.waitUntilHealthy(repairer);
-    victim.start();
+    target.start();
     cluster.runForSeconds(15);
 
-    assertThat(cluster.getReplicaNodes(client, fileId)).hasSize(3).doesNotContain(victim);
+    assertThat(cluster.getReplicaNodes(client, fileId)).hasSize(3).doesNotContain(target);
     cluster.assertReplica(client, spare, fileId, CONTENT);
-    assertThat(victim.findReplicaName(fileId)).isEmpty();
+    assertThat(target.findReplicaName(fileId)).isEmpty();
   }
 
   @Test
   void addsThirdReplicaToFileThatWasWrittenOnTwoServers() {
-    victim.process.kill();
+    target.process.kill();
     cluster.runForSeconds(2);
     long degradedFileId = cluster.writeStoreFile(client, CONTENT);
     FileRepairer repairer = cluster.startRepairer();
     cluster.runForSeconds(30);
-    victim.start();
+    target.start();
 
     cluster.waitUntilHealthy(repairer);
 
-    cluster.assertReplica(client, victim, degradedFileId, CONTENT);
+    cluster.assertReplica(client, target, degradedFileId, CONTENT);
   }
 
   @Test
@@ -73,17 +73,17 @@ class FileRepairerTest {
 
   @Test
   void drainsDecommissionedServerOnlyOnceAnotherCanTakeOver() {
-    victim.settings = victim.settings.withValue(FileServiceSettings.DECOMMISSION, "true");
-    victim.restartAfter(() -> {});
+    target.settings = target.settings.withValue(FileServiceSettings.DECOMMISSION, "true");
+    target.restartAfter(() -> {});
     FileRepairer repairer = cluster.startRepairer();
     cluster.runForSeconds(30);
-    cluster.assertReplica(client, victim, fileId, CONTENT);
+    cluster.assertReplica(client, target, fileId, CONTENT);
 
     Node spare = cluster.addNode();
     cluster.waitUntilHealthy(repairer);
     cluster.runForSeconds(15);
 
-    assertThat(victim.findReplicaName(fileId)).isEmpty();
+    assertThat(target.findReplicaName(fileId)).isEmpty();
     cluster.assertReplica(client, spare, fileId, CONTENT);
   }
 
@@ -91,8 +91,8 @@ class FileRepairerTest {
   void drainsEmptySegmentAndCountsItWhileItIsOpen() {
     FileWriter segment = cluster.await(client.files().createFile(FileKind.LOG_SEGMENT, 1));
     cluster.addNode();
-    victim.settings = victim.settings.withValue(FileServiceSettings.DECOMMISSION, "true");
-    victim.restartAfter(() -> {});
+    target.settings = target.settings.withValue(FileServiceSettings.DECOMMISSION, "true");
+    target.restartAfter(() -> {});
     FileRepairer repairer = cluster.startRepairer();
     cluster.runForSeconds(30);
     assertThat(cluster.await(repairer.checkHealth()).underReplicatedFileCount()).isEqualTo(1);
@@ -101,15 +101,15 @@ class FileRepairerTest {
     cluster.waitUntilHealthy(repairer);
     cluster.runForSeconds(15);
 
-    assertThat(victim.findReplicaName(segment.getFileId())).isEmpty();
+    assertThat(target.findReplicaName(segment.getFileId())).isEmpty();
     assertThat(cluster.getReplicaNodes(client, segment.getFileId()))
         .hasSize(3)
-        .doesNotContain(victim);
+        .doesNotContain(target);
   }
 
   @Test
   void keepsDeadServerListedWhileNoOtherCanReplaceIt() {
-    victim.process.kill();
+    target.process.kill();
     FileRepairer repairer = cluster.startRepairer();
     cluster.runForSeconds(30);
     Node wiped = cluster.nodes.getLast();
@@ -117,7 +117,7 @@ class FileRepairerTest {
     cluster.runForSeconds(15);
 
     cluster.assertReplica(client, wiped, fileId, CONTENT);
-    assertThat(cluster.getReplicaNodes(client, fileId)).contains(victim);
+    assertThat(cluster.getReplicaNodes(client, fileId)).contains(target);
     assertThat(cluster.await(repairer.checkHealth()).underReplicatedFileCount()).isEqualTo(1);
   }
 
@@ -136,25 +136,25 @@ class FileRepairerTest {
 
   @Test
   void removesReplicaOfFileThatWasDeletedWhileItsServerWasDown() {
-    victim.process.kill();
+    target.process.kill();
     cluster.await(client.files().deleteFile(fileId));
     cluster.runForSeconds(1);
-    victim.start();
-    assertThat(victim.findReplicaName(fileId)).isPresent();
+    target.start();
+    assertThat(target.findReplicaName(fileId)).isPresent();
 
     cluster.startRepairer();
     cluster.runForSeconds(10);
 
-    assertThat(victim.findReplicaName(fileId)).isEmpty();
+    assertThat(target.findReplicaName(fileId)).isEmpty();
   }
 
   @Test
-  void keepsReplicaThatStaleSurveyCallsStray() {
+  void keepsReplicaThatStaleSurveyCallsUnlisted() {
     FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
 
-    cluster.await(cluster.call(client, victim, FileMethods.DELETE_IF_STRAY, request));
+    cluster.await(cluster.call(client, target, FileMethods.DELETE_IF_UNLISTED, request));
 
-    cluster.assertReplica(client, victim, fileId, CONTENT);
+    cluster.assertReplica(client, target, fileId, CONTENT);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.regionstore.gateway;
 
+import static io.regionstore.runtime.StoreException.checkArgument;
+
 import com.google.bigtable.v2.Column;
 import com.google.bigtable.v2.Family;
 import com.google.bigtable.v2.Mutation;
@@ -45,7 +47,7 @@ final class DataMessages {
   }
 
   static RowUpdate decodeUpdate(ReadModifyWriteRowRequest request) {
-    Statuses.checkArgument(
+    checkArgument(
         request.getRulesCount() <= MAX_RULE_COUNT,
         "the request has more than " + MAX_RULE_COUNT + " rules");
     RowUpdate update = RowUpdate.create(request.getRowKey().toByteArray());

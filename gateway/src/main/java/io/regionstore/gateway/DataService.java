@@ -1,5 +1,6 @@
 package io.regionstore.gateway;
 
+import static io.regionstore.runtime.StoreException.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.bigtable.v2.BigtableGrpc;
@@ -71,7 +72,7 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
     Calls.sendResponse(
         observer,
         () -> {
-          Statuses.checkArgument(
+          checkArgument(
               request.getTrueMutationsCount() + request.getFalseMutationsCount() > 0,
               "true_mutations and false_mutations are both empty");
           CompletableFuture<Boolean> write =

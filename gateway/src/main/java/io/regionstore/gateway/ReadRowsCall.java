@@ -1,5 +1,7 @@
 package io.regionstore.gateway;
 
+import static io.regionstore.runtime.StoreException.checkArgument;
+
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.protobuf.ByteString;
@@ -50,7 +52,7 @@ final class ReadRowsCall {
       ReadPermits permits,
       ReadRowsRequest request,
       ServerCallStreamObserver<ReadRowsResponse> observer) {
-    Statuses.checkArgument(request.getRowsLimit() >= 0, "rows_limit is negative");
+    checkArgument(request.getRowsLimit() >= 0, "rows_limit is negative");
     this.plan = plan;
     this.permits = permits;
     this.isReverse = request.getReversed();

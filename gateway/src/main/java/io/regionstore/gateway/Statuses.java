@@ -33,12 +33,6 @@ final class Statuses {
     return Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException();
   }
 
-  static void checkArgument(boolean condition, String message) {
-    if (!condition) {
-      throw createInvalidArgument(message);
-    }
-  }
-
   static StatusRuntimeException createUnimplemented(String feature) {
     return Status.UNIMPLEMENTED.withDescription(feature + " is not supported").asRuntimeException();
   }

@@ -1,5 +1,6 @@
 package io.regionstore.gateway;
 
+import static io.regionstore.runtime.StoreException.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
@@ -109,7 +110,7 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
           if (request.hasDeleteAllDataFromTable() && !request.getDeleteAllDataFromTable()) {
             return completedFuture(Empty.getDefaultInstance());
           }
-          Statuses.checkArgument(
+          checkArgument(
               request.getDeleteAllDataFromTable() || !request.getRowKeyPrefix().isEmpty(),
               "expected a non-empty row_key_prefix, or delete_all_data_from_table");
           AsyncTable table = client.getAsyncTable(ResourceNames.parseTableName(request.getName()));
@@ -144,7 +145,7 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
             getConsistencyToken(request.getName())
                 .thenApply(
                     token -> {
-                      Statuses.checkArgument(
+                      checkArgument(
                           token.equals(request.getConsistencyToken()),
                           "the consistency token was not generated for this table");
                       return CheckConsistencyResponse.newBuilder().setConsistent(true).build();

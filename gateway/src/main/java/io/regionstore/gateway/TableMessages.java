@@ -1,5 +1,7 @@
 package io.regionstore.gateway;
 
+import static io.regionstore.runtime.StoreException.checkArgument;
+
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.bigtable.admin.v2.ListTablesRequest;
@@ -55,7 +57,7 @@ final class TableMessages {
   /** The token of a page is the name of the last table before it. */
   static ListTablesResponse encodeTablePage(
       ListTablesRequest request, List<TableDefinition> tables) {
-    Statuses.checkArgument(request.getPageSize() >= 0, "page_size is negative");
+    checkArgument(request.getPageSize() >= 0, "page_size is negative");
     List<TableDefinition> remainingTables =
         tables.stream()
             .filter(table -> table.name().compareTo(request.getPageToken()) > 0)
@@ -74,7 +76,7 @@ final class TableMessages {
   }
 
   static List<TableChange> decodeChanges(ModifyColumnFamiliesRequest request) {
-    Statuses.checkArgument(request.getModificationsCount() > 0, "modifications is empty");
+    checkArgument(request.getModificationsCount() > 0, "modifications is empty");
     return request.getModificationsList().stream().map(TableMessages::decodeChange).toList();
   }
 
@@ -89,8 +91,7 @@ final class TableMessages {
           "an update of a field other than gc_rule");
       return new TableChange.SetRetention(family, decodeFamily(modification.getUpdate()));
     }
-    Statuses.checkArgument(
-        modification.getDrop(), "a modification must create, update or drop its family");
+    checkArgument(modification.getDrop(), "a modification must create, update or drop its family");
     return new TableChange.DropFamily(family);
   }
 

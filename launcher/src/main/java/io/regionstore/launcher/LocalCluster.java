@@ -242,12 +242,12 @@ public final class LocalCluster {
     return launchedProcesses.size() > initialCount;
   }
 
-  private static int killProcesses(List<LocalProcess> victims) {
+  private static int killProcesses(List<LocalProcess> targets) {
     List<ProcessHandle> handles =
-        victims.stream().flatMap(process -> process.findHandle().stream()).toList();
+        targets.stream().flatMap(process -> process.findHandle().stream()).toList();
     handles.forEach(ProcessHandle::destroyForcibly);
     if (!Polling.waitUntil(
-        KILL_TIMEOUT, () -> victims.stream().noneMatch(LocalProcess::isRunning))) {
+        KILL_TIMEOUT, () -> targets.stream().noneMatch(LocalProcess::isRunning))) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
           "the processes with ids %s are still running %d s after SIGKILL"

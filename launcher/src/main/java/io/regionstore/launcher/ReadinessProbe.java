@@ -78,17 +78,16 @@ final class ReadinessProbe implements AutoCloseable {
   }
 
   private ClusterStatus fetchStatus(Address master) {
-    return Futures.completedVoid()
-        .thenComposeAsync(
-            _ ->
+    return Futures.invokeOn(
+            runtime.getEnvironment().getEventLoop(),
+            () ->
                 runtime
                     .getTransport()
                     .call(
                         master,
                         AdminMethods.GET_CLUSTER_STATUS,
                         Empty.getDefaultInstance(),
-                        CALL_TIMEOUT),
-            runtime.getEnvironment().getEventLoop())
+                        CALL_TIMEOUT))
         .join();
   }
 

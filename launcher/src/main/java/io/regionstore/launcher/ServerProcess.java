@@ -84,13 +84,13 @@ public final class ServerProcess {
     }
     if (configuration.role() != Role.COORDINATOR && configuration.role() != Role.GATEWAY) {
       Futures.handleOutcome(
-          callOnLoop(
+          Futures.invokeOn(
               loop, () -> ProcessSecurity.probeCoordinators(settings, runtime.getTransport())),
           _ -> {},
           failure -> haltWithError(Futures.unwrap(failure)));
     }
     Duration stopTimeout = settings.get(ServerSettings.STOP_TIMEOUT);
-    CompletableFuture<Void> startup = callOnLoop(loop, service::start);
+    CompletableFuture<Void> startup = Futures.invokeOn(loop, service::start);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
     serveMonitoring(configuration, loop, transport, service, accessControl);
@@ -175,16 +175,11 @@ public final class ServerProcess {
   private static void stopService(Service service, EventLoop loop, Duration timeout) {
     LOGGER.info("stopping");
     try {
-      callOnLoop(loop, service::stop).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      Futures.invokeOn(loop, service::stop).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       LOGGER.info("stopped");
     } catch (ExecutionException | InterruptedException | TimeoutException failure) {
       LOGGER.warn("exiting without a complete handover: {}", failure.toString());
     }
-  }
-
-  private static CompletableFuture<Void> callOnLoop(
-      EventLoop loop, Supplier<CompletableFuture<Void>> action) {
-    return Futures.completedVoid().thenComposeAsync(_ -> action.get(), loop);
   }
 
   /** Skips the shutdown hook, because a role that has failed cannot hand over its work. */

@@ -2,11 +2,9 @@ package io.regionstore.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
-import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.StoreException;
+import io.regionstore.coordination.StoredMessages;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -94,19 +92,13 @@ final class LogRecordStore {
     if (stored.isEmpty()) {
       return new NeverCreated();
     }
-    LogRecord logRecord;
-    try {
-      logRecord = LogRecord.parseFrom(stored.get().value());
-    } catch (InvalidProtocolBufferException exception) {
-      throw new StoreException(
-          ErrorCode.CORRUPTED, "the record of logId=%d is malformed".formatted(logId), exception);
-    }
-    if (logRecord.getFormatVersion() != FORMAT_VERSION) {
-      throw new StoreException(
-          ErrorCode.CORRUPTED,
-          "the record of logId=%d has unsupported formatVersion=%d"
-              .formatted(logId, logRecord.getFormatVersion()));
-    }
+    LogRecord logRecord =
+        StoredMessages.parseVersioned(
+            LogRecord.parser(),
+            stored.get().value(),
+            "the record of logId=" + logId,
+            LogRecord::getFormatVersion,
+            FORMAT_VERSION);
     return logRecord.getIsFenced()
         ? new Fenced(logRecord)
         : new Open(logRecord, stored.get().version());

@@ -3,6 +3,7 @@ package io.regionstore.master;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.log.LogService;
 import io.regionstore.log.WriteAheadLog;
@@ -24,7 +25,6 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.region.ClusterView;
 import io.regionstore.region.RegionHost;
-import io.regionstore.region.StoredMessages;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -102,11 +102,11 @@ final class MetadataRegion implements MetadataStorage {
   }
 
   CompletableFuture<GetResponse> get(GetRequest request) {
-    return hideFence(host.get(request));
+    return convertFenceFailure(host.get(request));
   }
 
   CompletableFuture<ScanResponse> scan(ScanRequest request) {
-    return hideFence(host.scan(request));
+    return convertFenceFailure(host.scan(request));
   }
 
   @Override
@@ -196,7 +196,7 @@ final class MetadataRegion implements MetadataStorage {
   }
 
   /** {@code FENCED} concerns this master; for its caller it means only "ask the next master". */
-  private static <T> CompletableFuture<T> hideFence(CompletableFuture<T> response) {
+  private static <T> CompletableFuture<T> convertFenceFailure(CompletableFuture<T> response) {
     return response.exceptionallyCompose(
         failure ->
             StoreException.getCode(failure) == ErrorCode.FENCED

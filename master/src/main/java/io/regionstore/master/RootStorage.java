@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.log.LogService;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.RecordTransitions;
-import io.regionstore.region.StoredMessages;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
@@ -33,13 +33,13 @@ final class RootStorage implements MetadataStorage {
     this.term = term;
     this.coordinationStore = term.getContext().coordinationStore();
     if (stored.isPresent()) {
-      RootRecord root = StoredMessages.parse(RootRecord.parser(), stored.get().value(), PATH);
-      if (root.getFormatVersion() != FORMAT_VERSION) {
-        throw new StoreException(
-            ErrorCode.CORRUPTED,
-            "%s has formatVersion=%d, and this program reads only %d"
-                .formatted(PATH, root.getFormatVersion(), FORMAT_VERSION));
-      }
+      RootRecord root =
+          StoredMessages.parseVersioned(
+              RootRecord.parser(),
+              stored.get().value(),
+              PATH,
+              RootRecord::getFormatVersion,
+              FORMAT_VERSION);
       root.getRowsList().forEach(state::loadRow);
       version = stored.get().version();
     }

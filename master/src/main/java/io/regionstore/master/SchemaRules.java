@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import static io.regionstore.runtime.StoreException.checkArgument;
+
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.ByteText;
@@ -175,12 +177,6 @@ final class SchemaRules {
         ("invalid %s name '%.200s': expected 1 to 128 letters, digits, '_', '-' or '.', not starting"
                 + " with '-' or '.'")
             .formatted(kind, name));
-  }
-
-  private static void checkArgument(boolean condition, String message) {
-    if (!condition) {
-      throw createError(message);
-    }
   }
 
   private static StoreException createError(String message) {

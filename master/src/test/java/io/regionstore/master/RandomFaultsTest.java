@@ -35,10 +35,10 @@ class RandomFaultsTest {
       CompletableFuture<Empty> split =
           cluster.startCall(
               AdminMethods.SPLIT_REGION, TestCluster.createSplitRequest(rowCount - 2));
-      var victimNames = new ArrayList<>(VICTIM_NAMES);
-      Collections.shuffle(victimNames, random);
+      var targetNames = new ArrayList<>(VICTIM_NAMES);
+      Collections.shuffle(targetNames, random);
       var repairs = new ArrayList<Runnable>();
-      for (String name : victimNames.subList(0, 2)) {
+      for (String name : targetNames.subList(0, 2)) {
         cluster.simulation.runFor(
             Duration.ofNanos(random.nextLong(10_000_000L << (7 * repairs.size()))));
         repairs.add(injectFault(cluster, name, random));

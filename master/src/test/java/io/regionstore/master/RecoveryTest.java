@@ -316,11 +316,11 @@ class RecoveryTest {
     }
   }
 
-  private void killAt(SimulatedProcess victim, Failpoint failpoint) {
+  private void killAt(SimulatedProcess target, Failpoint failpoint) {
     simulation.setFailpointListener(
         (process, reached) -> {
-          if (process.equals(victim) && reached == failpoint) {
-            victim.kill();
+          if (process.equals(target) && reached == failpoint) {
+            target.kill();
           }
         });
   }

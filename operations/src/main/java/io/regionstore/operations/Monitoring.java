@@ -132,8 +132,7 @@ public final class Monitoring {
 
   private <T> T awaitOnLoop(Supplier<CompletableFuture<T>> query) {
     try {
-      return Futures.completedVoid()
-          .thenComposeAsync(_ -> query.get(), target.loop())
+      return Futures.invokeOn(target.loop(), query)
           .get(LOOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException timeout) {
       throw new StoreException(

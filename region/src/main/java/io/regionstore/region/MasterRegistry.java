@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.protocol.MasterRecord;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

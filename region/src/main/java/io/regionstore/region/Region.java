@@ -85,7 +85,7 @@ final class Region {
     daughter.activeRowBytes = engine.estimateRowBytes(activeMemtable, daughter.range);
     daughter.lastFlush = lastFlush;
     daughter.lastCompaction = lastCompaction;
-    daughter.goOnline();
+    daughter.markOnline();
     return daughter;
   }
 
@@ -144,11 +144,11 @@ final class Region {
     return lastTransition;
   }
 
-  void goOffline() {
+  void markOffline() {
     changeStateIfOwned(State.OFFLINE);
   }
 
-  void goOnline() {
+  void markOnline() {
     reportedState = RegionState.ONLINE;
     changeStateIfOwned(State.ONLINE);
   }

@@ -119,7 +119,7 @@ final class RegionOpener {
               if (!regions.isEmpty()) {
                 host.environment().reachFailpoint(Failpoint.OPEN_REPLAYED);
               }
-              regions.forEach(Region::goOnline);
+              regions.forEach(Region::markOnline);
             });
   }
 }

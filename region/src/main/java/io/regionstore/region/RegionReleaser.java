@@ -34,11 +34,11 @@ final class RegionReleaser {
             .thenCompose(
                 _ -> commitQueue.runExclusively(() -> commitNewOwner(region, targetServerId)))
             // After a commit or an unknown outcome the region is closed, and stays so.
-            .whenComplete((_, failure) -> region.goOnline()));
+            .whenComplete((_, failure) -> region.markOnline()));
   }
 
   private CompletableFuture<Void> flushOffline(Region region) {
-    region.goOffline();
+    region.markOffline();
     reach(Failpoint.MOVE_OFFLINE);
     return flusher
         .flushRange(region.getTableId(), region.getRange())

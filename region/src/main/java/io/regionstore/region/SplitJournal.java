@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.protocol.SplitInTransition;
 import io.regionstore.runtime.Futures;
 import java.util.List;

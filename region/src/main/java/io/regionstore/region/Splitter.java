@@ -78,7 +78,7 @@ final class Splitter {
                 (_, failure) -> {
                   // After a commit or an unknown outcome the parent is closed or lost, and stays
                   // so.
-                  parent.goOnline();
+                  parent.markOnline();
                   runningCount--;
                   tracker.recordEnd(parent, failure == null);
                 }));
@@ -132,7 +132,7 @@ final class Splitter {
       return failAsRolledBack(parent);
     }
     // Every admitted write is in the memtable and the log buffer already, so nothing has to drain.
-    parent.goOffline();
+    parent.markOffline();
     tracker.recordStep(parent, SplitStep.COMMITTING);
     reach(Failpoint.SPLIT_PARENT_OFFLINE);
     List<RegionRecord> daughters =

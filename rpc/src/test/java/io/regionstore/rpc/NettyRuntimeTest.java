@@ -361,8 +361,7 @@ class NettyRuntimeTest {
   }
 
   private <T> CompletableFuture<T> runOnClient(Supplier<CompletableFuture<T>> action) {
-    return completedFuture(action)
-        .thenComposeAsync(Supplier::get, client.getEnvironment().getEventLoop());
+    return Futures.invokeOn(client.getEnvironment().getEventLoop(), action);
   }
 
   private void assertEchoSucceeds() {

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -44,6 +45,25 @@ public final class Futures {
     } catch (RuntimeException exception) {
       return failedFuture(exception);
     }
+  }
+
+  /** Starts {@code action} on {@code loop}. May be called from any thread. */
+  public static <T> CompletableFuture<T> invokeOn(
+      EventLoop loop, Supplier<CompletableFuture<T>> action) {
+    return completedVoid().thenComposeAsync(unused -> action.get(), loop);
+  }
+
+  /** Runs {@code computation} on {@code pool}, and completes on {@code loop}. */
+  public static <T> CompletableFuture<T> computeOn(
+      Executor pool, EventLoop loop, Supplier<T> computation) {
+    return CompletableFuture.supplyAsync(computation, pool)
+        .whenCompleteAsync((value, failure) -> {}, loop);
+  }
+
+  /** As {@link #computeOn}, with the background executor. */
+  public static <T> CompletableFuture<T> computeInBackground(
+      Environment environment, Supplier<T> computation) {
+    return computeOn(environment.getBackgroundExecutor(), environment.getEventLoop(), computation);
   }
 
   /** Completes {@code target} as {@code source} completes. */
@@ -121,6 +141,21 @@ public final class Futures {
     var result = new CompletableFuture<T>();
     runAttempt(environment, isRetryable, attempt, FIRST_RETRY_DELAY.toNanos(), result);
     return result;
+  }
+
+  /** As {@link #retry}, but passes on any failure that occurs after {@code timeout}. */
+  public static <T> CompletableFuture<T> retryFor(
+      Environment environment,
+      Duration timeout,
+      Predicate<Throwable> isRetryable,
+      Supplier<CompletableFuture<T>> attempt) {
+    EventLoop loop = environment.getEventLoop();
+    long startNanos = loop.getMonotonicNanos();
+    return retry(
+        environment,
+        failure ->
+            isRetryable.test(failure) && loop.getMonotonicNanos() - startNanos < timeout.toNanos(),
+        attempt);
   }
 
   /** Returns whether repeating an idempotent operation can overcome {@code failure}. */

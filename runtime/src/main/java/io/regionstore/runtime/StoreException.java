@@ -25,4 +25,11 @@ public class StoreException extends RuntimeException {
         ? storeException.code
         : ErrorCode.INTERNAL;
   }
+
+  /** Throws {@code INVALID_ARGUMENT} with {@code message} unless {@code condition} holds. */
+  public static void checkArgument(boolean condition, String message) {
+    if (!condition) {
+      throw new StoreException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+  }
 }

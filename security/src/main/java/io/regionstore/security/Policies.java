@@ -1,6 +1,8 @@
 package io.regionstore.security;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import static io.regionstore.runtime.StoreException.checkArgument;
+
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
@@ -93,18 +95,8 @@ public final class Policies {
 
   /** Parses a stored policy, or throws {@code CORRUPTED}. */
   static Policy decodePolicy(byte[] value) {
-    try {
-      Policy policy = Policy.parseFrom(value);
-      if (policy.getFormatVersion() != FORMAT_VERSION) {
-        throw new StoreException(
-            ErrorCode.CORRUPTED,
-            "the stored policy has format_version=%d, expected %d"
-                .formatted(policy.getFormatVersion(), FORMAT_VERSION));
-      }
-      return policy;
-    } catch (InvalidProtocolBufferException malformed) {
-      throw new StoreException(ErrorCode.CORRUPTED, "the stored policy is malformed", malformed);
-    }
+    return StoredMessages.parseVersioned(
+        Policy.parser(), value, "the stored policy", Policy::getFormatVersion, FORMAT_VERSION);
   }
 
   private static boolean matchesRemoval(Grant grant, Grant removal) {
@@ -119,11 +111,5 @@ public final class Policies {
         .setFormatVersion(FORMAT_VERSION)
         .addAllGrants(grants.distinct().sorted(GRANT_ORDER).toList())
         .build();
-  }
-
-  private static void checkArgument(boolean condition, String message) {
-    if (!condition) {
-      throw new StoreException(ErrorCode.INVALID_ARGUMENT, message);
-    }
   }
 }

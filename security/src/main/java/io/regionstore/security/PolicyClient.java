@@ -39,10 +39,9 @@ public final class PolicyClient implements AutoCloseable {
     var failureMessages = new ArrayList<String>();
     for (Address seed : seeds) {
       try {
-        return Futures.completedVoid()
-            .thenComposeAsync(
-                _ -> runtime.getTransport().call(seed, method, request, CALL_TIMEOUT),
-                runtime.getEnvironment().getEventLoop())
+        return Futures.invokeOn(
+                runtime.getEnvironment().getEventLoop(),
+                () -> runtime.getTransport().call(seed, method, request, CALL_TIMEOUT))
             .join();
       } catch (CompletionException failure) {
         ErrorCode code = StoreException.getCode(failure);

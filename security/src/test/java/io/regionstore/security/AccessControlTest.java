@@ -167,9 +167,7 @@ class AccessControlTest {
 
   private <T> T awaitOnLoop(Supplier<CompletableFuture<T>> action) {
     return simulation.await(
-        Futures.completedVoid()
-            .thenComposeAsync(_ -> action.get(), context.environment().getEventLoop()),
-        TIMEOUT);
+        Futures.invokeOn(context.environment().getEventLoop(), action), TIMEOUT);
   }
 
   /** Returns null if the guard lets the request reach its handler. */

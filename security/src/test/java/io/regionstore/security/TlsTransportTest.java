@@ -217,10 +217,9 @@ class TlsTransportTest {
       runtime.callWithTls(credential);
     }
     TableRequest request = TableRequest.newBuilder().setTableName(text).build();
-    return Futures.completedVoid()
-        .thenComposeAsync(
-            _ -> runtime.getTransport().call(server, ECHO, request, Duration.ofMinutes(1)),
-            runtime.getEnvironment().getEventLoop())
+    return Futures.invokeOn(
+            runtime.getEnvironment().getEventLoop(),
+            () -> runtime.getTransport().call(server, ECHO, request, Duration.ofMinutes(1)))
         .join()
         .getTableName();
   }

@@ -111,7 +111,7 @@ final class LsmRegionStore implements RegionStore {
                 FileQuery.forKey(FileQuery.Target.RECEIPT, receiptKey),
                 context);
         if (cursor.advance() == SourceCursor.Step.ENTRY) {
-          context.forgetPendingLoads();
+          context.clearPendingLoads();
           return cursor.copyValue();
         }
       }

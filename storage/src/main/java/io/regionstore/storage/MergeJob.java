@@ -42,8 +42,7 @@ final class MergeJob {
 
     /** Runs {@code step} on a background thread, and completes on the event loop. */
     <T> CompletableFuture<T> runInBackground(Supplier<T> step) {
-      return CompletableFuture.supplyAsync(step, environment.getBackgroundExecutor())
-          .whenCompleteAsync((_, _) -> {}, environment.getEventLoop());
+      return Futures.computeInBackground(environment, step);
     }
   }
 

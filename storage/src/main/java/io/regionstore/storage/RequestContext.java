@@ -57,7 +57,7 @@ final class RequestContext implements ReadContext {
   }
 
   /** Ends an attempt that has an answer although it started loads. */
-  void forgetPendingLoads() {
+  void clearPendingLoads() {
     pendingLoads = null;
   }
 

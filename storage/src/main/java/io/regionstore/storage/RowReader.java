@@ -119,7 +119,7 @@ final class RowReader {
             || (maxRowCount != Integer.MAX_VALUE && costBytes < MAX_REPEATED_COST_BYTES)) {
           context.throwIfBlocked();
         }
-        context.forgetPendingLoads();
+        context.clearPendingLoads();
         return false;
       }
       lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());

@@ -22,7 +22,7 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
         .chars()
         .mapToObj(delimiter -> splitLine(lineNumber, line, (char) delimiter))
         .flatMap(Optional::stream)
-        .map(header -> header.respellNames(requiredNames))
+        .map(header -> header.matchNameCase(requiredNames))
         .filter(header -> header.names.containsAll(requiredNames))
         .max(Comparator.comparingInt(header -> header.names.size()));
   }
@@ -38,7 +38,7 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
   }
 
   /** Lets a name that differs only in case stand for a required name that the header lacks. */
-  private CsvHeader respellNames(List<String> requiredNames) {
+  private CsvHeader matchNameCase(List<String> requiredNames) {
     List<String> missingNames =
         requiredNames.stream().filter(name -> !names.contains(name)).toList();
     return new CsvHeader(

@@ -160,7 +160,7 @@ final class Scenarios {
         node -> rules.add(addCommitRule(node, fault)));
     simulation.runUntil(() -> rules.getFirst().getMatchCount() > 0, FAILPOINT_TIMEOUT);
     if (simulation.getRandom().nextBoolean()) {
-      faults.schedule(faults.drawDuration(), this::provokeRecovery);
+      faults.schedule(faults.drawDuration(), this::triggerRecovery);
     }
     simulation.runFor(Duration.ofSeconds(fault == CommitFault.DELAY_ALL_REQUESTS ? 16 : 5));
   }
@@ -208,11 +208,11 @@ final class Scenarios {
       assertThat(provocationNanos)
           .as("time without reaching %s", failpoint)
           .isLessThan(deadlineNanos);
-      provokeRecovery();
+      triggerRecovery();
     }
   }
 
-  private void provokeRecovery() {
+  private void triggerRecovery() {
     faults.killNode(
         simulation.getRandom().nextBoolean()
             ? cluster.getActiveMaster()
