@@ -43,3 +43,7 @@ could add. Nor was the event loop's share of a snapshot, which copies one refere
 The first decommissioning procedure said to wait for 0 replicas. Following it, the count fell from 191
 to 1 in 14 s and stayed there. The last was a file of one page that the survey did not count as
 under-replicated, which fits an open log segment: repair moves only sealed files.
+
+That explanation was wrong too. A log leaves its open segment within a second of the server's restart. What
+stayed were segments that an idle log had sealed at length 0, behind an older one that was not yet truncated,
+and the survey skipped empty files. They now move like any other.

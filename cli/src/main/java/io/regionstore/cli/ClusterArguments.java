@@ -16,7 +16,7 @@ final class ClusterArguments {
       paramLabel = "PORT",
       converter = Converters.ToCount.class,
       description =
-          "The first of the cluster's consecutive ports, of which the default cluster uses 21.")
+          "The first of the cluster's consecutive ports, of which the default cluster uses 33.")
   private @Nullable Integer basePort;
 
   @Option(
