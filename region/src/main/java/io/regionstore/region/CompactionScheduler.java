@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.CompactionPlan;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Runs the most useful compactions of a host, a bounded number at a time. */
 final class CompactionScheduler {
@@ -15,6 +17,8 @@ final class CompactionScheduler {
 
   /** Cells expire and packed files age without any change to a region's record. */
   private static final Duration MAX_PLAN_AGE = Duration.ofSeconds(5);
+
+  private static final Duration MAX_LIVE_BYTES_AGE = Duration.ofSeconds(1);
 
   /** What is due for a region whose record is at {@code recordVersion}. */
   private record Assessment(
@@ -26,6 +30,9 @@ final class CompactionScheduler {
 
   /** Planning every region after every compaction would take milliseconds of the event loop. */
   private Map<Long, Assessment> assessmentsByRegionId = Map.of();
+
+  private Map<Long, Long> liveBytesByFileId = Map.of();
+  private long liveBytesExpiryNanos;
 
   CompactionScheduler(HostContext host, Compactor compactor) {
     this.host = host;
@@ -82,6 +89,22 @@ final class CompactionScheduler {
     assessmentsByRegionId = updated;
   }
 
+  /** Returns the bytes of a packed file that this host's regions used at most a second ago. */
+  private long getLiveBytes(long fileId, long nowNanos) {
+    if (liveBytesByFileId.isEmpty() || nowNanos - liveBytesExpiryNanos >= 0) {
+      liveBytesExpiryNanos = nowNanos + MAX_LIVE_BYTES_AGE.toNanos();
+      liveBytesByFileId =
+          host.regions().listAll().stream()
+              .flatMap(region -> region.getRecord().getFilesList().stream())
+              .filter(FileReference::hasPackedAtMicros)
+              .collect(
+                  Collectors.groupingBy(
+                      FileReference::getFileId,
+                      Collectors.summingLong(FileReference::getSizeEstimateBytes)));
+    }
+    return liveBytesByFileId.getOrDefault(fileId, 0L);
+  }
+
   private Assessment assessRegion(Region region, long nowNanos) {
     // The jitter spreads the regions' next assessments over time.
     long lifetimeNanos =
@@ -94,6 +117,7 @@ final class CompactionScheduler {
         host.engine()
             .planCompaction(
                 record.getFilesList(),
+                file -> 2 * getLiveBytes(file.getFileId(), nowNanos) >= file.getPackedSizeBytes(),
                 host.getSchema(region.getTableId()),
                 host.cluster().getClusterTimeMicros()));
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,7 +35,8 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
   private record Run(int startIndex, int endIndex, long sizeBytes) {}
 
   /** Returns the most useful compaction of {@code files}, which are listed oldest first. */
-  Optional<CompactionPlan> planCompaction(List<FileReference> files) {
+  Optional<CompactionPlan> planCompaction(
+      List<FileReference> files, Predicate<FileReference> isMostlyLive) {
     List<Run> runs = findMergeableRuns(files);
     double readCost = (double) runs.size() / getMaxRunCount();
     return Stream.of(
@@ -44,7 +46,7 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
                 ? planForcedMerge(files, runs, RUN_LIMIT_PRIORITY + readCost)
                 : Optional.<CompactionPlan>empty(),
             planReferenceRewrite(files, readCost),
-            planUnpack(files),
+            planUnpack(files, isMostlyLive),
             planReclaim(files))
         .flatMap(Optional::stream)
         .max(Comparator.comparingDouble(CompactionPlan::priority));
@@ -161,12 +163,15 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
   /**
    * Rewrites old packed files, and the adjacent ones. A physical file is deleted only when no
    * region uses it, so a quiet region would otherwise keep the dead bytes of all its neighbours.
+   * One that is mostly live stays packed, or every flush would turn into a tiny file per region.
    */
-  private Optional<CompactionPlan> planUnpack(List<FileReference> files) {
+  private Optional<CompactionPlan> planUnpack(
+      List<FileReference> files, Predicate<FileReference> isMostlyLive) {
     for (int startIndex = 0; startIndex < files.size(); startIndex++) {
       FileReference file = files.get(startIndex);
       if (file.hasPackedAtMicros()
-          && Math.abs(retention.nowMicros() - file.getPackedAtMicros()) > MAX_PACKED_AGE_MICROS) {
+          && Math.abs(retention.nowMicros() - file.getPackedAtMicros()) > MAX_PACKED_AGE_MICROS
+          && !isMostlyLive.test(file)) {
         long packedCount =
             files.stream()
                 .skip(startIndex)

@@ -117,7 +117,13 @@ final class FlushJob {
   private List<JobOutput> describePackedFiles(List<JobOutput> outputs, long fileId) {
     FileReference.Builder location = FileReference.newBuilder().setFileId(fileId);
     if (outputs.stream().mapToInt(output -> output.files().size()).sum() > 1) {
-      location.setPackedAtMicros(nowMicros);
+      location
+          .setPackedAtMicros(nowMicros)
+          .setPackedSizeBytes(
+              outputs.stream()
+                  .flatMap(output -> output.files().stream())
+                  .mapToLong(FileReference::getFileSizeBytes)
+                  .sum());
     }
     return outputs.stream()
         .map(

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The log-structured {@link StorageEngine}. */
 public final class LsmStorageEngine implements StorageEngine {
@@ -107,8 +108,11 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public Optional<CompactionPlan> planCompaction(
-      List<FileReference> files, TableSchema schema, long nowMicros) {
-    return createPolicy(schema, nowMicros).planCompaction(files);
+      List<FileReference> files,
+      Predicate<FileReference> isMostlyLive,
+      TableSchema schema,
+      long nowMicros) {
+    return createPolicy(schema, nowMicros).planCompaction(files, isMostlyLive);
   }
 
   @Override

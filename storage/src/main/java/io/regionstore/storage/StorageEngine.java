@@ -7,6 +7,7 @@ import io.regionstore.protocol.TableSchema;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * One process's storage engine: its memtable memory, block cache and file metadata. Calls are made,
@@ -30,9 +31,16 @@ public interface StorageEngine {
   CompletableFuture<List<JobOutput>> flush(
       List<FlushInput> inputs, TableSchema schema, long nowMicros);
 
-  /** Returns the most useful compaction of {@code files}, if any is due. It does no I/O. */
+  /**
+   * Returns the most useful compaction of {@code files}, if any is due. It does no I/O.
+   *
+   * @param isMostlyLive whether regions still use most of the physical file of a packed file
+   */
   Optional<CompactionPlan> planCompaction(
-      List<FileReference> files, TableSchema schema, long nowMicros);
+      List<FileReference> files,
+      Predicate<FileReference> isMostlyLive,
+      TableSchema schema,
+      long nowMicros);
 
   /** Merges the plan's inputs, within their bounds, into files that take their position. */
   CompletableFuture<JobOutput> compact(CompactionPlan plan, TableSchema schema, long nowMicros);

@@ -59,22 +59,32 @@ final class CompactionPolicyTest {
 
     CompactionPlan halfDead =
         createPolicy(0)
-            .planCompaction(List.of(file.setSizeEstimateBytes(50 * MIB).build()))
+            .planCompaction(List.of(file.setSizeEstimateBytes(50 * MIB).build()), _ -> false)
             .orElseThrow();
     CompactionPlan mostlyDead =
         createPolicy(0)
-            .planCompaction(List.of(file.setSizeEstimateBytes(MIB).build()))
+            .planCompaction(List.of(file.setSizeEstimateBytes(MIB).build()), _ -> false)
             .orElseThrow();
 
     assertThat(mostlyDead.priority()).isGreaterThan(halfDead.priority());
   }
 
+  @Test
+  void unpacksOldFileOnlyOnceItIsMostlyDead() {
+    List<FileReference> packed =
+        List.of(createFiles(MIB).getFirst().toBuilder().setPackedAtMicros(-3_600_000_000L).build());
+
+    assertThat(createPolicy(0).planCompaction(packed, _ -> true)).isEmpty();
+    assertThat(createPolicy(0).planCompaction(packed, _ -> false).orElseThrow().inputs())
+        .isEqualTo(packed);
+  }
+
   /** Returns the bytes that were rewritten. */
   private long drainCompactions(CompactionPolicy policy) {
     long rewrittenBytes = 0;
-    for (var plan = policy.planCompaction(files);
+    for (var plan = policy.planCompaction(files, _ -> false);
         plan.isPresent();
-        plan = policy.planCompaction(files)) {
+        plan = policy.planCompaction(files, _ -> false)) {
       List<FileReference> inputs = plan.get().inputs();
       long sizeBytes = inputs.stream().mapToLong(FileReference::getSizeEstimateBytes).sum();
       int index = files.indexOf(inputs.getFirst());

@@ -167,7 +167,7 @@ final class TestRegion {
   void drainCompactions() {
     for (int count = 0; ; count++) {
       Optional<CompactionPlan> plan =
-          fixture.engine.planCompaction(files, fixture.schema, fixture.nowMicros);
+          fixture.engine.planCompaction(files, _ -> false, fixture.schema, fixture.nowMicros);
       if (plan.isEmpty()) {
         return;
       }
