@@ -3,16 +3,22 @@ package io.regionstore.region;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Collects the rows that a request's attempt does not execute, grouped by reason. */
 final class Refusals {
   /** About the duration of a split's commit. */
   private static final int OFFLINE_DELAY_MICROS = 1_000;
 
+  /** An offline period beyond this is no ordinary split, and its retry delay grows. */
+  private static final Duration SHORT_OFFLINE_DURATION = Duration.ofMillis(50);
+
+  private static final int MAX_OFFLINE_DELAY_MICROS = 1 << 18;
   private static final int OVERLOAD_DELAY_MICROS = 10_000;
 
   static final Refusal OFFLINE =
@@ -33,6 +39,21 @@ final class Refusals {
         (refusal, rowIndexes) ->
             refusals.add(refusal.toBuilder().addAllRowIndexes(rowIndexes).build()));
     return refusals;
+  }
+
+  /**
+   * Returns a refusal whose delay is an eighth to a quarter of {@code offlineDuration}. Every retry
+   * carries its rows again, so at a fixed delay the backlog's traffic would grow without bound and
+   * slow the replay that it waits for. Delays are powers of two, so that equal refusals merge.
+   */
+  static Refusal createOffline(Duration offlineDuration) {
+    if (offlineDuration.compareTo(SHORT_OFFLINE_DURATION) < 0) {
+      return OFFLINE;
+    }
+    long delayMicros = Long.highestOneBit(TimeUnit.MICROSECONDS.convert(offlineDuration) / 4);
+    return OFFLINE.toBuilder()
+        .setRetryDelayMicros((int) Math.min(delayMicros, MAX_OFFLINE_DELAY_MICROS))
+        .build();
   }
 
   static Refusal createOverloaded(String cause) {

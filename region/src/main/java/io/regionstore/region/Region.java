@@ -8,8 +8,10 @@ import io.regionstore.protocol.RegionState;
 import io.regionstore.storage.Memtable;
 import io.regionstore.storage.RegionStore;
 import io.regionstore.storage.StorageEngine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,9 @@ final class Region {
   private Job lastFlush = Job.createEnded();
   private Job lastCompaction = Job.createEnded();
   private Job lastTransition = Job.createEnded();
+
+  /** When the region first refused a request since it was last online. */
+  private OptionalLong firstRefusalNanos = OptionalLong.empty();
 
   /** Creates an offline region. {@code activeMemtable} has no rows of an earlier tenure here. */
   Region(StorageEngine engine, RegionRecord record, Memtable activeMemtable) {
@@ -148,7 +153,14 @@ final class Region {
     changeStateIfOwned(State.OFFLINE);
   }
 
+  /** Notes a refusal, and returns the time since the first one of this offline period. */
+  Duration recordRefusal(long nowNanos) {
+    firstRefusalNanos = OptionalLong.of(firstRefusalNanos.orElse(nowNanos));
+    return Duration.ofNanos(nowNanos - firstRefusalNanos.getAsLong());
+  }
+
   void markOnline() {
+    firstRefusalNanos = OptionalLong.empty();
     reportedState = RegionState.ONLINE;
     changeStateIfOwned(State.ONLINE);
   }

@@ -128,7 +128,8 @@ final class RequestRouter {
       }
       Region region = findRegion(key, isReverse);
       if (region != null && region.isOwned()) {
-        return Refusals.OFFLINE;
+        return Refusals.createOffline(
+            region.recordRefusal(host.environment().getEventLoop().getMonotonicNanos()));
       }
       RegionLocation location =
           host.cluster().findLocation(tableId, ByteString.copyFrom(key), isReverse);

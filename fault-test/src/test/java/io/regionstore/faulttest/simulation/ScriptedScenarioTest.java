@@ -58,6 +58,25 @@ class ScriptedScenarioTest {
     assertThat(script.get("z")).contains("daughter");
   }
 
+  @Test
+  void aWriteIsResentRarelyDuringALongReplay() {
+    var script = new ScriptedCluster(seed, defineTable(), NO_AUTOMATIC_FLUSH);
+    script.put("row", new Random(seed).ints(30_000).boxed().toList().toString());
+    var network = script.simulation.getNetwork();
+    network.delayMessages(
+        message -> message.isReply() && message.method().name().equals("ReadBulkRange"),
+        Duration.ofMillis(2500));
+    script.findOwner("row").getProcess().kill();
+    script.simulation.runFor(Duration.ofMillis(300));
+    NetworkRule writes =
+        network.delayMessages(NetworkRule.matchRequests(DataMethods.WRITE), Duration.ZERO);
+
+    script.put("row", "after the crash");
+
+    // A backoff of at most 32 ms would send about 100.
+    assertThat(writes.getMatchCount()).isBetween(15, 45);
+  }
+
   /** HBASE-5665. */
   @Test
   void splitsFiveGenerationsDeepWithoutCompaction() {
