@@ -93,7 +93,7 @@ final class Balancer {
     if (targets.isEmpty()) {
       return;
     }
-    var placement = new Placement(state, targets, targets.size());
+    var placement = new Placement(state, targets);
     for (ServerSession source : sources) {
       // The regions that are moving stay among the first ones until their commits.
       state.getOwnedRegions(source.getId()).stream()

@@ -12,16 +12,22 @@ final class Placement {
       new PriorityQueue<>(
           Comparator.comparingInt(Candidate::regionCount).thenComparingLong(Candidate::serverId));
 
-  /** Uses the {@code maxServerCount} of {@code servers} that own the fewest regions. */
-  Placement(MetadataState state, List<ServerSession> servers, int maxServerCount) {
+  Placement(MetadataState state, List<ServerSession> servers) {
     if (servers.isEmpty()) {
       throw new StoreException(ErrorCode.UNAVAILABLE, "no region server is available");
     }
     servers.stream()
         .map(server -> new Candidate(server.getId(), state.getOwnedRegions(server.getId()).size()))
-        .sorted(candidates.comparator())
-        .limit(maxServerCount)
         .forEach(candidates::add);
+  }
+
+  /** Returns the {@code maxCount} servers that own the fewest regions, fewest first. */
+  List<Long> listEmptiestServerIds(int maxCount) {
+    return candidates.stream()
+        .sorted(candidates.comparator())
+        .limit(maxCount)
+        .map(Candidate::serverId)
+        .toList();
   }
 
   long chooseServerId() {

@@ -30,7 +30,7 @@ final class Reconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
 
   /** Each new owner reads the dead server's whole log, so few servers share its regions. */
-  private static final int RECOVERY_FAN_OUT = 4;
+  private static final int MAX_RECOVERY_FAN_OUT = 4;
 
   /**
    * While fewer servers are alive than have died, recovery waits this long for the next to join.
@@ -53,6 +53,9 @@ final class Reconciler {
   private final Map<Long, AgeTracker> unservedAgesByServerId = new HashMap<>();
 
   private boolean isRecoveryScheduled;
+
+  /** The most owners that were dead together since there last was none. */
+  private int peakDeadOwnerCount;
 
   Reconciler(MasterTerm term, MetadataStore store, ServerMonitor monitor, LogService logService) {
     this.term = term;
@@ -174,8 +177,10 @@ final class Reconciler {
     List<Long> deadOwnerIds =
         state.getOwnerIds().stream().filter(id -> state.findServer(id) == null).toList();
     if (deadOwnerIds.isEmpty()) {
+      peakDeadOwnerCount = 0;
       return;
     }
+    peakDeadOwnerCount = Math.max(peakDeadOwnerCount, deadOwnerIds.size());
     List<ServerSession> servers = monitor.listAssignableServers();
     long nowNanos = term.getNowNanos();
     boolean isClusterStarting =
@@ -220,14 +225,17 @@ final class Reconciler {
     recoveriesByOwnerId.remove(ownerId);
     Collection<RegionRecord> records = state.getOwnedRegions(ownerId);
     LOGGER.info("reassigning {} regions of serverId={}", records.size(), ownerId);
-    var placement = new Placement(state, servers, RECOVERY_FAN_OUT);
+    // Once every server replays one log, a wider fan-out only multiplies the bytes read.
+    int fanOut = Math.min(Math.ceilDiv(servers.size(), peakDeadOwnerCount), MAX_RECOVERY_FAN_OUT);
+    // Equal shares replay fastest. The balancer evens out the servers afterwards.
+    List<Long> targetIds = new Placement(state, servers).listEmptiestServerIds(fanOut);
     CompletableFuture<Void> committed =
         store.update(
             edit -> {
+              int index = 0;
               for (RegionRecord record : records) {
-                edit.putRow(
-                    MetadataRows.of(
-                        RecordTransitions.takeOver(record, placement.chooseServerId())));
+                long targetId = targetIds.get(index++ % targetIds.size());
+                edit.putRow(MetadataRows.of(RecordTransitions.takeOver(record, targetId)));
               }
             });
     term.runInBackground(

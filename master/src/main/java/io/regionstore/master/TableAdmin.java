@@ -85,7 +85,7 @@ final class TableAdmin {
           ErrorCode.ALREADY_EXISTS, "table '" + schema.getName() + "' already exists");
     }
     List<ServerSession> servers = monitor.listAssignableServers();
-    var placement = new Placement(state, servers, servers.size());
+    var placement = new Placement(state, servers);
     // No server ever gets this incarnation id, so no daughter can get one of these region ids.
     long reservedId = counters.getLastServerId() + 1;
     edit.putRow(

@@ -22,7 +22,9 @@ import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -292,6 +294,26 @@ class RecoveryTest {
   }
 
   @Test
+  void sharesReplayBetweenEmptyServerAndLoadedOne() {
+    cluster.getProcess("server-0").kill();
+    measureRecovery();
+    cluster.start("server-0");
+    cluster.waitUntil(() -> cluster.countRegionsPerServer().size() == 3);
+    cluster.getProcess("server-1").kill();
+    measureRecovery();
+    assertThat(cluster.countRegionsPerServer()).containsExactlyInAnyOrder(4, 2);
+  }
+
+  @Test
+  void givesEachLogToOneServerAfterWholeClusterRestart() {
+    List<Set<Long>> expectedGroups = groupRegionIdsByOwner();
+    cluster.listProcessNames().forEach(name -> cluster.getProcess(name).kill());
+    cluster.listProcessNames().forEach(cluster::start);
+    cluster.assertRows(ROW_COUNT);
+    assertThat(groupRegionIdsByOwner()).containsExactlyInAnyOrderElementsOf(expectedGroups);
+  }
+
+  @Test
   void outvotesWrongClockOfNewMaster() {
     SimulatedProcess master = cluster.getActiveMaster();
     long expectedMaxMicros = cluster.client.environment().getWallClockMicros() + 60_000_000;
@@ -314,6 +336,16 @@ class RecoveryTest {
       assertThat(response.getClusterTimeMicros())
           .isBetween(expectedMaxMicros - 61_000_000, expectedMaxMicros);
     }
+  }
+
+  private List<Set<Long>> groupRegionIdsByOwner() {
+    return List.copyOf(
+        cluster.listRegions().stream()
+            .collect(
+                Collectors.groupingBy(
+                    RegionSummary::getServerName,
+                    Collectors.mapping(RegionSummary::getRegionId, Collectors.toSet())))
+            .values());
   }
 
   private void killAt(SimulatedProcess target, Failpoint failpoint) {
