@@ -29,6 +29,7 @@ import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +80,8 @@ final class EmbeddedZooKeeper {
     this.joinTicks = convertToTicks(settings.get(CoordinatorSettings.JOIN_TIMEOUT));
     SYSTEM_PROPERTIES.forEach(System::setProperty);
     ZooKeeperLogging.applyDefaultLevel();
+    // ZooKeeper exits after a failed snapshot, from a thread that a shutdown hook would wait for.
+    ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
   }
 
   /** Returns whether this member leads or follows in an established quorum. */
