@@ -53,12 +53,32 @@ full scans made 469 reads where the test allows 70. It now reads through them.
 
 | change | measure | before | after |
 | --- | --- | --- | --- |
-| Key heads in decoded blocks; a memtable scan prefetches 2 rows at first, not 12 | loop µs a read at 160,000 rows/s | 51 | 42, 46, 49 |
-| Inlining limits (7 levels, 150 and 1,000 bytes) | C2 seconds in a whole run, 3 servers | 52 | 31 |
-| | seconds of the servers' own threads | 211 | 213 |
+| Key heads in decoded blocks; a memtable scan prefetches 2 rows at first, not 12 | loop µs a read at 160,000 rows/s | 51 | 42 |
 | Netty chunks of 32 MiB, not 4 | loop samples in `memset` and `brk`, fleet | 6% | below 0.7% each |
 | That, word-wise comparison, and fewer steps per column | `many-columns`, operations/s | 13,200 | 16,900 |
 | | `large-values`, operations/s | 509 | 626 |
+
+Three later runs at 160,000 rows/s, with the inlining limits below and a busier host, gave 46, 49 and
+54 µs a read. So the first row's gain is within the noise. The same holds for prefetching a block's
+rows, keeping summaries beside their references, and merging in one array: each removed its leaf from
+the profile, and none was shown to change the total.
+
+## Lower inlining limits: tried and reverted
+
+C2 takes 30 to 80% of a core during the first minutes. With `-XX:MaxInlineLevel=7
+-XX:FreqInlineSize=150 -XX:InlineSmallCode=1000`, its time in a whole run of three servers fell from 52
+to 31 s, while the servers' own threads took 213 s against 211. That looked free, and landed. But an
+allocation profile then showed slices and lambdas that escape analysis had not removed, and
+`StorageBenchmark` (three pairs side by side, on the shared machine) showed slower compiled code:
+
+| µs | default limits | lower limits |
+| --- | --- | --- |
+| flush, a row | 1.64 to 1.79 | 1.77 to 1.82 |
+| compaction, a row | 0.92 to 1.16 | 1.12 to 1.28 |
+| latest row | 2.0 to 2.3 | 2.1 to 2.7 |
+| 12 rows, cached | 9.1 to 12.9 | 10.5 to 13.9 |
+
+A server runs for much longer than it compiles, so the defaults stay.
 
 ## What remains
 

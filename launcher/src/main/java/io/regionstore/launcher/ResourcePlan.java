@@ -36,17 +36,6 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           "-XX:+PerfDisableSharedMem",
           "-Djava.net.preferIPv4Stack=true");
 
-  /** journal/read-path.md has the measurements. */
-  private static final List<String> REGION_SERVER_JVM_OPTIONS =
-      List.of(
-          // Netty frees a chunk as soon as it is empty, and a new one costs the event loop its page
-          // faults. A chunk of 32 MiB is rarely empty, and holds a burst of large frames.
-          "-Dio.netty.allocator.maxOrder=12",
-          // With the default limits, C2 compiles the same chains of callbacks into many callers.
-          "-XX:MaxInlineLevel=7",
-          "-XX:FreqInlineSize=150",
-          "-XX:InlineSmallCode=1000");
-
   /**
    * Gives background and compiler threads the nice value 5, so that they delay the event loop less.
    * A lower priority starves flushes under overload. See journal/log-speed.md.
@@ -117,7 +106,9 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
       options.add("-XX:+UseTransparentHugePages");
     }
     if (role == Role.REGION_SERVER) {
-      options.addAll(REGION_SERVER_JVM_OPTIONS);
+      // Netty frees a chunk as soon as it is empty, and a new one costs the event loop its page
+      // faults. A chunk of 32 MiB is rarely empty, and holds a burst of large frames.
+      options.add("-Dio.netty.allocator.maxOrder=12");
     }
     return options;
   }

@@ -21,6 +21,10 @@ final class DeltaMerger implements ValueSink {
   private DeltaReader[] readers = new DeltaReader[0];
 
   private final Column column = new Column();
+
+  @SuppressWarnings("UnnecessaryLambda") // A method reference would be allocated for each column.
+  private final Predicate<MutationCursor> isThroughColumn = cell -> column.compareTo(cell) >= 0;
+
   private int readerCount;
   private long inputBytes;
 
@@ -107,7 +111,7 @@ final class DeltaMerger implements ValueSink {
         if (span.extent() == CellFilter.Extent.COLUMN) {
           break;
         }
-        skipCells(cell -> column.compareTo(cell) >= 0);
+        skipCells(isThroughColumn);
         index = findFirstCell();
       }
     }
