@@ -80,6 +80,31 @@ allocation profile then showed slices and lambdas that escape analysis had not r
 
 A server runs for much longer than it compiles, so the defaults stay.
 
+## Final state
+
+These runs had 16 to 150% of a core stolen by other VMs, and the generator's own CPU time per operation
+varied by half between runs of the same workload.
+
+The fleet at 80,000 rows/s for 40 s: write p99 116 ms, read p99 84 ms, 64 µs of server CPU a row, 1,620
+disk reads a second, a longest pause of 3.2 ms, and 5,909 MiB resident. A read took **79 µs** on the
+loop. That is no better than the 74 µs at the start, and worse than the 60 µs under G1; this run cannot
+say how much is Shenandoah's barriers and how much is the busier host. The run had 259 splits.
+
+Closed loops, with the range over all runs with Shenandoah, cold servers included:
+
+| workload | operations/s |
+| --- | --- |
+| `gets` | 61,000 to 153,000; 190,000 with 1,024 in flight |
+| `scans` | 65,000 to 119,000 |
+| `reverse-scans` | 42,000 to 78,000 |
+| `ycsb-c`, `ycsb-e` | 99,000; 10,900 to 13,100 |
+| `cold-reads`, with the default cache | 53,000 |
+| `deleted-rows` | 6,100 to 6,400 |
+| `full-scan` | 0.95 to 1.1 million rows/s |
+
+About two cores or more stayed idle in each. A `gets` loop spent 18% of its time in sends and 35% in the storage
+engine.
+
 ## What remains
 
 At 260,000 rows/s offered, a read took about 41 µs, and the profile was flat: 21% in the memtable, 14% in
