@@ -5,6 +5,7 @@
       <pattern>%d{HH:mm:ss.SSS} %level [%thread] %logger{0}: %message%n%exception{1}</pattern>
     </encoder>
   </appender>
+  <logger name="org.apache.zookeeper" level="OFF"/>
   <root level="ERROR">
     <appender-ref ref="console"/>
   </root>

@@ -9,7 +9,7 @@ has to cover those, with the same workload and checker.
   so far. A write with an unknown outcome stays open forever, so the workload allows four open writes per key.
   A backtracking search was rejected on argument: it is fastest on correct histories and may not end on a wrong one.
 - **A scan is a read of every key that it covered.** One check then finds missing, stale and resurrected rows.
-- **Faults are a file that every process polls.** A partition or a full disk then survives the victim's restart,
+- **Faults are a file that every process polls.** A partition or a full disk then survives the target's restart,
   and a server has no extra endpoint.
 - **A partition holds messages and delivers them late**, as TCP does. The simulation covers dropped ones.
 - **Lost writes come from an undo log** in a wrapper around the disk. With the two `sync()` calls removed from
@@ -26,7 +26,7 @@ has to cover those, with the same workload and checker.
 | Settling took 12.7 s after a coordinator was wiped | The owner's deletion of a journal record was lost, and the master waited for the record to be 10 s old | A record whose parent is gone is deleted at once. `RecoveryTest.deletesJournalRecordOfCommittedSplitWithoutWaitingForItsAge` |
 | `check` took 2 to 6 s for a few hundred files | 256 catalog buckets, listed 8 at a time, and each step waits for a quorum write | 64 at a time. There is no regression test |
 | ZooKeeper logged `First digest mismatch` about a second after a follower rejoined | Probably transactions replayed onto a fuzzy snapshot. This is not proven | Every run now compares all records of all coordinators at its end. No difference has appeared |
-| The harness crashed when it drew a victim | It drew from all roles, and a new role had no process | It names its four roles |
+| The harness crashed when it drew a target | It drew from all roles, and a new role had no process | It names its four roles |
 
 ## Open
 
@@ -73,4 +73,4 @@ of four. Both shorten restarts, so the later settling times do not show the effe
 In all: 794 faults, 8,754 splits and 1,552,328 acknowledged row operations, with no lost, repeated or misordered
 row. Seeds 1 to 3 ran for 150 s and the others for 240 s. A run with fewer than 300 splits is not judged on its p99.
 Seeds 502, 503, 602, 603, 702 and 703 ran with every fix above; the earlier ones also
-counted a few faults whose victim was down already. No run was repeated, except those that the harness's own crash had ended.
+counted a few faults whose target was down already. No run was repeated, except those that the harness's own crash had ended.

@@ -42,6 +42,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -267,6 +269,42 @@ class GatewayTest {
     assertThat(table.checkAndMutate(Condition.filterMatches(RowFilter.matchValue("ol.")), delete))
         .isTrue();
     assertThat(table.get("row")).isEmpty();
+  }
+
+  @Test
+  void encodesEachFilterOfJavaClient() {
+    Table table = createTable("filters");
+    table.mutate(
+        RowMutation.create("row")
+            .setCell("f", "a", 1, "1")
+            .setCell("f", "a", 2, "2")
+            .setCell("f", "b", 1, "3"));
+    Function<RowFilter, String> readValues =
+        filter ->
+            table
+                .scanToStream(
+                    Scan.ALL.withSelection(Selection.NEWEST.withAllVersions().withFilter(filter)))
+                .flatMap(row -> row.getCells().stream())
+                .map(cell -> new String(cell.value(), StandardCharsets.UTF_8))
+                .collect(Collectors.joining(","));
+
+    assertThat(readValues.apply(RowFilter.matchKey("r.w"))).isEqualTo("2,1,3");
+    assertThat(readValues.apply(RowFilter.matchFamily("f"))).isEqualTo("2,1,3");
+    assertThat(readValues.apply(RowFilter.matchFamily("row"))).isEmpty();
+    assertThat(readValues.apply(RowFilter.sampleRows(Double.MIN_NORMAL))).isEmpty();
+    assertThat(
+            readValues.apply(RowFilter.selectColumnRange("f", new byte[] {'a'}, new byte[] {'b'})))
+        .isEqualTo("2,1");
+    assertThat(readValues.apply(RowFilter.selectValueRange(new byte[] {'2'}, new byte[0])))
+        .isEqualTo("2,3");
+    assertThat(readValues.apply(RowFilter.skipCellsPerRow(1))).isEqualTo("1,3");
+    assertThat(readValues.apply(RowFilter.limitCellsPerRow(1))).isEqualTo("2");
+    assertThat(readValues.apply(RowFilter.limitCellsPerColumn(1))).isEqualTo("2,3");
+    assertThat(
+            readValues.apply(
+                RowFilter.branchOn(
+                    RowFilter.matchValue("3"), RowFilter.STRIP_VALUES, RowFilter.BLOCK_ALL)))
+        .isEqualTo(",,");
   }
 
   private static Table createTable(String name) {

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,13 +111,15 @@ final class MasterTerm {
 
   /** Repeats {@code attempt} after each transient failure, for as long as this term lasts. */
   <T> CompletableFuture<T> retry(Supplier<CompletableFuture<T>> attempt) {
-    return retryWhile(() -> true, attempt);
+    return bind(
+        Futures.retry(context.environment(), this::isRetryable, () -> invokeIfActive(attempt)));
   }
 
   /** As {@link #retry}, but passes on a failure that occurs after {@code timeout}. */
   <T> CompletableFuture<T> retryFor(Duration timeout, Supplier<CompletableFuture<T>> attempt) {
-    long startNanos = getNowNanos();
-    return retryWhile(() -> getNowNanos() - startNanos < timeout.toNanos(), attempt);
+    return bind(
+        Futures.retryFor(
+            context.environment(), timeout, this::isRetryable, () -> invokeIfActive(attempt)));
   }
 
   /** Ends a chain whose result nobody awaits, and logs its failure unless the term has ended. */
@@ -159,13 +160,12 @@ final class MasterTerm {
         description);
   }
 
-  private <T> CompletableFuture<T> retryWhile(
-      BooleanSupplier condition, Supplier<CompletableFuture<T>> attempt) {
-    return bind(
-        Futures.retry(
-            context.environment(),
-            failure -> isActive && Futures.isTransient(failure) && condition.getAsBoolean(),
-            () -> isActive ? attempt.get() : failedFuture(createEndError())));
+  private boolean isRetryable(Throwable failure) {
+    return isActive && Futures.isTransient(failure);
+  }
+
+  private <T> CompletableFuture<T> invokeIfActive(Supplier<CompletableFuture<T>> attempt) {
+    return isActive ? attempt.get() : failedFuture(createEndError());
   }
 
   private StoreException createEndError() {

@@ -82,10 +82,6 @@ public final class SimulatedProcess {
     return state != State.KILLED;
   }
 
-  public boolean isPaused() {
-    return state == State.PAUSED;
-  }
-
   /** Ends the process as SIGKILL does. Messages that it has already sent may still arrive. */
   public void kill() {
     if (isAlive()) {
