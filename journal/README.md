@@ -1,0 +1,33 @@
+# Journal
+
+One entry per design decision: the problem, the options, the measurements and the wrong guesses.
+The figures are those of their time. [docs/](../docs/) describes the present.
+
+| entry | subject |
+| --- | --- |
+| [one-event-loop](one-event-loop.md) | Why one thread owns all of a process's protocol state |
+| [rpc-transport](rpc-transport.md) | Framing, buffers and timeouts on Netty, instead of gRPC |
+| [process-sizing](process-sizing.md) | Garbage collectors, heap sizes and start time |
+| [coordination-reads-and-failover](coordination-reads-and-failover.md) | Linearizable reads and fast failover on ZooKeeper |
+| [coordinator-disk-guard](coordinator-disk-guard.md) | Keeping a coordinator with an empty or old disk from voting |
+| [replica-format](replica-format.md) | Pages, checksums and disk I/O of a replica |
+| [file-fencing](file-fencing.md) | Fencing, sealing and repair of replicated files |
+| [write-ahead-log](write-ahead-log.md) | Group commit, read barriers and segment rolls |
+| [log-speed](log-speed.md) | The CPU and I/O cost of the log and the file service, against their roofline |
+| [log-overload](log-overload.md) | Distinguishing an overloaded log from a failed one |
+| [apply-before-durable](apply-before-durable.md) | Applying a write at once, and delaying the responses until it is durable |
+| [order-without-sequence-numbers](order-without-sequence-numbers.md) | Ordering mutations by source position, and receipts for every operation |
+| [storage-engine](storage-engine.md) | The memtable, store files and compaction |
+| [shared-memtable](shared-memtable.md) | One memtable per server and table, flushed into one packed file |
+| [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
+| [metadata-commits](metadata-commits.md) | Validating and group-committing changes to the metadata table |
+| [failure-detection](failure-detection.md) | Heartbeats, master election and balancing |
+| [client-retries](client-retries.md) | Deadlines, backoff and silent servers in the Java client |
+| [bigtable-gateway](bigtable-gateway.md) | Serving Google's clients through splits and failovers |
+| [import-export](import-export.md) | The CSV and JSON Lines formats |
+| [security](security.md) | Mutual TLS, rights, and their measured cost |
+| [monitoring](monitoring.md) | Metrics and the console, with no cost on the event loop |
+| [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |
+| [fault-testing](fault-testing.md) | Fault injection and history checks on real processes |
+| [benchmark-design](benchmark-design.md) | Checking every answer at full load, and driving HBase with the same code |
+| [baseline](baseline.md) | The first complete run, with which later measurements are compared |
