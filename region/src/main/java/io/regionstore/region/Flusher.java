@@ -8,15 +8,21 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.storage.FlushInput;
 import io.regionstore.storage.JobOutput;
 import io.regionstore.storage.Memtable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Writes regions' memtables to files, and advances their redo points in the same commit. */
 final class Flusher {
   /** Bounds the size of a commit. */
   private static final int MAX_REGIONS_PER_JOB = 512;
+
+  /**
+   * A job waits for a turn of the event loop after each of its steps. On a busy server that takes
+   * longer than the step, so a large flush keeps up with the writes only as several jobs.
+   */
+  private static final long TARGET_BYTES_PER_JOB = 48 << 20;
 
   private final HostContext host;
   private final JobCommitter jobCommitter;
@@ -59,12 +65,22 @@ final class Flusher {
 
   /** Flushes regions of one table, given in key order. None of them has a flush running. */
   CompletableFuture<Void> flushFrozenMemtables(List<Region> regions) {
-    return Futures.awaitAll(
-        regions.stream()
-            .filter(region -> !region.getFrozenMemtables().isEmpty())
-            .gather(Gatherers.windowFixed(MAX_REGIONS_PER_JOB))
-            .map(this::startJob)
-            .toList());
+    var jobs = new ArrayList<CompletableFuture<Void>>();
+    var group = new ArrayList<Region>();
+    long groupBytes = 0;
+    for (Region region : regions) {
+      if (!region.getFrozenMemtables().isEmpty()) {
+        group.add(region);
+        groupBytes += region.getUnflushedBytes();
+      }
+      boolean isFull = group.size() == MAX_REGIONS_PER_JOB || groupBytes >= TARGET_BYTES_PER_JOB;
+      if (!group.isEmpty() && (isFull || region.equals(regions.getLast()))) {
+        jobs.add(startJob(List.copyOf(group)));
+        group.clear();
+        groupBytes = 0;
+      }
+    }
+    return Futures.awaitAll(jobs);
   }
 
   private CompletableFuture<Void> startJob(List<Region> regions) {

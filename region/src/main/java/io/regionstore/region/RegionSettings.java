@@ -28,7 +28,9 @@ public final class RegionSettings {
           "A region with more files refuses writes until compaction has caught up.");
   public static final Setting<Integer> MAX_CONCURRENT_FLUSHES =
       Setting.ofCount(
-          "region.max-concurrent-flushes", "4", "The flushes that a server runs at once.");
+          "region.max-concurrent-flushes",
+          "4",
+          "A server starts the flush of a further table only while it runs fewer flush jobs than this.");
   public static final Setting<Integer> MAX_CONCURRENT_COMPACTIONS =
       Setting.ofCount(
           "region.max-concurrent-compactions", "2", "The compactions that a server runs at once.");

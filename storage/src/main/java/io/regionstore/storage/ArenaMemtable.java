@@ -36,6 +36,10 @@ final class ArenaMemtable implements Memtable {
 
   private final AtomicInteger holderCount = new AtomicInteger(1);
   private final Arena arena;
+
+  /** Apart from the rows, so that a flush reads the receipts from consecutive memory. */
+  private final Arena receiptArena;
+
   private final ArenaTree rows;
   private final ArenaTree receipts;
 
@@ -54,7 +58,8 @@ final class ArenaMemtable implements Memtable {
   ArenaMemtable(ChunkPool pool) {
     arena = new Arena(pool);
     rows = new ArenaTree(arena);
-    receipts = new ArenaTree(arena);
+    receiptArena = new Arena(pool);
+    receipts = new ArenaTree(receiptArena);
   }
 
   @Override
@@ -83,8 +88,10 @@ final class ArenaMemtable implements Memtable {
     if (record == NULL_ADDRESS) {
       return null;
     }
-    context.observeLsn(arena.getLong(record + LSN_OFFSET));
-    return getBytes(record).toByteArray();
+    context.observeLsn(receiptArena.getLong(record + LSN_OFFSET));
+    var result = new Slice();
+    receiptArena.readSlice(record + HEADER_BYTES, result);
+    return result.toByteArray();
   }
 
   /** Returns the newest operation time among the receipts, or {@link Long#MIN_VALUE}. */
@@ -103,11 +110,27 @@ final class ArenaMemtable implements Memtable {
 
   /** Returns a cursor that reports the LSNs of its rows to {@code context}, if there is one. */
   SourceCursor openRows(KeyBounds bounds, boolean isReverse, @Nullable RequestContext context) {
-    return new Cursor(rows, bounds, isReverse, context);
+    return new Cursor(bounds, isReverse, context);
   }
 
   SourceCursor openReceipts() {
-    return new Cursor(receipts, KeyBounds.ALL, /* isReverse= */ false, null);
+    ArenaTree.Position position = receipts.openPosition(KeyBounds.ALL, /* isReverse= */ false);
+    return new SourceCursor() {
+      @Override
+      Step advance() {
+        if (!position.advance()) {
+          return Step.END;
+        }
+        receiptArena.readSlice(position.getKeyAddress(0), key);
+        return Step.ENTRY;
+      }
+
+      @Override
+      void emitValues(ValueSink sink) {
+        receiptArena.readSlice(position.getValue(0) + HEADER_BYTES, value);
+        sink.addOlderValue(value, null);
+      }
+    };
   }
 
   @Override
@@ -128,7 +151,7 @@ final class ArenaMemtable implements Memtable {
 
   @Override
   public long getSizeBytes() {
-    return arena.getSizeBytes();
+    return arena.getSizeBytes() + receiptArena.getSizeBytes();
   }
 
   @Override
@@ -142,6 +165,7 @@ final class ArenaMemtable implements Memtable {
     checkHeld(previousCount);
     if (previousCount == 1) {
       arena.freeAllChunks();
+      receiptArena.freeAllChunks();
     }
   }
 
@@ -161,7 +185,8 @@ final class ArenaMemtable implements Memtable {
       return false;
     }
     entryValue.set(entry.getArray(), entry.getResultOffset(), entry.getResultLength());
-    receipts.commitUpdate(entryKey, createRecord(NULL_ADDRESS, lsn, 0, entryValue), 0);
+    receipts.commitUpdate(
+        entryKey, createRecord(receiptArena, NULL_ADDRESS, lsn, 0, entryValue), 0);
     maxOperationTimeNanos = Math.max(maxOperationTimeNanos, entry.getOperationTimeNanos());
     return true;
   }
@@ -170,13 +195,15 @@ final class ArenaMemtable implements Memtable {
     long newestRecord = rows.prepareUpdate(key);
     if (newestRecord == NULL_ADDRESS) {
       rows.commitUpdate(
-          key, createRecord(NULL_ADDRESS, lsn, 1, delta), key.getLength() + delta.getLength());
+          key,
+          createRecord(arena, NULL_ADDRESS, lsn, 1, delta),
+          key.getLength() + delta.getLength());
       return;
     }
     int unmergedCount = arena.getInt(newestRecord + UNMERGED_COUNT_OFFSET);
     if (unmergedCount + 1 < MAX_UNMERGED_COUNT) {
       rows.commitUpdate(
-          key, createRecord(newestRecord, lsn, unmergedCount + 1, delta), delta.getLength());
+          key, createRecord(arena, newestRecord, lsn, unmergedCount + 1, delta), delta.getLength());
     } else {
       mergeNewestRecords(key, delta, newestRecord, lsn, schema);
     }
@@ -202,7 +229,7 @@ final class ArenaMemtable implements Memtable {
     // A time of 0 lets no cell reach an age limit, so only version limits apply.
     Slice mergedDelta = merger.mergeToDelta(CellFilter.forRewrite(schema, 0));
     int addedWeight = mergedDelta.getLength() - (inputBytes - delta.getLength());
-    rows.commitUpdate(key, createRecord(keptRecord, lsn, 0, mergedDelta), addedWeight);
+    rows.commitUpdate(key, createRecord(arena, keptRecord, lsn, 0, mergedDelta), addedWeight);
     freeRecords(newestRecord, keptRecord);
   }
 
@@ -217,7 +244,8 @@ final class ArenaMemtable implements Memtable {
     }
   }
 
-  private long createRecord(long olderRecord, long lsn, int unmergedCount, Slice bytes) {
+  private static long createRecord(
+      Arena arena, long olderRecord, long lsn, int unmergedCount, Slice bytes) {
     long record = arena.allocateSlice(HEADER_BYTES, bytes);
     arena.setLong(record, olderRecord);
     arena.setLong(record + LSN_OFFSET, lsn);
@@ -249,8 +277,8 @@ final class ArenaMemtable implements Memtable {
     @SuppressWarnings("UnusedVariable")
     private int prefetchSum;
 
-    Cursor(ArenaTree tree, KeyBounds bounds, boolean isReverse, @Nullable RequestContext context) {
-      this.position = tree.openPosition(bounds, isReverse);
+    Cursor(KeyBounds bounds, boolean isReverse, @Nullable RequestContext context) {
+      this.position = rows.openPosition(bounds, isReverse);
       this.bounds = bounds;
       this.isReverse = isReverse;
       this.context = context;
