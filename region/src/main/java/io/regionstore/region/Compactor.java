@@ -39,7 +39,7 @@ final class Compactor {
     List<FileReference> files = region.getRecord().getFilesList();
     return files.isEmpty()
         ? Futures.completedVoid()
-        : startCompaction(region, new CompactionPlan(files, /* includesOldestFile= */ true, 0));
+        : startCompaction(region, new CompactionPlan(files, /* olderFiles= */ List.of(), 0));
   }
 
   /** Runs {@code plan}. No other compaction of {@code region} is running. */

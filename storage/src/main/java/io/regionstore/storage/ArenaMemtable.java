@@ -226,8 +226,8 @@ final class ArenaMemtable implements Memtable {
       inputBytes += olderDelta.getLength();
       keptRecord = arena.getLong(keptRecord);
     }
-    // A time of 0 lets no cell reach an age limit, so only version limits apply.
-    Slice mergedDelta = merger.mergeToDelta(CellFilter.forRewrite(schema, 0));
+
+    Slice mergedDelta = merger.mergeToDelta(CellFilter.forVersionLimits(schema));
     int addedWeight = mergedDelta.getLength() - (inputBytes - delta.getLength());
     rows.commitUpdate(key, createRecord(arena, keptRecord, lsn, 0, mergedDelta), addedWeight);
     freeRecords(newestRecord, keptRecord);

@@ -59,6 +59,11 @@ record CellFilter(
         null);
   }
 
+  /** Returns a rewrite that applies no age limit: at a time of 0, no cell has reached one. */
+  static CellFilter forVersionLimits(TableSchema schema) {
+    return forRewrite(schema, 0);
+  }
+
   static CellFilter forRead(TableSchema schema, long nowMicros, CellSelection selection) {
     return forRead(schema, nowMicros, selection, null);
   }

@@ -7,8 +7,13 @@ import java.util.List;
  * A choice of files to rewrite.
  *
  * @param inputs adjacent elements of the region's file list, oldest first
- * @param includesOldestFile whether no older file exists, so that deletes can be dropped
+ * @param olderFiles the elements before them, whose cells the inputs may delete or overwrite
  * @param priority comparable across regions; the highest runs first
  */
 public record CompactionPlan(
-    List<FileReference> inputs, boolean includesOldestFile, double priority) {}
+    List<FileReference> inputs, List<FileReference> olderFiles, double priority) {
+  /** Returns whether no older file exists, so that deletes can be dropped. */
+  public boolean includesOldestFile() {
+    return olderFiles.isEmpty();
+  }
+}

@@ -52,7 +52,18 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
         .max(Comparator.comparingDouble(CompactionPlan::priority));
   }
 
-  /** Returns whether removing {@code file} changes no answer. */
+  /**
+   * Returns the retention that a rewrite above {@code olderFiles} applies. An expired cell may have
+   * overwritten one with the same timestamp in an older file, which a longer age limit would
+   * reveal. Age limits therefore apply only if those files have no expired cell.
+   */
+  Retention selectRetention(List<FileReference> olderFiles) {
+    return olderFiles.stream().anyMatch(this::hasExpiredCell)
+        ? new Retention(retention.schema(), 0)
+        : retention;
+  }
+
+  /** Returns whether {@code file} has only expired content. See also {@link #selectRetention}. */
   boolean isDroppable(FileReference file, boolean isOldest) {
     return (isOldest || !file.getHasDeletes())
         && !hasLiveReceipts(file)
@@ -75,6 +86,9 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
       }
       if (endIndex > startIndex) {
         return Optional.of(createPlan(files, startIndex, endIndex, DROP_PRIORITY));
+      }
+      if (hasExpiredCell(files.get(startIndex))) {
+        break;
       }
     }
     return Optional.empty();
@@ -194,8 +208,33 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
         .filter(
             index ->
                 files.get(index).getFamilyTimeRangesList().stream().anyMatch(this::isLongExpired))
-        .mapToObj(index -> createPlan(files, index, index + 1, RECLAIM_PRIORITY))
+        .mapToObj(
+            index -> createPlan(files, findReclaimStart(files, index), index + 1, RECLAIM_PRIORITY))
         .findFirst();
+  }
+
+  /**
+   * Returns the oldest file that must be rewritten for {@code targetIndex} to lose its expired
+   * cells.
+   */
+  private int findReclaimStart(List<FileReference> files, int targetIndex) {
+    if (!hasExpiredCell(files.get(targetIndex))) {
+      return targetIndex;
+    }
+    return IntStream.range(0, targetIndex)
+        .filter(index -> hasExpiredCell(files.get(index)))
+        .findFirst()
+        .orElse(targetIndex);
+  }
+
+  /** A dropped family does not count, because it never returns. */
+  private boolean hasExpiredCell(FileReference file) {
+    return file.getFamilyTimeRangesList().stream()
+        .anyMatch(
+            range ->
+                retention.findRule(range.getFamilyId()) != null
+                    && retention.isFamilyExpired(
+                        range.getFamilyId(), range.getMinTimestampMicros()));
   }
 
   private boolean isLongExpired(FamilyTimeRange range) {
@@ -255,7 +294,9 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
   private static CompactionPlan createPlan(
       List<FileReference> files, int startIndex, int endIndex, double priority) {
     return new CompactionPlan(
-        List.copyOf(files.subList(startIndex, endIndex)), startIndex == 0, priority);
+        List.copyOf(files.subList(startIndex, endIndex)),
+        List.copyOf(files.subList(0, startIndex)),
+        priority);
   }
 
   private static long getDeadBytes(FileReference file) {

@@ -25,6 +25,10 @@ final class DeltaMerger implements ValueSink {
   @SuppressWarnings("UnnecessaryLambda") // A method reference would be allocated for each column.
   private final Predicate<MutationCursor> isThroughColumn = cell -> column.compareTo(cell) >= 0;
 
+  /** For each column that {@link #writeDelta} has trimmed, a delete of the dropped versions. */
+  private final ByteWriter trimDeletes = new ByteWriter(0);
+
+  private boolean recordsTrimDeletes;
   private int readerCount;
   private long inputBytes;
 
@@ -59,15 +63,35 @@ final class DeltaMerger implements ValueSink {
   /** Returns the merged delta in a new array. */
   Slice mergeToDelta(CellFilter filter) {
     var output = new ByteWriter(Math.toIntExact(inputBytes));
-    writeDeletes(output);
-    writeCells(output, filter);
+    writeDelta(output, filter);
     var delta = new Slice();
     delta.set(output.getArray(), 0, output.getLength());
     return delta;
   }
 
-  /** Writes the union of the deletes. Call it before {@link #writeCells}, if at all. */
-  void writeDeletes(ByteWriter output) {
+  /**
+   * Writes the merged delta to the empty {@code output}, for a source that has older ones.
+   *
+   * <p>A version beyond its family's limit may have overwritten a cell of an older source. It is
+   * therefore replaced by a delete, so that a higher limit cannot reveal that cell.
+   */
+  void writeDelta(ByteWriter output, CellFilter filter) {
+    writeDeletes(output);
+    trimDeletes.truncate(0);
+    recordsTrimDeletes = !hasRowDelete();
+    writeCells(output, filter);
+    recordsTrimDeletes = false;
+    if (trimDeletes.getLength() > 0) {
+      var union = new DeltaMerger();
+      union.addOlderValue(Slice.wrap(output.toByteArray()), null);
+      union.addOlderValue(Slice.wrap(trimDeletes.toByteArray()), null);
+      output.truncate(0);
+      union.writeDelta(output, CellFilter.KEEP_ALL);
+    }
+  }
+
+  /** Writes the union of the deletes. */
+  private void writeDeletes(ByteWriter output) {
     if (hasRowDelete()) {
       PackedMutations.writeDeleteRow(output);
       return;
@@ -133,8 +157,14 @@ final class DeltaMerger implements ValueSink {
       MutationCursor cell = readers[index].cell;
       long timestampMicros = cell.getTimestampMicros();
       if (timestampMicros != previousTimestampMicros && !isMasked(index)) {
-        if (filter.retention().isExpired(rule, visibleCount++, timestampMicros)
-            || timestampMicros < filter.selection().getStartTimestampMicros()) {
+        if (filter.retention().isExpired(rule, visibleCount++, timestampMicros)) {
+          if (recordsTrimDeletes && !filter.retention().isExpired(rule, 0, timestampMicros)) {
+            PackedMutations.writeDeleteColumn(
+                trimDeletes, column.getFamilyId(), column.copyQualifier(), 0, timestampMicros + 1);
+          }
+          break;
+        }
+        if (timestampMicros < filter.selection().getStartTimestampMicros()) {
           break;
         }
         if (filter.isBelowEndTimestamp(timestampMicros)) {
@@ -143,7 +173,8 @@ final class DeltaMerger implements ValueSink {
           }
           writeCell(output, cell, filter);
           if (++selectedCount == filter.selection().getMaxVersions()
-              || filter.retention().isExpired(rule, visibleCount, timestampMicros)) {
+              || (!recordsTrimDeletes
+                  && filter.retention().isExpired(rule, visibleCount, timestampMicros))) {
             readers[index].advanceCell();
             break;
           }

@@ -87,7 +87,7 @@ final class FlushJob {
                     .map(memtable -> requireNonNull(receipts.get(memtable)).get(index).openCursor())
                     .toList(),
             bounds.get(index),
-            CellFilter.forRewrite(schema, nowMicros),
+            CellFilter.forVersionLimits(schema),
             /* keepsDeletes= */ true,
             minOperationTimeNanos);
     return new MergeJob(resources, input, 0);

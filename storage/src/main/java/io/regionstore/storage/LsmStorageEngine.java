@@ -118,7 +118,10 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public CompletableFuture<JobOutput> compact(
       CompactionPlan plan, TableSchema schema, long nowMicros) {
-    CompactionPolicy policy = createPolicy(schema, nowMicros);
+    Retention retention = createPolicy(schema, nowMicros).selectRetention(plan.olderFiles());
+    var policy =
+        new CompactionPolicy(
+            retention, getMinOperationTimeNanos(nowMicros), jobResources.maxFileBytes());
     var files = new ArrayList<FileReference>();
     for (FileReference file : plan.inputs()) {
       if (!policy.isDroppable(file, plan.includesOldestFile() && files.isEmpty())) {
@@ -148,7 +151,7 @@ public final class LsmStorageEngine implements StorageEngine {
                           .map(KeyBounds::of)
                           .reduce(KeyBounds::span)
                           .orElse(KeyBounds.ALL),
-                      CellFilter.forRewrite(schema, nowMicros),
+                      CellFilter.forRewrite(schema, retention.nowMicros()),
                       !plan.includesOldestFile(),
                       policy.minOperationTimeNanos());
               return new MergeJob(jobResources, input, discardedOperationTimeNanos).runJob();

@@ -190,9 +190,10 @@ final class MergeJob {
       rows.emitValues(merger);
       deltaBuffer.truncate(0);
       if (input.keepsDeletes()) {
-        merger.writeDeletes(deltaBuffer);
+        merger.writeDelta(deltaBuffer, input.filter());
+      } else {
+        merger.writeCells(deltaBuffer, input.filter());
       }
-      merger.writeCells(deltaBuffer, input.filter());
       if (deltaBuffer.getLength() == 0) {
         return;
       }

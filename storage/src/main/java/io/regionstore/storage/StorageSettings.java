@@ -1,11 +1,14 @@
 package io.regionstore.storage;
 
 import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.Units;
 import java.time.Duration;
 import java.util.List;
 
 /** The settings of the storage engine. */
 public final class StorageSettings {
+  private static final Duration MIN_RECEIPT_RETENTION = Duration.ofMinutes(4);
+
   public static final Setting<Long> BLOCK_CACHE_SIZE =
       Setting.ofSize(
           "storage.block-cache-size",
@@ -32,14 +35,24 @@ public final class StorageSettings {
           "The size at which a scan page ends. It also bounds the rows that one page examines.");
 
   public static final Setting<Duration> RECEIPT_RETENTION =
-      Setting.ofDuration(
+      new Setting<>(
           "storage.receipt-retention",
           "300s",
           "How long flushes and compactions keep the receipts that detect a repeated operation."
-              + " Keep it above twice the longest retry window of a client, which is 2 minutes.");
+              + " It is at least 240s, twice the longest retry window of a client.",
+          StorageSettings::parseReceiptRetention);
 
   public static final List<Setting<?>> ALL =
       List.of(BLOCK_CACHE_SIZE, BLOCK_SIZE, MAX_FILE_SIZE, SCAN_PAGE_SIZE, RECEIPT_RETENTION);
 
   private StorageSettings() {}
+
+  private static Duration parseReceiptRetention(String text) {
+    Duration retention = Units.parseDuration(text);
+    if (retention.compareTo(MIN_RECEIPT_RETENTION) < 0) {
+      throw new IllegalArgumentException(
+          "expected at least %ds, got '%s'".formatted(MIN_RECEIPT_RETENTION.toSeconds(), text));
+    }
+    return retention;
+  }
 }

@@ -3,17 +3,21 @@ package io.regionstore.storage;
 import static io.regionstore.storage.EngineFixture.START_MICROS;
 import static io.regionstore.storage.TestData.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.Settings;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestData.DeleteColumn;
 import io.regionstore.storage.TestData.DeleteRow;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deleted and expired cells stay invisible, and their space is reclaimed. */
 final class DeleteAndExpiryTest {
@@ -63,6 +67,63 @@ final class DeleteAndExpiryTest {
     region.compactFiles(1, 2);
 
     assertThat(region.readRow("a")).containsExactly(PLAIN_CELL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longerAgeLimitRevealsNoOverwrittenValue(boolean expiresBeforeFlush) {
+    var newerCell = new Cell(EXPIRING_FAMILY, "q", START_MICROS, "newer");
+    region.writeRow("a", PLAIN_CELL, EXPIRING_CELL);
+    region.flushMemtables();
+    region.writeRow("a", newerCell);
+    fixture.nowMicros += expiresBeforeFlush ? 2 * HOUR_MICROS : 0;
+    region.flushMemtables();
+    fixture.nowMicros += 2 * HOUR_MICROS;
+    region.compactFiles(1, region.files.size());
+
+    removeRetentionRules();
+
+    assertThat(region.readRow("a")).containsExactly(PLAIN_CELL, newerCell);
+  }
+
+  /** Two writes meet in the flush, and ten in the memtable. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10})
+  void higherVersionLimitRevealsNoOverwrittenValue(int versionCount) {
+    region.writeRow("a", new Cell(VERSIONED_FAMILY, "q", 1, "overwritten"));
+    region.flushMemtables();
+    for (int timestampMicros = 1; timestampMicros <= versionCount; timestampMicros++) {
+      region.writeRow("a", new Cell(VERSIONED_FAMILY, "q", timestampMicros, "newer"));
+    }
+    region.flushMemtables();
+
+    removeRetentionRules();
+
+    assertThat(region.readRow("a"))
+        .containsExactly(new Cell(VERSIONED_FAMILY, "q", versionCount, "newer"));
+  }
+
+  @Test
+  void reclaimsAnExpiredFileAboveOneWithOldAndFutureCells() {
+    var futureCell = new Cell(EXPIRING_FAMILY, "q", 2 * START_MICROS, "future");
+    region.writeRow("a", futureCell, EXPIRING_CELL);
+    region.flushMemtables();
+    region.writeRow("b", EXPIRING_CELL);
+    region.flushMemtables();
+    fixture.nowMicros += 2 * HOUR_MICROS;
+    region.drainCompactions();
+
+    removeRetentionRules();
+
+    assertThat(region.readRow("a")).containsExactly(futureCell);
+    assertThat(region.readRow("b")).isEmpty();
+  }
+
+  @Test
+  void rejectsAReceiptRetentionBelowTwoRetryWindows() {
+    var settings = new Settings(Map.of("storage.receipt-retention", "239s"));
+    assertThatThrownBy(() -> settings.get(StorageSettings.RECEIPT_RETENTION))
+        .hasMessageContainingAll("storage.receipt-retention", "at least 240s");
   }
 
   @Test
@@ -153,6 +214,11 @@ final class DeleteAndExpiryTest {
             .toByteArray();
 
     assertThat(RowMerger.applyMutations(cells, mutations, fixture.schema, START_MICROS)).isEmpty();
+  }
+
+  private void removeRetentionRules() {
+    fixture.schema =
+        TestData.createSchema(0, TestData.KEEP_ALL, TestData.KEEP_ALL, TestData.KEEP_ALL);
   }
 
   private void checkExpiry(TestRegion owner) {

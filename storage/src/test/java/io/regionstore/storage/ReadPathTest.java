@@ -159,6 +159,23 @@ final class ReadPathTest {
         .isEqualTo(11);
   }
 
+  /** HBASE-22324. */
+  @Test
+  void keepsAnLsnAboveThe32BitLimit() {
+    long lsn = (1L << 32) + 1;
+    region
+        .openStore()
+        .applyOnce(
+            TestData.createEntry("a", 7, 1, "", List.of(CELL)),
+            lsn,
+            fixture.schema,
+            fixture.engine.createReadContext());
+
+    assertThat(observeLsn(context -> readRow("a", context))).isEqualTo(lsn);
+    region.flushMemtables();
+    assertThat(region.readRow("a")).containsExactly(CELL);
+  }
+
   @Test
   void refusesARowAboveTheReadLimitAndReturnsPartOfIt() {
     String value = "v".repeat(15 << 20);

@@ -160,7 +160,10 @@ final class TestRegion {
 
   void compactFiles(int startIndex, int endIndex) {
     runCompaction(
-        new CompactionPlan(List.copyOf(files.subList(startIndex, endIndex)), startIndex == 0, 1));
+        new CompactionPlan(
+            List.copyOf(files.subList(startIndex, endIndex)),
+            List.copyOf(files.subList(0, startIndex)),
+            1));
   }
 
   /** Runs planned compactions until none is due. */
