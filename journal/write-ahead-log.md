@@ -52,5 +52,11 @@ would likewise create an empty record, whose replay succeeds with no entries.
 Refusing a record whose version went backwards leaves a hole: a delayed create followed by a delayed
 compare-and-set reproduces the version. A watermark of deleted ids fails because logs are not deleted
 in id order. A deletion now writes a permanent tombstone, and every use of a record checks it afterwards.
-The cost is one read off the hot path per record change, and one empty record per incarnation that
-is never reclaimed.
+The cost is one read off the hot path per record change, and one bit per incarnation. A record per
+tombstone came first, and would have grown by 365,000 records a year with 1,000 servers that restart daily.
+
+## An entry that was too large to replay
+
+A delete of some versions is logged with the cells that remain. One small request with 21 such deletes on an
+8 MiB cell made an entry above the decoder's limit. It was acknowledged, and then no server could replay that log.
+A batch now refuses its remaining rows, retryably, once it exceeds its request by 16 MiB.

@@ -22,8 +22,8 @@ import java.util.zip.CRC32C;
 record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum, boolean isCompressed) {
   static final int SIZE_BYTES = 24;
 
-  /** Exceeds the largest entry, of 100 MiB, plus a full batch before it. */
-  static final int MAX_PAYLOAD_BYTES = 128 << 20;
+  /** Exceeds the largest entry, of 144 MiB, plus a full batch before it. */
+  static final int MAX_PAYLOAD_BYTES = 160 << 20;
 
   private static final int PLAIN_FORMAT = 0x52534C01;
   private static final int COMPRESSED_FORMAT = 0x52534C02;

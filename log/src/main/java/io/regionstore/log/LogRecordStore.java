@@ -12,14 +12,13 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The log records in the coordination store.
  *
- * <p>A deletion first writes an empty, permanent tombstone at {@code /deleted-logs/BUCKET/ID}. A
+ * <p>A deletion first writes a permanent tombstone, which is one bit in {@link LogTombstones}. A
  * delayed create can bring a deleted record back, so a record counts only if the tombstone is found
  * absent <em>after</em> the record was read or written.
  */
 final class LogRecordStore {
   private static final String LOGS_PATH = "/logs";
   private static final int FORMAT_VERSION = 1;
-  private static final int TOMBSTONE_BUCKET_COUNT = 256;
 
   /** What the coordination store holds for one log id. */
   sealed interface LogState {}
@@ -33,9 +32,11 @@ final class LogRecordStore {
   record Deleted() implements LogState {}
 
   private final CoordinationStore store;
+  private final LogTombstones tombstones;
 
   LogRecordStore(CoordinationStore store) {
     this.store = store;
+    this.tombstones = new LogTombstones(store);
   }
 
   static LogRecord.Builder createBuilder() {
@@ -47,7 +48,8 @@ final class LogRecordStore {
         .read(getRecordPath(logId))
         .thenCompose(
             stored ->
-                isDeleted(logId)
+                tombstones
+                    .containsLog(logId)
                     .thenApply(
                         isDeleted -> isDeleted ? new Deleted() : decodeState(logId, stored)));
   }
@@ -64,13 +66,13 @@ final class LogRecordStore {
         .thenCompose(
             isReplaced ->
                 isReplaced
-                    ? isDeleted(logId).thenApply(isDeleted -> !isDeleted)
+                    ? tombstones.containsLog(logId).thenApply(isDeleted -> !isDeleted)
                     : completedFuture(false));
   }
 
   /** Marks the log as deleted, for good. */
   CompletableFuture<?> createTombstone(long logId) {
-    return store.create(getTombstonePath(logId), new byte[0]);
+    return tombstones.addLog(logId);
   }
 
   /** Removes the record of a log that has a tombstone. */
@@ -82,10 +84,6 @@ final class LogRecordStore {
     return store
         .listChildren(LOGS_PATH)
         .thenApply(names -> names.stream().map(Long::valueOf).sorted().toList());
-  }
-
-  private CompletableFuture<Boolean> isDeleted(long logId) {
-    return store.read(getTombstonePath(logId)).thenApply(Optional::isPresent);
   }
 
   private static LogState decodeState(long logId, Optional<VersionedRecord> stored) {
@@ -106,9 +104,5 @@ final class LogRecordStore {
 
   private static String getRecordPath(long logId) {
     return LOGS_PATH + "/" + logId;
-  }
-
-  private static String getTombstonePath(long logId) {
-    return "/deleted-logs/" + Math.floorMod(logId, TOMBSTONE_BUCKET_COUNT) + "/" + logId;
   }
 }

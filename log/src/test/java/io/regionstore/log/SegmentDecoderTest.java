@@ -120,4 +120,19 @@ class SegmentDecoderTest {
           .hasMessageContaining(isCompressed ? "compressed log batch" : "invalid length");
     }
   }
+
+  /** HBASE-22324. */
+  @Test
+  void decodesLsnsAcrossThe32BitLimits() {
+    for (long firstLsn : List.of((1L << 31) - 1, (1L << 32) - 1)) {
+      var batch = new Batch(firstLsn, 0, new byte[BatchHeader.SIZE_BYTES]);
+      batch.addEntry(new byte[1], 0, 1);
+      batch.addEntry(new byte[1], 0, 1);
+      batch.finish();
+      List<Long> lsns = new ArrayList<>();
+      new SegmentDecoder(firstLsn, (lsn, _, _, _) -> lsns.add(lsn))
+          .decodeChunk(Arrays.copyOf(batch.getBytes(), batch.getSizeBytes()));
+      assertThat(lsns).containsExactly(firstLsn, firstLsn + 1);
+    }
+  }
 }

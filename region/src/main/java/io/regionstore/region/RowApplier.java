@@ -55,6 +55,10 @@ final class RowApplier {
     }
   }
 
+  int getBatchBytes() {
+    return logEntry.getLength();
+  }
+
   /** Logs what the batch has applied. It must follow every {@link #beginBatch}, come what may. */
   void endBatch() {
     if (logEntry.getLength() > LogEntry.HEADER_BYTES) {

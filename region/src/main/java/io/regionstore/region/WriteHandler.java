@@ -23,6 +23,12 @@ final class WriteHandler {
   private static final int PREFETCH_ROW_COUNT = 32;
   private static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_MUTATION_BYTES;
 
+  /**
+   * A delete of some versions logs the cells that remain, up to 64 MiB for one row. A batch takes
+   * no further row once it exceeds its request by this much, so that the log can replay its entry.
+   */
+  private static final int MAX_EXPANSION_BYTES = 16 << 20;
+
   private final HostContext host;
   private final RequestRouter router;
   private final WriteAdmission admission;
@@ -87,6 +93,10 @@ final class WriteHandler {
       }
       if (appliedRows.get(index) || (!loadsByKey.isEmpty() && loadsByKey.containsKey(wrapKey()))) {
         continue;
+      }
+      if (hostRefusal == null && applier.getBatchBytes() > request.length() + MAX_EXPANSION_BYTES) {
+        hostRefusal =
+            Refusals.createOverloaded("earlier rows of the request have filled its log entry");
       }
       try {
         Refusal refusal = applyRow(routes, hostRefusal, context);
