@@ -28,7 +28,12 @@ final class SchemaRules {
   private static final int MAX_RULE_BYTES = 500;
   private static final int MAX_RULE_DEPTH = 8;
   private static final int MAX_SPLIT_KEY_COUNT = 500_000;
-  private static final int MAX_TOTAL_SPLIT_KEY_BYTES = 16 << 20;
+
+  /**
+   * A table is created in one metadata write, of at most 64 MiB. That holds each key twice, and
+   * about 80 more bytes per region.
+   */
+  private static final int MAX_TOTAL_SPLIT_KEY_BYTES = 8 << 20;
 
   private SchemaRules() {}
 

@@ -163,4 +163,31 @@ class MetadataStateTest {
       return elements.get(random.nextInt(elements.size()));
     }
   }
+
+  /** HBASE-6160. */
+  @Test
+  void collectsThreeGenerationsInEveryOrderOfCompaction() {
+    for (List<Integer> order :
+        List.of(
+            List.of(0, 1, 2),
+            List.of(0, 2, 1),
+            List.of(1, 0, 2),
+            List.of(1, 2, 0),
+            List.of(2, 0, 1),
+            List.of(2, 1, 0))) {
+      var lineage = new MetadataFixture();
+      lineage.replace(
+          lineage.getFirstRegion(), MetadataFixture.flush(lineage.getFirstRegion(), 10));
+      lineage.replace(lineage.getFirstRegion(), lineage.split(lineage.getFirstRegion(), 500));
+      lineage.replace(lineage.getFirstRegion(), lineage.split(lineage.getFirstRegion(), 250));
+      for (int index : order) {
+        assertThat(lineage.listGarbageFileIds()).isEmpty();
+        assertThat(lineage.listSplitParentIds()).hasSize(2);
+        RegionRecord region = lineage.listRegions().get(index);
+        lineage.replace(region, MetadataFixture.compact(region, 20L + index));
+      }
+      assertThat(lineage.listGarbageFileIds()).containsExactly(10L);
+      assertThat(lineage.listSplitParentIds()).isEmpty();
+    }
+  }
 }

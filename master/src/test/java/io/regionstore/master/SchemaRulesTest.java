@@ -11,6 +11,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SchemaRulesTest {
@@ -67,5 +68,15 @@ class SchemaRulesTest {
   private static void assertInvalid(TableSchema.Builder requested, String expectedText) {
     assertThatThrownBy(() -> SchemaRules.createSchema(requested.build(), 1))
         .hasMessageContaining(expectedText);
+  }
+
+  @Test
+  void rejectsSplitKeysWhoseRegionsExceedOneMetadataWrite() {
+    List<ByteString> keys =
+        IntStream.range(0, 500_000)
+            .mapToObj(index -> ByteString.copyFromUtf8("k".repeat(26) + (1_000_000 + index)))
+            .toList();
+    assertThatThrownBy(() -> SchemaRules.divideKeySpace(keys))
+        .hasMessageContaining("list of split keys");
   }
 }
