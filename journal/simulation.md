@@ -46,13 +46,32 @@ No run has shown a lost write, a stale read, a gap or overlap, or a deleted file
   4 of 210 runs. TCP loses a message only with its connection, which is now reset after 10 s.
 - With regions of 4 KiB, the 200 keys were all split apart within seconds, and later faults met no
   split. The smallest size is now 16 KiB.
-- The first limit for an operation during a file server failure was 100 ms. It was exceeded in 4 of
-  45 runs, by up to 352 ms, and the two that were examined coincided with a move. The test requires
-  500 ms, below every call timeout, so it does not show the 100 ms target.
+
+## The limit of 100 ms after a file server failure
+
+It was exceeded in 4 of 45 runs, and raised to 500 ms. The first guess was that moves were the cause. The slow
+operations of three traced runs were all reads, of which few met a move. There were two causes.
+
+1. A bug: one slow answer gave a live file server the same read penalty as the silent one. Until a probe timed
+   out, each of a request's dependent block reads could start at the silent server and wait for the hedge. A
+   server that has answered nothing since its penalty now ranks below the others.
+2. The slowest network, with 1 ms one way and up to 20 ms for one message in 50, exceeds 100 ms with no fault.
+
+The longest operation of a run, in 120 runs per column, as mean / maximum in ms:
+
+| network | block cache | runs | before the fix | after | no fault |
+| --- | --- | --- | --- | --- | --- |
+| 0.03 ms | either | 40 | 19 / 73 | 19 / 73 | 20 / 73 |
+| 0.1 ms | either | 41 | 23 / 74 | 23 / 74 | 23 / 66 |
+| 1 ms | 4 MiB | 27 | 76 / 122 | 72 / 108 | 67 / 116 |
+| 1 ms | 16 KiB | 12 | 138 / 262 | 117 / 200 | 105 / 167 |
+
+`hidesFileServerFailureWithin100Milliseconds` requires 100 ms on the network of 0.1 ms. The limit of 500 ms
+remains for all networks.
 
 ## Can the checks fail?
 
-Each rule was removed by itself.
+Each rule was removed by itself. `mutants/run` repeats such removals, with a test for each.
 
 | removed | result |
 | --- | --- |

@@ -48,9 +48,13 @@ final class HedgedReader {
     return read.result;
   }
 
+  /** One slow answer gives a live server a penalty too, so silence must weigh more. */
   private int rankServer(RemoteServer server) {
     boolean isLocal = server.getAddress().filter(it -> it.host().equals(localHost)).isPresent();
-    return (server.isResponsive() ? 0 : 4) + (server.hasReadPenalty() ? 2 : 0) + (isLocal ? 0 : 1);
+    return (server.isResponsive() ? 0 : 8)
+        + (server.isSilentSinceReadFailure() ? 4 : 0)
+        + (server.hasReadPenalty() ? 2 : 0)
+        + (isLocal ? 0 : 1);
   }
 
   /** Reads of a similar size, and their moving mean latency. */

@@ -36,6 +36,7 @@ final class RemoteServer {
   private long lastResponsiveNanos;
   private long writePenaltyEndNanos;
   private long readPenaltyEndNanos;
+  private boolean isSilentSinceReadFailure;
   private long bulkAnswerCount;
 
   RemoteServer(ProcessContext context, Catalog catalog, String name) {
@@ -84,6 +85,11 @@ final class RemoteServer {
     return loop.getMonotonicNanos() - readPenaltyEndNanos < 0;
   }
 
+  /** Returns whether no call has succeeded since the last {@link #reportReadFailure}. */
+  boolean isSilentSinceReadFailure() {
+    return isSilentSinceReadFailure;
+  }
+
   /** Makes new files avoid the server for a while, unless it has restarted since. */
   void reportWriteFailure(long incarnation) {
     if (status == null || status.getIncarnation() == incarnation) {
@@ -95,6 +101,7 @@ final class RemoteServer {
   /** Makes reads prefer other servers for a while. */
   void reportReadFailure() {
     readPenaltyEndNanos = loop.getMonotonicNanos() + READ_PENALTY.toNanos();
+    isSilentSinceReadFailure = true;
   }
 
   void reportBulkAnswer() {
@@ -114,6 +121,11 @@ final class RemoteServer {
     return context
         .transport()
         .call(address, method, request, timeout)
+        .thenApply(
+            response -> {
+              isSilentSinceReadFailure = false;
+              return response;
+            })
         .exceptionallyCompose(
             failure -> {
               ErrorCode code = StoreException.getCode(failure);

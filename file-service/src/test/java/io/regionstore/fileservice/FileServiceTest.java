@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +144,23 @@ class FileServiceTest {
             });
 
     assertThat(elapsed).isLessThan(Duration.ofMillis(60));
+  }
+
+  @Test
+  void prefersServersThatWereSlowOnceToSilentOne() {
+    long fileId = cluster.writeStoreFile(client, CONTENT);
+    cluster.getReplicaNodes(client, fileId).getFirst().process.pause();
+    Predicate<NetworkRule.Message> reads = NetworkRule.matchRequests(FileMethods.READ_SMALL);
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    NetworkRule delay = network.delayMessages(reads, Duration.ofMillis(20));
+    cluster.await(client.files().read(fileId, 0, 100));
+    delay.remove();
+    cluster.simulation.runFor(Duration.ofMillis(30));
+
+    NetworkRule counter = network.delayMessages(reads, Duration.ZERO);
+    cluster.await(client.files().read(fileId, 0, 100));
+
+    assertThat(counter.getMatchCount()).isEqualTo(1);
   }
 
   @Test

@@ -102,6 +102,10 @@ public final class SimulatedDisk implements Disk {
     capacityBytes = newCapacityBytes;
   }
 
+  public void removeCapacityLimit() {
+    capacityBytes = UNLIMITED_BYTES;
+  }
+
   public long getUsedBytes() {
     return files.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
   }

@@ -11,6 +11,7 @@ import io.regionstore.runtime.Failpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The whole cluster under simulated faults. {@link SeedRunner} tells how to replay a failure. */
@@ -55,7 +56,7 @@ class ClusterSimulationTest {
       for (Outage outage : Outage.values()) {
         Duration limit =
             switch (role) {
-              // Below every timeout of a call. A move alone can take over 100 ms here.
+              // On the slowest network, a cold read exceeds 100 ms without any fault.
               case FILE_SERVER -> Duration.ofMillis(500);
               case MASTER -> Duration.ofSeconds(2);
               case REGION_SERVER -> Duration.ofSeconds(outage == Outage.KILLED ? 1 : 2);
@@ -99,6 +100,19 @@ class ClusterSimulationTest {
   void recoversFromSingleFailureInTime() {
     List<Case> cases = listSingleFailureCases();
     SeedRunner.runCases(cases, cases.size());
+  }
+
+  @Test
+  void hidesFileServerFailureWithin100Milliseconds() {
+    List<Case> cases =
+        Stream.of(Outage.values())
+            .map(
+                outage ->
+                    new Case(
+                        "file server " + outage,
+                        scenarios -> scenarios.runFileServerFailure(outage)))
+            .toList();
+    SeedRunner.runCases(cases, 3 * cases.size());
   }
 
   @Test

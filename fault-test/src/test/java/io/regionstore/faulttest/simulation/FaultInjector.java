@@ -36,6 +36,7 @@ final class FaultInjector {
     LOSE_POWER,
     LOSE_POWER_EVERYWHERE,
     DAMAGE_DISK,
+    FILL_DISK,
     SLOW_DOWN,
     ISOLATE,
     PARTITION,
@@ -57,10 +58,9 @@ final class FaultInjector {
   private final List<Address> addresses;
   private final List<EventLoop.ScheduledTask> timers = new ArrayList<>();
 
-  /** The fault model allows one damaged disk, and cluster time outvotes one wrong clock. */
+  /** The fault model allows one damaged disk. */
   private final Node damageableNode;
 
-  private final Node wrongClockNode;
   private final SimulatedDisk.Snapshot oldDiskContent;
   private int injectedCount;
 
@@ -77,7 +77,7 @@ final class FaultInjector {
                 clients.stream().map(SimulatedProcess::getAddress))
             .toList();
     this.damageableNode = cluster.chooseFrom(cluster.getNodes(Role.FILE_SERVER));
-    this.wrongClockNode = cluster.chooseFrom(cluster.getNodes());
+
     this.oldDiskContent = damageableNode.getDisk().takeSnapshot();
   }
 
@@ -147,6 +147,7 @@ final class FaultInjector {
           losePowerDuringSync(cluster.chooseFrom(cluster.getNodes(Role.FILE_SERVER)));
       case LOSE_POWER_EVERYWHERE -> cluster.getNodes().forEach(this::losePower);
       case DAMAGE_DISK -> damageDisk();
+      case FILL_DISK -> fillDisk(cluster.chooseFrom(cluster.getNodes(Role.FILE_SERVER)).getDisk());
       case SLOW_DOWN -> slowDown(node.getProcess());
       case ISOLATE -> injectUntilEnd(() -> network.isolate(address), () -> network.heal(address));
       case PARTITION ->
@@ -173,8 +174,8 @@ final class FaultInjector {
               () -> coordination.setFailureProbability(0));
       case CLOCK_STEP ->
           injectUntilEnd(
-              () -> wrongClockNode.setClockOffset(Duration.ofSeconds(random.nextInt(-7200, 7200))),
-              () -> wrongClockNode.setClockOffset(Duration.ZERO));
+              () -> node.setClockOffset(Duration.ofSeconds(random.nextInt(-7200, 7200))),
+              () -> node.setClockOffset(Duration.ZERO));
     }
   }
 
@@ -220,6 +221,10 @@ final class FaultInjector {
         disk.rollBack(oldDiskContent);
       }
     }
+  }
+
+  private void fillDisk(SimulatedDisk disk) {
+    injectUntilEnd(() -> disk.setCapacityBytes(disk.getUsedBytes()), disk::removeCapacityLimit);
   }
 
   private void slowDown(SimulatedProcess process) {

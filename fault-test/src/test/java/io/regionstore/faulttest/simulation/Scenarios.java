@@ -90,8 +90,15 @@ final class Scenarios {
     simulation.runFor(RANDOM_FAULT_TIME);
   }
 
+  /** Stops one file server on a network with a one-way latency of 0.1 ms. */
+  void runFileServerFailure(Outage outage) {
+    simulation.getNetwork().setLatency(Duration.ofNanos(100_000));
+    runSingleFailure(Role.FILE_SERVER, outage, Duration.ofMillis(100));
+  }
+
   /** Stops one process for 7 s, and requires that no operation takes longer than {@code limit}. */
   void runSingleFailure(Role role, Outage outage, Duration limit) {
+    long startNanos = simulation.getNowNanos();
     simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(2000)));
     Node node =
         role == Role.MASTER
@@ -105,7 +112,10 @@ final class Scenarios {
     simulation.runFor(Duration.ofSeconds(7));
     cluster.healAll();
     simulation.runFor(Duration.ofSeconds(3));
-    assertThat(run.listSlowOperations(limit)).as("operations slower than %s", limit).isEmpty();
+    assertThat(run.listSlowOperations(limit))
+        .filteredOn(operation -> operation.time().startNanos() >= startNanos)
+        .as("operations slower than %s", limit)
+        .isEmpty();
   }
 
   /**

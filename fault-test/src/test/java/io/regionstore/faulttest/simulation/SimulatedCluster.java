@@ -103,6 +103,7 @@ final class SimulatedCluster {
     simulation.getNetwork().healAll();
     simulation.getCoordination().healAll();
     for (Node node : nodes) {
+      node.getDisk().removeCapacityLimit();
       node.start();
       node.setClockOffset(Duration.ZERO);
       node.getProcess().resume();
