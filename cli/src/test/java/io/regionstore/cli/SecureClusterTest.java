@@ -2,6 +2,7 @@ package io.regionstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
@@ -40,6 +41,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import java.io.File;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -207,13 +209,15 @@ class SecureClusterTest {
       assertAcceptsOnlyServers(coordinator.port());
       assertAcceptsOnlyServers(coordinator.port() + 2); // The election port.
     }
-    // Only the leader listens on its quorum port.
+    // A coordinator listens on its quorum port only while it leads or tries to.
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
             () ->
-                assertThat(coordinators)
-                    .anySatisfy(coordinator -> assertAcceptsOnlyServers(coordinator.port() + 1)));
+                assertThat(coordinators.stream().map(coordinator -> coordinator.port() + 1))
+                    .filteredOn(SecureClusterTest::isListening)
+                    .isNotEmpty()
+                    .allSatisfy(SecureClusterTest::assertAcceptsOnlyServers));
   }
 
   @Test
@@ -369,6 +373,11 @@ class SecureClusterTest {
       }
     }
     return statusCodes;
+  }
+
+  private static boolean isListening(int port) {
+    return !(catchThrowable(() -> readOverTls(getServerDirectory(), port, 100))
+        instanceof ConnectException);
   }
 
   private static void assertAcceptsOnlyServers(int port) {

@@ -24,14 +24,12 @@ class TemporaryClusterTest {
 
   @Test
   void localBenchmarkReportsServerResources() {
+    // The warm-up keeps the start of the cluster out of the measured rows.
     CommandResult result =
         CommandResult.execute(
-            "bench local --format json -- --rate 500 --vehicles 200 --warmup 0s --duration 2s");
+            "bench local --format json -- --rate 500 --vehicles 200 --warmup 3s --duration 3s");
     JsonNode report = result.expectJsonLines().getFirst();
-    // The figure is null if a busy machine has completed no row within the duration.
-    assertThat(report.get("server_cpu_us_per_row").asDouble() > 0)
-        .as("whether the CPU time per row is in %s", report)
-        .isEqualTo(report.get("rows_per_second").asLong() > 0);
+    assertThat(report.get("server_cpu_us_per_row").asDouble()).isPositive();
     assertThat(report.get("server_resident_mib").asLong())
         .isGreaterThan(report.get("region_server_resident_mib").asLong());
     assertClusterIsGone(result);
