@@ -7,6 +7,8 @@ import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.Simulation;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -115,6 +117,35 @@ final class ScriptedCluster {
     owner.getProcess().kill();
     simulation.runFor(Duration.ofSeconds(2));
     owner.start();
+  }
+
+  /** Runs {@code action} when {@code node} next reaches {@code failpoint}, and then completes. */
+  CompletableFuture<Void> runAtFailpoint(Node node, Failpoint failpoint, Runnable action) {
+    var reached = new CompletableFuture<Void>();
+    simulation.setFailpointListener(
+        (process, current) -> {
+          if (current == failpoint && process.equals(node.getProcess()) && !reached.isDone()) {
+            action.run();
+            reached.complete(null);
+          }
+        });
+    return reached;
+  }
+
+  /** Returns the table through a new client, which has cached the location of {@code key}. */
+  AsyncTable openTableWithLocationOf(String key) {
+    AsyncTable otherTable = createClient().getAsyncTable(TABLE);
+    await(otherTable.get(key));
+    return otherTable;
+  }
+
+  /** Calls {@code server} without the client library. */
+  <Q, R> CompletableFuture<R> callServer(Node server, RpcMethod<Q, R> method, Q request) {
+    return cluster
+        .startClientProcess("caller")
+        .getContext()
+        .transport()
+        .call(server.getAddress(), method, request, TIMEOUT);
   }
 
   static String getValue(Row row) {

@@ -1,0 +1,115 @@
+package io.regionstore.faulttest.simulation;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.Retention;
+import io.regionstore.client.RowMutation;
+import io.regionstore.client.Scan;
+import io.regionstore.client.TableDefinition;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.protocol.WriteResponse;
+import io.regionstore.simulation.NetworkRule;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recoveries whose input is hard to read. */
+class ScriptedRecoveryTest {
+  /** Accumulo 608 and 2322: the master derives all mentions of files from this one scan. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4})
+  void masterTakesNoFailedReadForTheEndOfTheMetadata(int successfulReadCount) {
+    var script =
+        new ScriptedCluster(
+            1,
+            defineTable(),
+            Map.of(
+                "region.flush-size",
+                "2KiB",
+                "storage.block-size",
+                "256B",
+                "storage.scan-page-size",
+                "512B"));
+    List<String> keys = IntStream.range(10, 40).mapToObj(String::valueOf).toList();
+    keys.forEach(key -> script.put(key, key));
+    keys.forEach(script::splitAt);
+    script.await(script.admin.flushTable(TABLE));
+    script.simulation.runFor(Duration.ofSeconds(1));
+    int[] readCount = {0};
+    NetworkRule failedReads =
+        script
+            .simulation
+            .getNetwork()
+            .dropMessages(
+                message ->
+                    message.source().host().startsWith("master")
+                        && message.method().name().equals("ReadSmallRange")
+                        && ++readCount[0] > successfulReadCount);
+
+    script.cluster.getActiveMaster().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(25));
+    assertThat(failedReads.getMatchCount()).isPositive();
+    failedReads.remove();
+    script.simulation.runFor(Duration.ofSeconds(25));
+    script.cluster.getNodes().forEach(Node::losePower);
+    script.cluster.healAll();
+
+    assertThat(script.scanKeys(Scan.ALL)).isEqualTo(keys);
+  }
+
+  /** Each of these small deletes logs the 8 MiB cell that remains. */
+  @Test
+  void replaysARequestWhoseDeletesExpandInTheLog() {
+    var script =
+        new ScriptedCluster(
+            1,
+            TableDefinition.create(TABLE).withFamily(FAMILY, Retention.keepVersions(2)),
+            Map.of(
+                "region.flush-size",
+                "1GiB",
+                "region.log-max-size",
+                "1GiB",
+                "log.segment-size",
+                "32MiB"));
+    String value = "x".repeat(8 << 20);
+    script.await(script.table.mutate(RowMutation.create("row").setCell(FAMILY, "q", 100, value)));
+    var delete = new ByteWriter(0);
+    PackedMutations.writeDeleteColumn(delete, 1, new byte[] {'q'}, 1, 2);
+    var entries = new ByteWriter(0);
+    for (int count = 0; count < 21; count++) {
+      RowEntryCursor.writeEntry(
+          entries,
+          "row".getBytes(StandardCharsets.UTF_8),
+          RowEntryCursor.NO_CLIENT_ID,
+          0,
+          new byte[0],
+          delete);
+    }
+
+    WriteResponse response =
+        script.await(
+            script.callServer(
+                script.findOwner("row"),
+                DataMethods.WRITE,
+                new WriteRequest(1, 1, entries.getArray(), entries.getLength())));
+    script.crashOwner("row");
+
+    assertThat(script.get("row").map(value::equals)).contains(true);
+    assertThat(response.getRefusalsList())
+        .extracting(Refusal::getReason)
+        .containsExactly(Refusal.Reason.OVERLOADED);
+  }
+}
