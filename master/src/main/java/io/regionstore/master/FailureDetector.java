@@ -50,6 +50,18 @@ final class FailureDetector {
     }
   }
 
+  /**
+   * Leaves the next {@code duration} out of a peer's silence. It has an effect only once between
+   * two responses, so a dead peer is still detected.
+   */
+  void excuseSilence(long peerId, Duration duration) {
+    Peer peer = peersById.get(peerId);
+    if (peer != null && peer.lastResponseNanos >= peer.excusedAtNanos) {
+      peer.excusedAtNanos = clockNanos + 1;
+      peer.excusedUntilNanos = clockNanos + duration.toNanos();
+    }
+  }
+
   /** Returns whether the peer has answered recently and its log progresses. */
   boolean isHealthy(long peerId) {
     Peer peer = peersById.get(peerId);
@@ -99,7 +111,7 @@ final class FailureDetector {
   }
 
   private long getSilenceNanos(Peer peer) {
-    return clockNanos - peer.lastResponseNanos;
+    return clockNanos - Math.max(peer.lastResponseNanos, peer.excusedUntilNanos);
   }
 
   private int countPeers(Predicate<Peer> condition) {
@@ -108,6 +120,8 @@ final class FailureDetector {
 
   private static final class Peer {
     long lastResponseNanos;
+    long excusedAtNanos;
+    long excusedUntilNanos;
     boolean isJoined;
     boolean isLogStalled;
     long isolatedStallNanos;

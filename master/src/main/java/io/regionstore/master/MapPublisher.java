@@ -27,6 +27,7 @@ final class MapPublisher {
   private final Deque<RetainedUpdate> history = new ArrayDeque<>();
   private final long initialDigest;
   private int historyWeight;
+  private long lastSchemaChangeVersion;
   private ClusterMapUpdate cachedSnapshot = ClusterMapUpdate.getDefaultInstance();
 
   /** Publishes {@code state}, all of which is durable. */
@@ -43,6 +44,11 @@ final class MapPublisher {
 
   ClusterMap getMap() {
     return map;
+  }
+
+  /** Returns the version that last added or changed a table, or 0 if none has in this term. */
+  long getLastSchemaChangeVersion() {
+    return lastSchemaChangeVersion;
   }
 
   /** Publishes durable changes, unless they leave the map as it is. */
@@ -125,6 +131,9 @@ final class MapPublisher {
     ClusterMapUpdate update =
         builder.setBaseVersion(map.getVersion()).setVersion(map.getVersion() + 1).build();
     map.applyUpdate(update);
+    if (update.getSchemasCount() > 0) {
+      lastSchemaChangeVersion = update.getVersion();
+    }
     history.addLast(
         new RetainedUpdate(LocationBlocks.packLocations(update), 10 + update.getLocationsCount()));
     historyWeight += history.getLast().weight();

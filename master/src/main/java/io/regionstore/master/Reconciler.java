@@ -37,6 +37,9 @@ final class Reconciler {
    */
   private static final Duration JOIN_QUIET_PERIOD = Duration.ofMillis(1500);
 
+  /** Keeps a round short after a restart of the cluster, so that the master stays responsive. */
+  private static final int MAX_TAKEOVERS_PER_ROUND = 1000;
+
   private static final Duration MAX_JOIN_WAIT = Duration.ofSeconds(10);
   private static final Duration FENCE_WARNING_INTERVAL = Duration.ofSeconds(5);
   private static final Duration FENCE_RETRY_DELAY = Duration.ofMillis(500);
@@ -186,11 +189,16 @@ final class Reconciler {
     boolean isClusterStarting =
         servers.size() < deadOwnerIds.size()
             && nowNanos - monitor.getLastJoinNanos() < JOIN_QUIET_PERIOD.toNanos();
+    int regionCount = 0;
     for (long ownerId : deadOwnerIds) {
       Recovery recovery = recoveriesByOwnerId.computeIfAbsent(ownerId, this::startRecovery);
       boolean isDeferred =
           isClusterStarting && nowNanos - recovery.startNanos() < MAX_JOIN_WAIT.toNanos();
-      if (recovery.isFenced() && !servers.isEmpty() && !isDeferred) {
+      if (recovery.isFenced()
+          && !servers.isEmpty()
+          && !isDeferred
+          && regionCount < MAX_TAKEOVERS_PER_ROUND) {
+        regionCount += state.getOwnedRegions(ownerId).size();
         takeOverRegions(ownerId, servers);
       }
     }

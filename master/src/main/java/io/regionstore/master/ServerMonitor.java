@@ -38,6 +38,9 @@ final class ServerMonitor {
   /** Bounds the map updates in flight, so that heartbeats do not queue behind them. */
   private static final int MAX_MAP_BYTES_IN_FLIGHT = 8 << 20;
 
+  /** A server answers no heartbeat while it receives and applies an update of this size. */
+  private static final int LARGE_MAP_UPDATE_BYTES = 128 << 10;
+
   private final MasterTerm term;
   private final MetadataStore store;
   private final MapPublisher publisher;
@@ -149,7 +152,8 @@ final class ServerMonitor {
   /** Makes the next periodic heartbeat to {@code serverId} request a report. */
   void requestReport(long serverId) {
     ServerSession session = sessionsById.get(serverId);
-    if (session != null) {
+    // A server that lacks a schema would only refuse its regions again.
+    if (session != null && session.mapVersion >= publisher.getLastSchemaChangeVersion()) {
       session.nextReportNanos = term.getNowNanos();
     }
   }
@@ -256,16 +260,23 @@ final class ServerMonitor {
             .setMasterTerm(term.getNumber())
             .setClusterTimeMicros(canSendTime(session) ? clock.getTimeMicros() : 0)
             .setIsReportRequested(isReportRequested);
+    Duration timeout = heartbeatTimeout;
     if (canSendMapUpdate(session)) {
       builder.setMapUpdate(publisher.createUpdate(session));
       session.isMapUpdateInFlight = true;
       mapBytesInFlight += builder.getMapUpdate().getSerializedSize();
+      if (builder.getMapUpdate().getSerializedSize() >= LARGE_MAP_UPDATE_BYTES) {
+        timeout = timeout.multipliedBy(2);
+        detector.excuseSilence(session.getId(), heartbeatTimeout);
+      }
+    } else if (canSendTime(session) && session.mapVersion == 0 && session.mapDigest == 0) {
+      builder.addAllInitialSchemas(publisher.getMap().listSchemas());
     }
     HeartbeatRequest request = builder.build();
     long sendNanos = term.getNowNanos();
     return term.getContext()
         .transport()
-        .call(session.address, ClusterMethods.HEARTBEAT, request, heartbeatTimeout)
+        .call(session.address, ClusterMethods.HEARTBEAT, request, timeout)
         .handle(
             (response, failure) -> {
               if (request.hasMapUpdate()) {

@@ -25,6 +25,15 @@ class FailureDetectorTest {
   }
 
   @Test
+  void excusesSilenceOnlyOnceWithoutResponse() {
+    addPeers(3);
+    detector.excuseSilence(0, Duration.ofSeconds(2));
+    assertThat(runRounds(30, peerId -> peerId == 0, _ -> false)).isEmpty();
+    detector.excuseSilence(0, Duration.ofSeconds(2));
+    assertThat(runRounds(1, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
+  }
+
+  @Test
   void discountsItsOwnPause() {
     addPeers(1);
     nowNanos += Duration.ofMinutes(1).toNanos();

@@ -47,6 +47,9 @@ final class ClusterReplica implements ClusterView {
     if (heartbeat.hasMapUpdate() && isApplicable(heartbeat.getMapUpdate())) {
       map.applyUpdate(heartbeat.getMapUpdate());
       mapTerm = newestTerm;
+    } else if (mapTerm == 0 && map.getDigest() == 0) {
+      map.applyUpdate(
+          ClusterMapUpdate.newBuilder().addAllSchemas(heartbeat.getInitialSchemasList()).build());
     }
   }
 

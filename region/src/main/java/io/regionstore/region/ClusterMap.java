@@ -76,6 +76,10 @@ public final class ClusterMap {
     return clusterInfo;
   }
 
+  public List<TableSchema> listSchemas() {
+    return List.copyOf(schemasById.values());
+  }
+
   public @Nullable TableSchema findSchema(long tableId) {
     return schemasById.get(tableId);
   }
