@@ -65,3 +65,12 @@ exercises crash recovery. The cost is a log replay at the next start.
 
 On an isolated machine under overload, ZGC stalled allocations until servers were declared dead. Region
 servers now use Shenandoah: see [read-path.md](read-path.md).
+
+## File servers moved to Shenandoah too
+
+With the serial collector, appends that were queued during a burst were promoted, and the old generation grew
+toward its limit inside the pauses, page fault by page fault. In one run of `bench fleet --rate 80000` on a shared
+machine, each file server had 50 to 81 pauses of over 3 ms, the longest 137 to 226 ms, and reached 650 to 780 MiB.
+With generational Shenandoah and a soft limit of 176 MiB, the longest pause was 5 ms and each reached 370 MiB. The
+write p99 of those two runs was 74 and 66 ms, which is within that machine's noise. The load generator uses the same
+collector, because its own pauses of up to 17 ms counted as latency.

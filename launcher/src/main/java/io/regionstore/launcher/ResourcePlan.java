@@ -25,6 +25,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   private static final long MIN_REGION_MEMORY_BYTES = 48 * MIB;
   private static final long MASTER_REGION_MEMORY_BYTES = 96 * MIB;
   private static final long REGION_BASE_HEAP_BYTES = 224 * MIB;
+  private static final long FILE_SERVER_USUAL_HEAP_BYTES = 176 * MIB;
   private static final long OTHER_HEAP_BYTES = 768 * MIB;
 
   private static final List<String> COMMON_JVM_OPTIONS =
@@ -91,10 +92,9 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
         "-XX:ActiveProcessorCount=" + Math.min(cpuCount, role == Role.REGION_SERVER ? 4 : 2));
     options.addAll(
         switch (role) {
-          case REGION_SERVER -> getRegionServerCollectorOptions(heapBytes);
-          // Little survives, but a pause that promotes into untouched pages waits for their faults.
-          case FILE_SERVER ->
-              List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn48m", "-XX:+AlwaysPreTouch");
+          case REGION_SERVER -> getLowPauseCollectorOptions(heapBytes);
+          // Queued appends can fill the heap in a burst. It returns to the smaller size afterwards.
+          case FILE_SERVER -> getLowPauseCollectorOptions(FILE_SERVER_USUAL_HEAP_BYTES);
           case GATEWAY -> List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn128m");
           case MASTER, COORDINATOR ->
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
@@ -117,11 +117,12 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
    * Shenandoah evacuates concurrently and, unlike ZGC, can use transparent huge pages. See
    * journal/read-path.md.
    */
-  private static List<String> getRegionServerCollectorOptions(long heapBytes) {
-    String initialHeapOption = "-Xms" + heapBytes / MIB + "m";
+  private static List<String> getLowPauseCollectorOptions(long usualHeapBytes) {
+    String initialHeapOption = "-Xms" + usualHeapBytes / MIB + "m";
     return hasShenandoah()
         ? List.of(
             initialHeapOption,
+            "-XX:SoftMaxHeapSize=" + usualHeapBytes / MIB + "m",
             "-XX:+UseShenandoahGC",
             "-XX:ShenandoahGCMode=generational",
             // By default, two of its threads wake every millisecond.
