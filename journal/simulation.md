@@ -69,6 +69,15 @@ The longest operation of a run, in 120 runs per column, as mean / maximum in ms:
 `hidesFileServerFailureWithin100Milliseconds` requires 100 ms on the network of 0.1 ms. The limit of 500 ms
 remains for all networks.
 
+In 90 further seeds it failed once (5087), with 116 ms. A move was offline for a flush of 87 ms, where other flushes
+took 17 to 26 ms. The likely cause is the tail of the flush's calls to the coordinators, which a move, unlike a
+split, makes while it is offline. That is not fixed.
+
+## Full disks and several wrong clocks
+
+Both were added later. Of 400 schedules, one failed: a file server with a wiped and full disk could not write its
+identity, and refused to start. That is correct, so the simulation now restarts such a process.
+
 ## Can the checks fail?
 
 Each rule was removed by itself. `mutants/run` repeats such removals, with a test for each.

@@ -107,7 +107,11 @@ final class Node {
     SimulatedProcess owner = process;
     future.exceptionally(
         failure -> {
-          if (owner.isAlive()) {
+          if (owner.isAlive() && String.valueOf(failure.getMessage()).contains("No space left")) {
+            // An empty disk has no room for its identity. The process exits, and is restarted.
+            owner.kill();
+            simulation.schedule(Duration.ofSeconds(1), this::start);
+          } else if (owner.isAlive()) {
             simulation.failRun(name + " failed to " + action, failure);
           }
           return null;
