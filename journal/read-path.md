@@ -114,3 +114,10 @@ CPU cache miss, at 350 to 500 ns each on this VM, and a 12-row read visits three
 
 Not built: a cache of each hot series' newest rows across files, which would remove the per-file work
 for about 70% of reads; and decompression off the event loop, which limits a full scan of one region.
+
+## A row from one source is copied whole
+
+YCSB E ran at 0.82 times HBase's rate, and a fifth of the event loop went into the merge of rows that had nothing to
+merge. A row with one source, one family and one live version of each column is now recognized in one pass and copied
+at once. `bench workload ycsb-e --records 200000` on a shared machine, alternately, 6 s each: 10,134, 11,162 and 8,465
+operations a second before, and 12,859, 14,121 and 13,634 after.

@@ -83,6 +83,13 @@ record CellFilter(
     return isRead ? retention.findRule(familyId) : retention.findStorageRule(familyId);
   }
 
+  /** Returns whether the newest version of every column is output, unless it has expired. */
+  boolean selectsEveryColumn() {
+    return selection.getColumnsCount() == 0
+        && selection.getStartTimestampMicros() == 0
+        && selection.getEndTimestampMicros() == 0;
+  }
+
   boolean isBelowEndTimestamp(long timestampMicros) {
     return selection.getEndTimestampMicros() == 0
         || timestampMicros < selection.getEndTimestampMicros();

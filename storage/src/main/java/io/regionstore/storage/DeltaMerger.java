@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class DeltaMerger implements ValueSink {
   private static final int NO_READER = -1;
 
+  /** Bounds the work that is lost on a row that turns out to need the full merge. */
+  private static final int MAX_VERBATIM_BYTES = 64 << 10;
+
   /** Newest first. Those from {@code readerCount} on are spare. */
   private DeltaReader[] readers = new DeltaReader[0];
 
   private final Column column = new Column();
+  private final MutationCursor inspectedCell = new MutationCursor();
 
   @SuppressWarnings("UnnecessaryLambda") // A method reference would be allocated for each column.
   private final Predicate<MutationCursor> isThroughColumn = cell -> column.compareTo(cell) >= 0;
@@ -110,7 +114,32 @@ final class DeltaMerger implements ValueSink {
 
   /** Writes the visible cells that {@code filter} selects. */
   void writeCells(ByteWriter output, CellFilter filter) {
-    selectCells(output, filter);
+    if (readerCount == 1 && isOutputVerbatim(readers[0].getCells(), filter)) {
+      Slice cells = readers[0].getCells();
+      output.writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
+    } else {
+      selectCells(output, filter);
+    }
+  }
+
+  /** Recognizes the usual row: live cells of one family, with one version of each column. */
+  private boolean isOutputVerbatim(Slice cells, CellFilter filter) {
+    inspectedCell.reset(cells.getArray(), cells.getOffset(), cells.getLength());
+    if (cells.getLength() > MAX_VERBATIM_BYTES
+        || !filter.selectsEveryColumn()
+        || !inspectedCell.advance()) {
+      return false;
+    }
+    long oldestTimestampMicros = inspectedCell.getTimestampMicros();
+    for (column.set(inspectedCell); inspectedCell.advance(); column.set(inspectedCell)) {
+      if (column.getFamilyId() != inspectedCell.getFamilyId()
+          || column.compareTo(inspectedCell) == 0) {
+        return false;
+      }
+      oldestTimestampMicros = Math.min(oldestTimestampMicros, inspectedCell.getTimestampMicros());
+    }
+    RetentionRule rule = filter.findRule(column.getFamilyId());
+    return rule != null && !filter.retention().isExpired(rule, 0, oldestTimestampMicros);
   }
 
   /** Returns whether {@code filter} selects a visible cell. It replaces {@link #writeCells}. */

@@ -33,6 +33,11 @@ final class DeltaReader {
     rewindDeletes();
   }
 
+  /** Returns all cells of the delta, wherever the cursor is. */
+  Slice getCells() {
+    return cells;
+  }
+
   boolean hasRowDelete() {
     return hasRowDelete;
   }
