@@ -18,6 +18,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [apply-before-durable](apply-before-durable.md) | Applying a write at once, and delaying the responses until it is durable |
 | [order-without-sequence-numbers](order-without-sequence-numbers.md) | Ordering mutations by source position, and receipts for every operation |
 | [storage-engine](storage-engine.md) | The memtable, store files and compaction |
+| [relaxed-retention](relaxed-retention.md) | Revealing no overwritten value when a retention rule is relaxed |
 | [shared-memtable](shared-memtable.md) | One memtable per server and table, flushed into one packed file |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
 | [metadata-commits](metadata-commits.md) | Validating and group-committing changes to the metadata table |
@@ -29,5 +30,6 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [monitoring](monitoring.md) | Metrics and the console, with no cost on the event loop |
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |
 | [fault-testing](fault-testing.md) | Fault injection and history checks on real processes |
+| [failure-catalog](failure-catalog.md) | Public bugs of other stores, and the test that would find each here |
 | [benchmark-design](benchmark-design.md) | Checking every answer at full load, and driving HBase with the same code |
 | [baseline](baseline.md) | The first complete run, with which later measurements are compared |
