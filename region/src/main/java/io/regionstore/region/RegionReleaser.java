@@ -38,6 +38,10 @@ final class RegionReleaser {
   }
 
   private CompletableFuture<Void> flushOffline(Region region) {
+    if (region.getLastFlush().isRunning()) {
+      // A flush of the whole table can take a second, which the region must not spend offline.
+      return region.getLastFlush().awaitEnd().thenCompose(_ -> flushOffline(region));
+    }
     region.markOffline();
     reach(Failpoint.MOVE_OFFLINE);
     return flusher
