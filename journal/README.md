@@ -20,6 +20,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [storage-engine](storage-engine.md) | The memtable, store files and compaction |
 | [relaxed-retention](relaxed-retention.md) | Revealing no overwritten value when a retention rule is relaxed |
 | [shared-memtable](shared-memtable.md) | One memtable per server and table, flushed into one packed file |
+| [flush-and-replay](flush-and-replay.md) | Flushes under saturation, the replay after a crash, and splits by load |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
 | [metadata-commits](metadata-commits.md) | Validating and group-committing changes to the metadata table |
 | [failure-detection](failure-detection.md) | Heartbeats, master election and balancing |
