@@ -42,3 +42,9 @@ run, 39,000 regions opened within 4.2 s.
 Not tried: giving the map only to the 64 servers that clients ask, which would make refusals elsewhere
 carry no location, and passing it from server to server. One of them is needed for 400,000 regions on 600
 servers.
+
+## 400,000 regions
+
+On 48 servers, one table of 400,000 regions made the masters alternate until the test ended after 2 minutes.
+Activations took 16 s, 11 s, and then more than the fixed limit of 20 s, at which a master resigns. That limit now
+doubles with each of a process's terms until a master is stable, as the standby's timeout does. The run was not repeated.
