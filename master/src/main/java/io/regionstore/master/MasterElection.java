@@ -240,8 +240,11 @@ final class MasterElection {
     if (hasElapsed(lastRegistryReadNanos, MAX_COORDINATION_OUTAGE)) {
       return Optional.of("the coordination store is unreachable");
     }
+    // A fixed limit would end every term if the metadata takes longer than that to load.
+    Duration maxActivationTime =
+        MAX_ACTIVATION_TIME.multipliedBy(1L << Math.max(0, timeoutDoublings - 1));
     if (role instanceof Activating activating
-        && hasElapsed(activating.startNanos(), MAX_ACTIVATION_TIME)) {
+        && hasElapsed(activating.startNanos(), maxActivationTime)) {
       return Optional.of("the activation has not finished");
     }
     return role instanceof Active(var master) ? master.findImpairment() : Optional.empty();
