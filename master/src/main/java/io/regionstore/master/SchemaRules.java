@@ -27,7 +27,9 @@ final class SchemaRules {
   private static final int MAX_FAMILY_COUNT = 256;
   private static final int MAX_RULE_BYTES = 500;
   private static final int MAX_RULE_DEPTH = 8;
-  private static final int MAX_SPLIT_KEY_COUNT = 500_000;
+
+  /** A master serves 60,000 regions, but cannot load 400,000 in time. See docs/scaling.md. */
+  private static final int MAX_SPLIT_KEY_COUNT = 50_000;
 
   /**
    * A table is created in one metadata write, of at most 64 MiB. That holds each key twice, and

@@ -71,10 +71,19 @@ class SchemaRulesTest {
   }
 
   @Test
+  void rejectsMoreSplitKeysThanAMasterCanServe() {
+    List<ByteString> keys =
+        IntStream.rangeClosed(0, 50_000)
+            .mapToObj(index -> ByteString.copyFromUtf8("k" + index))
+            .toList();
+    assertThatThrownBy(() -> SchemaRules.divideKeySpace(keys)).hasMessageContaining("50001");
+  }
+
+  @Test
   void rejectsSplitKeysWhoseRegionsExceedOneMetadataWrite() {
     List<ByteString> keys =
-        IntStream.range(0, 500_000)
-            .mapToObj(index -> ByteString.copyFromUtf8("k".repeat(26) + (1_000_000 + index)))
+        IntStream.range(0, 50_000)
+            .mapToObj(index -> ByteString.copyFromUtf8("k".repeat(323) + (1_000_000 + index)))
             .toList();
     assertThatThrownBy(() -> SchemaRules.divideKeySpace(keys))
         .hasMessageContaining("list of split keys");
