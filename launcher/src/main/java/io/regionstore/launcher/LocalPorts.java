@@ -14,9 +14,9 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class LocalPorts {
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral(ProcessDefinition.HOST);
 
-  // Below the ephemeral ports, which any outgoing connection may take.
+  // Below the ephemeral ports, which outgoing connections take. Some hosts start them at 16,384.
   private static final int MIN_RANDOM_PORT = 10_000;
-  private static final int MAX_RANDOM_PORT = 20_000;
+  private static final int MAX_RANDOM_PORT = 16_384;
   private static final int RANGE_LENGTH = 64;
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
