@@ -74,3 +74,21 @@ In all: 794 faults, 8,754 splits and 1,552,328 acknowledged row operations, with
 row. Seeds 1 to 3 ran for 150 s and the others for 240 s. A run with fewer than 300 splits is not judged on its p99.
 Seeds 502, 503, 602, 603, 702 and 703 ran with every fix above; the earlier ones also
 counted a few faults whose target was down already. No run was repeated, except those that the harness's own crash had ended.
+
+## Later runs, one cluster on each 8-core machine
+
+| commit | seeds | minutes each | faults | splits | acknowledged operations | split p99, ms | longest settling, s | failed runs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `8efce11` | 800 to 803 | 12 | 717 | 12,353 | 2,035,047 | 457 to 1,155 | 10.7 | 0 of 4 |
+| `e2668d2` | 9100 to 9103, 9135 to 9138 | 11 | 1,113 | 18,767 | 3,198,980 | 180 to 1,025 | 13.3 | 4 of 8 |
+| `3a720a2` | 9200 to 9203, 9235 to 9238 | 6 | 768 | 13,890 | 2,275,956 | 365 to 1,121 | 8.1 | 0 of 8 |
+
+No history had a lost, repeated or misordered row. With a machine to itself, every run kept the split p99 under 2 s.
+
+Three of the four failures were the harness's own: it chose ports up to 20,000, those machines' ephemeral ports start at
+16,384, and a coordinator could not bind its port again. It now chooses lower ports.
+
+**The fourth is open.** With seed 9101, `under_replicated_files` or `garbage_files` stayed above 0 for 120 s after the last
+fault; the harness does not say which. The logs showed no failed repair, and both were 0 after a restart of the cluster. One
+guess is an unsealed file of a dead server that the sweep after the failure missed, and that then waits for the next sweep, 10
+minutes later. It was not confirmed, and the later runs did not fix it.
