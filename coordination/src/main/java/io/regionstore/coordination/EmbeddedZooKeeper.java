@@ -193,6 +193,9 @@ final class EmbeddedZooKeeper {
     newPeer.setConnectToLearnerMasterLimit(failureTicks);
     newPeer.setMaxSessionTimeout(MAX_SESSION_TIMEOUT_MILLIS);
     newPeer.setSslQuorum(ZooKeeperTls.isEnabled());
+    // QuorumPeer enables this by default, unlike a standalone server. Its reachability check races
+    // with a closing connection, and the exception ends the thread that sends election votes.
+    newPeer.setMultiAddressEnabled(false);
     ServerCnxnFactory clientPort = ServerCnxnFactory.createFactory();
     clientPort.configure(
         resolveAddress(ensemble.members().get(ensemble.ownIndex())),
