@@ -190,17 +190,17 @@ public final class FileServiceClient implements FileService {
         .thenCompose(
             isCreated ->
                 isCreated
-                    ? createWriter(fileId, kind, servers)
+                    ? createWriter(fileId, kind, file, servers)
                     : Futures.fail(ErrorCode.UNAVAILABLE, "fileId=%d is in use".formatted(fileId)));
   }
 
   private CompletableFuture<FileWriter> createWriter(
-      long fileId, FileKind kind, List<ServerStatus> servers) {
+      long fileId, FileKind kind, FileRecord file, List<ServerStatus> servers) {
     var listener =
         new ReplicatedFileWriter.Listener() {
           @Override
           public CompletableFuture<Long> sealRecord(long length) {
-            return FileServiceClient.this.sealRecord(fileId, length);
+            return sealNewRecord(fileId, file, length);
           }
 
           @Override
@@ -231,6 +231,14 @@ public final class FileServiceClient implements FileService {
     if (writer != null) {
       writer.close(ErrorCode.FENCED, "fileId=%d is fenced".formatted(fileId));
     }
+  }
+
+  /** As {@link #sealRecord}, and saves the read if the record is still {@code createdFile}. */
+  private CompletableFuture<Long> sealNewRecord(long fileId, FileRecord createdFile, long length) {
+    return catalog
+        .replaceFile(fileId, 0, createdFile.toBuilder().setSealedLength(length).build())
+        .thenApply(file -> cacheSealedFile(fileId, file.value()))
+        .exceptionallyCompose(_ -> sealRecord(fileId, length));
   }
 
   /** Seals the record at {@code length} unless it is sealed, and returns its length. */
