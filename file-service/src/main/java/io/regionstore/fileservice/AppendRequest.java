@@ -1,14 +1,20 @@
 package io.regionstore.fileservice;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.regionstore.rpc.Codec;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** Bytes to append at {@code offset}. A decoded request has an array of exactly its bytes. */
-record AppendRequest(long fileId, long incarnation, long offset, ByteBuffer bytes, int checksum) {
+/**
+ * Bytes to append at {@code offset}. The bytes of a decoded request lie in the socket's buffer, so
+ * a handler that needs them after it has returned calls {@link #retainBytes}.
+ */
+record AppendRequest(long fileId, long incarnation, long offset, ByteBuf bytes, int checksum) {
+  /** Fewer bytes are copied, because they would keep a much larger socket buffer in use. */
+  private static final int MIN_SHARED_BYTES = 16 << 10;
+
   /** The fields in order, big-endian, with the bytes last. The checksum is their CRC32C. */
   static final Codec<AppendRequest> CODEC =
       new Codec<>() {
@@ -28,7 +34,7 @@ record AppendRequest(long fileId, long incarnation, long offset, ByteBuffer byte
           long incarnation = input.readLong();
           long offset = input.readLong();
           int checksum = input.readInt();
-          ByteBuffer bytes = ByteBuffer.wrap(FileMethods.BYTES_CODEC.decode(input));
+          ByteBuf bytes = input.readSlice(input.readableBytes());
           if (computeChecksum(bytes) != checksum) {
             throw new StoreException(
                 ErrorCode.CORRUPTED,
@@ -39,9 +45,14 @@ record AppendRequest(long fileId, long incarnation, long offset, ByteBuffer byte
         }
       };
 
-  static int computeChecksum(ByteBuffer bytes) {
+  /** Returns the bytes in a buffer that the caller must release. */
+  ByteBuf retainBytes() {
+    return bytes.readableBytes() < MIN_SHARED_BYTES ? Unpooled.copiedBuffer(bytes) : bytes.retain();
+  }
+
+  static int computeChecksum(ByteBuf bytes) {
     var checksum = new CRC32C();
-    checksum.update(bytes.duplicate());
+    checksum.update(bytes.nioBuffer());
     return (int) checksum.getValue();
   }
 }

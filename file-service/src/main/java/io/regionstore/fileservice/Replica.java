@@ -8,6 +8,7 @@ import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +53,7 @@ final class Replica {
   /** The commit that has not started yet, which new appends join. */
   private @Nullable PendingCommit pendingCommit;
 
-  private record PendingCommit(List<byte[]> chunks, CompletableFuture<Void> acknowledgement) {}
+  private record PendingCommit(List<ByteBuffer> chunks, CompletableFuture<Void> acknowledgement) {}
 
   private Replica(
       DiskScheduler scheduler,
@@ -128,13 +129,13 @@ final class Replica {
     }
   }
 
-  /** Completes once {@code bytes} are durable. */
-  CompletableFuture<Void> append(long offset, byte[] bytes) {
+  /** Completes once {@code bytes} are durable. They are in use until the result completes. */
+  CompletableFuture<Void> append(long offset, ByteBuffer bytes) {
     checkWritable();
     if (offset != acceptedLength) {
       throw createOffsetMismatch(offset, acceptedLength);
     }
-    acceptedLength += bytes.length;
+    acceptedLength += bytes.remaining();
     if (pendingCommit != null) {
       pendingCommit.chunks().add(bytes);
       return pendingCommit.acknowledgement();
@@ -154,7 +155,7 @@ final class Replica {
 
   /** Appends bytes that were read from another replica. */
   CompletableFuture<Void> appendCopy(Priority priority, long offset, byte[] bytes) {
-    return writeQueue.submit(() -> commitChunks(priority, offset, List.of(bytes)));
+    return writeQueue.submit(() -> commitChunks(priority, offset, List.of(ByteBuffer.wrap(bytes))));
   }
 
   /** Stops all acknowledgements, including those of commits in progress. */
@@ -228,7 +229,7 @@ final class Replica {
   }
 
   private CompletableFuture<Void> commitChunks(
-      Priority priority, long offset, List<byte[]> chunks) {
+      Priority priority, long offset, List<ByteBuffer> chunks) {
     Extent base = requireNonNull(extent);
     if (base.isDamaged() || base.length() != offset) {
       return failedFuture(createOffsetMismatch(offset, base.length()));
@@ -239,7 +240,7 @@ final class Replica {
             file,
             pages -> {
               if (isLogSegment) {
-                int byteCount = chunks.stream().mapToInt(chunk -> chunk.length).sum();
+                int byteCount = chunks.stream().mapToInt(ByteBuffer::remaining).sum();
                 allocatedPageCount = pages.preallocatePages(base, byteCount, allocatedPageCount);
               }
               return pages.commit(base, chunks);

@@ -60,11 +60,11 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
   }
 
   /** Writes {@code chunks} after {@code extent}, syncs them, and returns the new extent. */
-  Extent commit(Extent extent, List<byte[]> chunks) throws IOException {
+  Extent commit(Extent extent, List<ByteBuffer> chunks) throws IOException {
     ByteBuffer buffer = disk.getTransferBuffer();
     long offset = extent.length();
-    long endOffset = offset + chunks.stream().mapToLong(chunk -> chunk.length).sum();
-    Iterator<byte[]> remainingChunks = chunks.iterator();
+    long endOffset = offset + chunks.stream().mapToLong(ByteBuffer::remaining).sum();
+    Iterator<ByteBuffer> remainingChunks = chunks.iterator();
     ByteBuffer chunk = ByteBuffer.allocate(0);
     int pageIndex = extent.pageCount();
     int position = 0;
@@ -72,7 +72,7 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
       int payloadLength = (int) Math.min(Page.MAX_PAYLOAD_BYTES, endOffset - offset);
       for (int copied = 0; copied < payloadLength; ) {
         if (!chunk.hasRemaining()) {
-          chunk = ByteBuffer.wrap(remainingChunks.next());
+          chunk = remainingChunks.next();
         }
         int count = Math.min(payloadLength - copied, chunk.remaining());
         buffer.put(position + Page.HEADER_BYTES + copied, chunk, chunk.position(), count);

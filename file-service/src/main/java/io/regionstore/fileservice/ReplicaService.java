@@ -2,6 +2,7 @@ package io.regionstore.fileservice;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.buffer.ByteBuf;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.fileservice.FileMethods.WriterMethods;
@@ -98,17 +99,21 @@ final class ReplicaService {
   private CompletableFuture<Void> append(AppendRequest request) {
     Replica replica = getWriterReplica(request.fileId(), request.incarnation());
     replica.checkWritable();
-    byte[] bytes = request.bytes().array();
+    int length = request.bytes().readableBytes();
     // Store files get half of the queue, so that they cannot cause the refusal of a log's append.
     if (queuedBytes > (replica.isLogSegment() ? maxQueuedBytes : maxQueuedBytes / 2)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "the disk is overloaded: queuedBytes=" + queuedBytes);
     }
-    store.claimSpace(replica.isLogSegment(), bytes.length);
-    CompletableFuture<Void> acknowledgement = replica.append(request.offset(), bytes);
-    int length = bytes.length;
+    store.claimSpace(replica.isLogSegment(), length);
+    ByteBuf bytes = request.retainBytes();
     queuedBytes += length;
-    return acknowledgement.whenComplete((_, failure) -> queuedBytes -= length);
+    return Futures.invoke(() -> replica.append(request.offset(), bytes.nioBuffer()))
+        .whenComplete(
+            (_, _) -> {
+              queuedBytes -= length;
+              bytes.release();
+            });
   }
 
   private CompletableFuture<Void> confirmNotFenced(WriterRequest request) {

@@ -15,7 +15,6 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -248,13 +247,13 @@ final class ReplicatedFileWriter implements FileWriter {
         && source.readableBytes() >= minLength
         && sentLength - durableLength < WINDOW_BYTES) {
       int length = Math.min(source.readableBytes(), FileMethods.CHUNK_BYTES);
-      sendChunk(source.readSlice(length).nioBuffer());
+      sendChunk(source.readSlice(length));
     }
   }
 
-  private void sendChunk(ByteBuffer bytes) {
+  private void sendChunk(ByteBuf bytes) {
     long offset = sentLength;
-    long endOffset = offset + bytes.remaining();
+    long endOffset = offset + bytes.readableBytes();
     int checksum = AppendRequest.computeChecksum(bytes);
     sentLength = endOffset;
     for (ReplicaStream replica : List.copyOf(replicas)) {

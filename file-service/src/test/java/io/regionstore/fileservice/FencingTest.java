@@ -3,6 +3,8 @@ package io.regionstore.fileservice;
 import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.regionstore.fileservice.FileMethods.WriterMethods;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
@@ -13,7 +15,6 @@ import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.WriterRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.simulation.NetworkRule;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -164,7 +165,7 @@ class FencingTest {
   }
 
   private CompletableFuture<NoContent> appendContent(long incarnation, long offset) {
-    ByteBuffer bytes = ByteBuffer.wrap(CONTENT);
+    ByteBuf bytes = Unpooled.wrappedBuffer(CONTENT);
     var request =
         new AppendRequest(
             FILE_ID, incarnation, offset, bytes, AppendRequest.computeChecksum(bytes));

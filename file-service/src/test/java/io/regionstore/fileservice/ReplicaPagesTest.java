@@ -124,7 +124,7 @@ class ReplicaPagesTest {
 
     Extent commit(Extent extent, int length) throws IOException {
       int offset = (int) extent.length();
-      return pages.commit(extent, List.of(Arrays.copyOfRange(content, offset, offset + length)));
+      return pages.commit(extent, List.of(ByteBuffer.wrap(content, offset, length)));
     }
 
     void assertContent(Extent extent) throws IOException {

@@ -8,7 +8,10 @@ import io.netty.buffer.ByteBuf;
 public interface Codec<T> {
   void encode(T message, ByteBuf output);
 
-  /** Decodes all of {@code input}, which is valid only during this call. Throws if malformed. */
+  /**
+   * Decodes all of {@code input}, or throws if it is malformed. Unless it is retained, the input of
+   * a request is valid until its handler returns, and that of a response only during this call.
+   */
   T decode(ByteBuf input);
 
   /** Returns the codec of the protobuf message that {@code parser} parses. */

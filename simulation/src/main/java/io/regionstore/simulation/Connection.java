@@ -3,6 +3,8 @@ package io.regionstore.simulation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.RpcMethod;
@@ -18,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The calls of one process to one address on one lane. */
@@ -94,13 +97,21 @@ final class Connection {
     }
   }
 
-  private <T> T decode(Codec<T> codec, byte[] bytes) {
+  /** Passes {@code bytes} to {@code reader} in a buffer that is valid until it is released. */
+  private <T> T readBuffer(byte[] bytes, Function<ByteBuf, T> reader) {
     simulation.addToTrace(Arrays.hashCode(bytes));
+    ByteBuf buffer =
+        new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, bytes, bytes.length) {
+          // Exposes a later use of the memory, which the real transport reuses.
+          @Override
+          protected void freeArray(byte[] array) {
+            Arrays.fill(array, (byte) 0xDB);
+          }
+        };
     try {
-      return codec.decode(Unpooled.wrappedBuffer(bytes));
+      return reader.apply(buffer);
     } finally {
-      // Exposes a codec that retains its input, which the real transport reuses.
-      Arrays.fill(bytes, (byte) 0xDB);
+      buffer.release();
     }
   }
 
@@ -179,10 +190,13 @@ final class Connection {
     private void handleRequest(SimulatedProcess receiver, byte[] request) {
       Futures.invoke(
               () ->
-                  receiver
-                      .getTransport()
-                      .getHandler(method)
-                      .apply(decode(method.requestCodec(), request)))
+                  readBuffer(
+                      request,
+                      input ->
+                          receiver
+                              .getTransport()
+                              .getHandler(method)
+                              .apply(method.requestCodec().decode(input))))
           .thenApply(response -> encode(method.responseCodec(), response))
           .whenComplete(
               (response, failure) ->
@@ -224,7 +238,7 @@ final class Connection {
 
     private void receiveResponse(byte[] response) {
       if (finish()) {
-        result.complete(decode(method.responseCodec(), response));
+        result.complete(readBuffer(response, method.responseCodec()::decode));
       }
     }
   }
