@@ -10,6 +10,7 @@ import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,7 +43,7 @@ public final class FileRepairer {
   private final ServerDirectory directory;
   private final Duration repairDelay;
   private final long repairBytesPerSecond;
-  private final PeriodicTask passTask;
+
   private int fileCount;
   private boolean isClosed;
 
@@ -53,22 +54,20 @@ public final class FileRepairer {
     this.directory = client.getDirectory();
     this.repairDelay = context.settings().get(FileServiceSettings.REPAIR_DELAY);
     this.repairBytesPerSecond = context.settings().get(FileServiceSettings.REPAIR_RATE);
-    this.passTask =
-        new PeriodicTask(
-            environment.getEventLoop(),
-            "repairing files",
-            () -> MIN_PASS_INTERVAL.plus(PASS_INTERVAL_PER_FILE.multipliedBy(fileCount)),
-            this::runPass);
   }
 
   public void start() {
-    passTask.start();
+    PeriodicTasks.repeatWithDelay(
+        environment.getEventLoop(),
+        "repairing files",
+        () -> MIN_PASS_INTERVAL.plus(PASS_INTERVAL_PER_FILE.multipliedBy(fileCount)),
+        () -> !isClosed,
+        this::runPass);
   }
 
   /** Starts no further repair. */
   public void close() {
     isClosed = true;
-    passTask.stop();
   }
 
   /** Surveys the catalog and the file servers now. Fails if the catalog cannot be read. */

@@ -7,6 +7,7 @@ import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
@@ -92,21 +93,21 @@ public final class FileServer implements Service {
       return;
     }
     var service = new ReplicaService(context, catalog, registration, store);
-    var scrubber = new Scrubber(context, store);
     stopActions.add(service::stop);
-    stopActions.add(scrubber::stop);
     service.start();
-    scrubber.start();
+    new Scrubber(context, store).start(() -> !isStopped);
     startTask("measuring free disk space", SPACE_MEASUREMENT_INTERVAL, store::measureFreeSpace);
     startTask("publishing the disk generation", GENERATION_INTERVAL, this::advanceGeneration);
   }
 
   private void startTask(
       String description, Duration interval, Supplier<CompletableFuture<?>> action) {
-    var task =
-        new PeriodicTask(context.environment().getEventLoop(), description, () -> interval, action);
-    stopActions.add(task::stop);
-    task.start();
+    PeriodicTasks.repeatWithDelay(
+        context.environment().getEventLoop(),
+        description,
+        () -> interval,
+        () -> !isStopped,
+        action);
   }
 
   private CompletableFuture<Void> advanceGeneration() {

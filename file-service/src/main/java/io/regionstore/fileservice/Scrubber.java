@@ -7,10 +7,12 @@ import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Reads all replicas in turn, so that one that has decayed is marked as damaged and repaired. */
 final class Scrubber {
@@ -19,7 +21,7 @@ final class Scrubber {
   private final EventLoop loop;
   private final ReplicaStore store;
   private final Throttle throttle;
-  private final PeriodicTask task;
+
   private long lastFileId;
   private long offset;
 
@@ -29,20 +31,16 @@ final class Scrubber {
     this.throttle = new Throttle(loop, context.settings().get(FileServiceSettings.SCRUB_RATE));
     // A random start gives every replica its turn, even if the server restarts often.
     this.lastFileId = context.environment().getRandom().nextLong(Long.MAX_VALUE);
-    this.task =
-        new PeriodicTask(
-            loop,
-            "scrubbing",
-            () -> lastFileId == 0 ? DELAY_BETWEEN_PASSES : Duration.ZERO,
-            this::scrubNextReplica);
   }
 
-  void start() {
-    task.start();
-  }
-
-  void stop() {
-    task.stop();
+  /** Scrubs until {@code isActive} is false. */
+  void start(BooleanSupplier isActive) {
+    PeriodicTasks.repeatWithDelay(
+        loop,
+        "scrubbing",
+        () -> lastFileId == 0 ? DELAY_BETWEEN_PASSES : Duration.ZERO,
+        isActive,
+        this::scrubNextReplica);
   }
 
   private CompletableFuture<?> scrubNextReplica() {

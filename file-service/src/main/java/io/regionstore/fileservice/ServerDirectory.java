@@ -7,6 +7,7 @@ import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,28 +40,27 @@ final class ServerDirectory {
   private final Catalog catalog;
   private final Map<String, RemoteServer> serversByName = new TreeMap<>();
   private final Queue<RemoteServer> probeOrder = new ArrayDeque<>();
-  private final PeriodicTask pollTask;
   private final CompletableFuture<Void> discovery = new CompletableFuture<>();
   private CompletableFuture<Void> listing = Futures.completedVoid();
   private long pollCount;
+  private boolean isStopped;
 
   ServerDirectory(ProcessContext context, Catalog catalog) {
     this.context = context;
     this.catalog = catalog;
-    this.pollTask =
-        new PeriodicTask(
-            context.environment().getEventLoop(),
-            "polling the file servers",
-            () -> pollCount < STARTUP_POLL_COUNT ? STARTUP_POLL_INTERVAL : POLL_INTERVAL,
-            this::pollServers);
   }
 
   void start() {
-    pollTask.start();
+    PeriodicTasks.repeatWithDelay(
+        context.environment().getEventLoop(),
+        "polling the file servers",
+        () -> pollCount < STARTUP_POLL_COUNT ? STARTUP_POLL_INTERVAL : POLL_INTERVAL,
+        () -> !isStopped,
+        this::pollServers);
   }
 
   void stop() {
-    pollTask.stop();
+    isStopped = true;
   }
 
   /** Completes once a full replica set has answered, or the first round of probes has ended. */

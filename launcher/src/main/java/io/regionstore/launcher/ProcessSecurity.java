@@ -11,8 +11,8 @@ import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.AccessControl;
@@ -94,7 +94,12 @@ final class ProcessSecurity {
         .execute(
             () -> {
               accessControl.start(runtime.getTransport());
-              warnOfExpiry(environment.getEventLoop(), credential);
+              warnOfExpiry(credential);
+              PeriodicTasks.repeatAtInterval(
+                  environment.getEventLoop(),
+                  EXPIRY_CHECK_INTERVAL,
+                  () -> true,
+                  () -> warnOfExpiry(credential));
             });
     return Optional.of(accessControl);
   }
@@ -134,7 +139,7 @@ final class ProcessSecurity {
             });
   }
 
-  private static void warnOfExpiry(EventLoop loop, Credential credential) {
+  private static void warnOfExpiry(Credential credential) {
     Instant expiry = credential.getCertificate().getNotAfter().toInstant();
     if (Instant.now().plus(EXPIRY_WARNING_PERIOD).isAfter(expiry)) {
       LOGGER.warn(
@@ -142,7 +147,6 @@ final class ProcessSecurity {
           credential,
           expiry);
     }
-    loop.schedule(EXPIRY_CHECK_INTERVAL, () -> warnOfExpiry(loop, credential));
   }
 
   private static StoreException createError(String message) {

@@ -8,6 +8,7 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
@@ -91,7 +92,8 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   /** Completes once the first segment is listed. */
   CompletableFuture<WriteAheadLog> start() {
-    loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
+    PeriodicTasks.repeatAtInterval(
+        loop, CHECK_INTERVAL, () -> closedFailure == null, this::runPeriodicCheck);
     segments.maintainChain();
     return startedFuture;
   }
@@ -330,10 +332,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   /** Counts checks and not time, so that a pause of this process does not look like a stall. */
   private void runPeriodicCheck() {
-    if (closedFailure != null) {
-      return;
-    }
-    loop.schedule(CHECK_INTERVAL, this::runPeriodicCheck);
+
     segments.probeSpares();
     if (batches.getStallNanos() < CHECK_INTERVAL.toNanos()
         && barriers.getWaitNanos() < CHECK_INTERVAL.toNanos()) {

@@ -8,6 +8,7 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PendingFutures;
+import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
@@ -147,17 +148,13 @@ final class MasterTerm {
 
   /** Runs {@code task} now and after every {@code interval}. */
   void runPeriodically(Duration interval, Runnable task) {
-    schedule(interval, () -> runPeriodically(interval, task));
+    PeriodicTasks.repeatAtInterval(getLoop(), interval, () -> isActive, task);
     task.run();
   }
 
   /** Runs {@code task} now, and again {@code delay} after each of its successes or failures. */
-  void repeatTask(Duration delay, String description, Supplier<CompletableFuture<Void>> task) {
-    runInBackground(
-        Futures.invoke(task)
-            .whenComplete(
-                (_, failure) -> schedule(delay, () -> repeatTask(delay, description, task))),
-        description);
+  void repeatTask(Duration delay, String description, Supplier<CompletableFuture<?>> task) {
+    PeriodicTasks.repeatWithDelay(getLoop(), description, () -> delay, () -> isActive, task);
   }
 
   private boolean isRetryable(Throwable failure) {

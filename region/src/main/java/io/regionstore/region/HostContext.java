@@ -5,6 +5,7 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.StorageEngine;
@@ -43,16 +44,7 @@ record HostContext(
 
   /** Runs {@code task} every {@code interval} for as long as the host runs. */
   void repeatWhileRunning(Duration interval, Runnable task) {
-    environment
-        .getEventLoop()
-        .schedule(
-            interval,
-            () -> {
-              if (isRunning()) {
-                repeatWhileRunning(interval, task);
-                task.run();
-              }
-            });
+    PeriodicTasks.repeatAtInterval(environment.getEventLoop(), interval, this::isRunning, task);
   }
 
   /** Repeats an idempotent {@code attempt} while its failure is transient and the host runs. */

@@ -6,6 +6,7 @@ import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.StoreException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
@@ -65,7 +66,8 @@ public final class NettyRuntime implements AutoCloseable {
     clients.add(client);
     transport = new NettyTransport(client);
     server = new RpcServer(maxConnectionCount);
-    scheduleIdleCheck();
+    PeriodicTasks.repeatAtInterval(
+        environment, Duration.ofSeconds(1), () -> true, this::closeIdleConnections);
   }
 
   /** Starts the event loop. A pool starts its threads, at least one, when it is given tasks. */
@@ -176,14 +178,9 @@ public final class NettyRuntime implements AutoCloseable {
     }
   }
 
-  private void scheduleIdleCheck() {
-    environment.schedule(
-        Duration.ofSeconds(1),
-        () -> {
-          scheduleIdleCheck();
-          clients.forEach(RpcClient::closeIdleConnections);
-          server.closeIdleConnections();
-        });
+  private void closeIdleConnections() {
+    clients.forEach(RpcClient::closeIdleConnections);
+    server.closeIdleConnections();
   }
 
   /** The queue has no bound of its own: each submitter limits its outstanding tasks. */

@@ -7,6 +7,7 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import java.security.cert.X509Certificate;
@@ -55,7 +56,13 @@ public final class AccessControl {
   public void start(Transport transport) {
     transport.serve(PolicyMethods.GET_POLICY, _ -> store.readPolicy());
     transport.serve(PolicyMethods.CHANGE_POLICY, this::changePolicy);
-    refreshPolicy();
+    // One read runs at a time, so an older policy never replaces a newer one.
+    PeriodicTasks.repeatWithDelay(
+        environment.getEventLoop(),
+        "refreshing the rights",
+        () -> isRefreshFailing ? READ_ALLOWANCE : refreshInterval,
+        () -> true,
+        this::refreshPolicy);
   }
 
   /** Sets how a process that hosts user tables names a table id. It runs on the event loop. */
@@ -115,22 +122,18 @@ public final class AccessControl {
                     .thenApply(_ -> policy));
   }
 
-  /** One read runs at a time, so an older policy never replaces a newer one. */
-  private void refreshPolicy() {
-    Futures.handleOutcome(
-        store.readPolicy(),
-        policy -> {
-          adoptPolicy(policy);
-          isRefreshFailing = false;
-          environment.getEventLoop().schedule(refreshInterval, this::refreshPolicy);
-        },
-        failure -> {
-          if (!isRefreshFailing) {
-            LOGGER.warn("Cannot refresh the rights: {}", Futures.unwrap(failure).getMessage());
-          }
-          isRefreshFailing = true;
-          environment.getEventLoop().schedule(READ_ALLOWANCE, this::refreshPolicy);
-        });
+  private CompletableFuture<?> refreshPolicy() {
+    return store
+        .readPolicy()
+        .thenAccept(this::adoptPolicy)
+        .handle(
+            (_, failure) -> {
+              if (failure != null && !isRefreshFailing) {
+                LOGGER.warn("Cannot refresh the rights: {}", Futures.unwrap(failure).getMessage());
+              }
+              isRefreshFailing = failure != null;
+              return null;
+            });
   }
 
   private void adoptPolicy(Policy policy) {
