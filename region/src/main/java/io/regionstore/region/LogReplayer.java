@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import io.regionstore.log.LogService;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;

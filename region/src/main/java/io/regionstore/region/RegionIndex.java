@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RangeIndex;
 import io.regionstore.storage.Memtable;
 import java.util.ArrayList;
 import java.util.HashMap;

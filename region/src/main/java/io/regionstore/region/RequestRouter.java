@@ -3,6 +3,7 @@ package io.regionstore.region;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.TableSchema;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Futures;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ final class FlushJob {
 
   /** Receipts are sorted by time, so one pass over each memtable finds those of every region. */
   private Map<Memtable, List<ReceiptList>> partitionReceipts() {
+    List<KeyRange> ranges = inputs.stream().map(FlushInput::range).toList();
     return inputs.stream()
         .flatMap(input -> input.memtables().stream())
         .distinct()
@@ -69,7 +71,7 @@ final class FlushJob {
             Collectors.toMap(
                 Function.identity(),
                 memtable ->
-                    ReceiptList.partition(((ArenaMemtable) memtable).openReceipts(), bounds)));
+                    ReceiptList.partition(((ArenaMemtable) memtable).openReceipts(), ranges)));
   }
 
   private MergeJob createMerge(int index, Map<Memtable, List<ReceiptList>> receipts) {

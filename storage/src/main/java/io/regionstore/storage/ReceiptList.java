@@ -2,26 +2,33 @@ package io.regionstore.storage;
 
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RangeIndex;
 import java.util.List;
 
 /** A copy of the receipts of one key range, in the order of their source. */
 final class ReceiptList {
   private final ByteWriter entries = new ByteWriter(0);
+  private final KeyRange range;
+
+  private ReceiptList(KeyRange range) {
+    this.range = range;
+  }
 
   /** Divides {@code receipts} among ranges that are disjoint and in key order. */
-  static List<ReceiptList> partition(SourceCursor receipts, List<KeyBounds> ranges) {
-    List<ReceiptList> lists = ranges.stream().map(_ -> new ReceiptList()).toList();
-    byte[][] startKeys = ranges.stream().map(KeyBounds::start).toArray(byte[][]::new);
+  static List<ReceiptList> partition(SourceCursor receipts, List<KeyRange> ranges) {
+    var index =
+        new RangeIndex<>(ranges.stream().map(ReceiptList::new).toList(), list -> list.range);
     while (receipts.advance() == SourceCursor.Step.ENTRY) {
       Slice rowKey = ReceiptKeys.getRowKey(receipts.key);
-      int index = findFloorIndex(startKeys, rowKey);
-      if (ranges.get(index).contains(rowKey)) {
-        ByteWriter output = lists.get(index).entries;
+      ReceiptList list = index.find(rowKey.getArray(), rowKey.getOffset(), rowKey.getLength());
+      if (list != null) {
+        ByteWriter output = list.entries;
         receipts.key.writeField(output);
         receipts.emitValues((result, _) -> result.writeField(output));
       }
     }
-    return lists;
+    return index.getValues();
   }
 
   SourceCursor openCursor() {
@@ -43,20 +50,5 @@ final class ReceiptList {
         sink.addOlderValue(value, null);
       }
     };
-  }
-
-  /** Returns the index of the last start key at or below {@code key}, or 0. */
-  private static int findFloorIndex(byte[][] startKeys, Slice key) {
-    int low = 0;
-    int high = startKeys.length - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (key.compareTo(startKeys[middle]) >= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
   }
 }

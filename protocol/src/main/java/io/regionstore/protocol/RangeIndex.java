@@ -1,6 +1,5 @@
-package io.regionstore.region;
+package io.regionstore.protocol;
 
-import io.regionstore.protocol.KeyRange;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,12 +8,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable search structure over disjoint key ranges. A lookup allocates nothing. */
-final class RangeIndex<T> {
+public final class RangeIndex<T> {
   private final List<T> values;
   private final byte[][] startKeys;
   private final byte[][] endKeys;
 
-  RangeIndex(Collection<T> unsortedValues, Function<T, KeyRange> getRange) {
+  public RangeIndex(Collection<T> unsortedValues, Function<T, KeyRange> getRange) {
     values =
         unsortedValues.stream()
             .sorted(Comparator.comparing(getRange.andThen(KeyRange::start), KeyRange.KEY_ORDER))
@@ -32,19 +31,21 @@ final class RangeIndex<T> {
   }
 
   /** Returns the values in key order. */
-  List<T> getValues() {
+  public List<T> getValues() {
     return values;
   }
 
   /** Returns the value whose range holds the given key. */
-  @Nullable T find(byte[] array, int keyOffset, int keyLength) {
+  public @Nullable T find(byte[] array, int keyOffset, int keyLength) {
     return search(array, keyOffset, keyLength, 0);
   }
 
   /** Returns the value whose range holds the keys just below {@code key}; empty is the end. */
-  @Nullable T findBelow(byte[] key) {
+  public @Nullable T findBelow(byte[] key) {
     if (key.length == 0) {
-      return !values.isEmpty() && endKeys[values.size() - 1].length == 0 ? values.getLast() : null;
+      return !values.isEmpty() && endKeys[values.size() - 1].length == 0
+          ? values.get(values.size() - 1)
+          : null;
     }
     return search(key, 0, key.length, 1);
   }

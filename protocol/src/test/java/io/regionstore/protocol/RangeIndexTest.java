@@ -1,9 +1,8 @@
-package io.regionstore.region;
+package io.regionstore.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.protocol.KeyRange;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
