@@ -17,7 +17,8 @@ final class CheckCommand extends ClientCommand {
       List<String> violations,
       int splitsInTransition,
       int underReplicatedFiles,
-      int garbageFiles) {}
+      int garbageFiles,
+      List<String> pendingFiles) {}
 
   @Override
   void execute(RegionStoreClient client) {
@@ -28,7 +29,8 @@ final class CheckCommand extends ClientCommand {
             result.violations(),
             result.splitsInTransition(),
             result.underReplicatedFiles(),
-            result.garbageFiles()));
+            result.garbageFiles(),
+            result.pendingFiles()));
     if (!result.isOk()) {
       throw new StoreException(
           ErrorCode.CORRUPTED,

@@ -185,7 +185,7 @@ class ClientCommandsTest {
                     .isEqualToIgnoringNewLines(
                         """
                         {"ok":true,"violations":[],"splits_in_transition":0,
-                        "under_replicated_files":0,"garbage_files":0}
+                        "under_replicated_files":0,"garbage_files":0,"pending_files":[]}
                         """));
   }
 

@@ -85,7 +85,8 @@ final class AdminMessages {
         List.copyOf(report.getViolationsList()),
         report.getSplitsInTransition(),
         report.getUnderReplicatedFiles(),
-        report.getGarbageFiles());
+        report.getGarbageFiles(),
+        List.copyOf(report.getPendingFilesList()));
   }
 
   private static ServerInfo decodeServer(ServerSummary server) {

@@ -6,9 +6,14 @@ import java.util.List;
  * The result of verifying the cluster's invariants.
  *
  * @param violations each starts with the name of the violated invariant
+ * @param pendingFiles describes up to ten of the under-replicated and ten of the garbage files
  */
 public record CheckResult(
-    List<String> violations, int splitsInTransition, int underReplicatedFiles, int garbageFiles) {
+    List<String> violations,
+    int splitsInTransition,
+    int underReplicatedFiles,
+    int garbageFiles,
+    List<String> pendingFiles) {
   public boolean isOk() {
     return violations.isEmpty();
   }

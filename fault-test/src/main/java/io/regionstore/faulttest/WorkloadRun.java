@@ -4,7 +4,10 @@ import io.regionstore.client.CheckResult;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.Workload;
+import io.regionstore.launcher.Polling;
 import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -59,13 +62,21 @@ final class WorkloadRun {
 
   /** Waits until repair and garbage collection have no work left, or throws. */
   void awaitCleanup() {
-    FaultyCluster.waitUntil(
-        CLEANUP_TIMEOUT,
-        "under_replicated_files and garbage_files to reach 0",
-        () -> {
-          CheckResult result = runtime.getAdmin().checkCluster();
-          return result.underReplicatedFiles() == 0 && result.garbageFiles() == 0;
-        });
+    if (!Polling.waitUntil(CLEANUP_TIMEOUT, () -> isClean(runtime.getAdmin().checkCluster()))) {
+      CheckResult result = runtime.getAdmin().checkCluster();
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "under_replicated_files=%d and garbage_files=%d after %d s: %s"
+              .formatted(
+                  result.underReplicatedFiles(),
+                  result.garbageFiles(),
+                  CLEANUP_TIMEOUT.toSeconds(),
+                  String.join("; ", result.pendingFiles())));
+    }
+  }
+
+  private static boolean isClean(CheckResult result) {
+    return result.underReplicatedFiles() == 0 && result.garbageFiles() == 0;
   }
 
   void auditTable() {

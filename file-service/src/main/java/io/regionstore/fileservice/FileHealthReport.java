@@ -8,10 +8,14 @@ import java.util.List;
  * @param underReplicatedFileCount sealed files with fewer than three intact replicas on responsive
  *     file servers that are not being drained, and open files that have lost a replica's disk. An
  *     open or empty file also counts while it is on a server that is being drained
+ * @param underReplicatedSamples describes up to ten of those files and their replicas
  * @param unavailableFiles sealed files with no intact replica on a responsive file server
  */
 public record FileHealthReport(
-    int fileCount, int underReplicatedFileCount, List<UnavailableFile> unavailableFiles) {
+    int fileCount,
+    int underReplicatedFileCount,
+    List<String> underReplicatedSamples,
+    List<UnavailableFile> unavailableFiles) {
 
   /** A file that cannot be read until one of {@code neededServerNames} returns with its replica. */
   public record UnavailableFile(long fileId, List<String> neededServerNames) {}

@@ -13,9 +13,12 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -23,7 +26,8 @@ import java.util.stream.Stream;
 
 /**
  * Restores three replicas of every sealed file, drains decommissioned servers, and has unlisted
- * replicas removed.
+ * replicas removed. It also seals a degraded open file that its writer has not closed in time, so
+ * every file that the health report counts is repaired, whether or not its writer exists.
  *
  * <p>Several repairers may run at once. A server is listed before it receives a copy, and is
  * unlisted only by a compare-and-set on the version at which three others confirmed theirs.
@@ -37,12 +41,18 @@ public final class FileRepairer {
   private static final int MAX_CONCURRENT_REPAIRS = 8;
   private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A log leaves a degraded segment within a second, but a compaction finishes its file. */
+  private static final Duration DEGRADED_OPEN_FILE_TIMEOUT = Duration.ofSeconds(45);
+
   private final Environment environment;
   private final FileServiceClient client;
   private final Catalog catalog;
   private final ServerDirectory directory;
   private final Duration repairDelay;
   private final long repairBytesPerSecond;
+
+  /** When each open file that the last pass found degraded was first found so. */
+  private final Map<Long, Long> degradedSinceNanosByFileId = new HashMap<>();
 
   private int fileCount;
   private boolean isClosed;
@@ -83,6 +93,9 @@ public final class FileRepairer {
               fileCount = survey.getFileCount();
               return CompletableFuture.allOf(
                   processAll(survey::findUnlistedReplicas, this::removeUnlistedReplica),
+                  Futures.computeInBackground(environment, survey::findDegradedOpenFileIds)
+                      .thenApply(this::selectOverdueFileIds)
+                      .thenCompose(fileIds -> processAll(() -> fileIds, this::sealFile)),
                   processAll(
                       survey::findFilesToRepair,
                       entry -> repairFile(survey, entry.getKey(), entry.getValue())));
@@ -104,6 +117,22 @@ public final class FileRepairer {
                       Futures.logFailure(result, "a repair step");
                       return Futures.awaitEnd(result);
                     }));
+  }
+
+  private List<Long> selectOverdueFileIds(List<Long> degradedFileIds) {
+    long nowNanos = environment.getEventLoop().getMonotonicNanos();
+    degradedSinceNanosByFileId.keySet().retainAll(Set.copyOf(degradedFileIds));
+    return degradedFileIds.stream()
+        .filter(
+            fileId ->
+                nowNanos - degradedSinceNanosByFileId.computeIfAbsent(fileId, _ -> nowNanos)
+                    >= DEGRADED_OPEN_FILE_TIMEOUT.toNanos())
+        .toList();
+  }
+
+  /** A writer that still exists is fenced: a log then rolls, and a flush or compaction restarts. */
+  private CompletableFuture<?> sealFile(long fileId) {
+    return isClosed ? Futures.completedVoid() : client.fenceAndSeal(fileId);
   }
 
   private CompletableFuture<?> removeUnlistedReplica(ReplicaSurvey.UnlistedReplica replica) {

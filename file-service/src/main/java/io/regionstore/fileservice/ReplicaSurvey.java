@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 final class ReplicaSurvey {
   private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_CONCURRENT_CALLS = 32;
+  private static final int MAX_SAMPLE_COUNT = 10;
 
   /** One responsive server's replicas, by file id. */
   private record Inventory(ServerStatus status, Map<Long, ReplicaSummary> replicas) {}
@@ -77,18 +79,30 @@ final class ReplicaSurvey {
 
   FileHealthReport createReport() {
     int underReplicatedCount = 0;
+    var samples = new ArrayList<String>();
     var unavailableFiles = new ArrayList<UnavailableFile>();
     for (Map.Entry<Long, FileRecord> entry : files.entrySet()) {
       long fileId = entry.getKey();
       FileRecord file = entry.getValue();
       if (isUnderReplicated(fileId, file)) {
-        underReplicatedCount++;
+        if (++underReplicatedCount <= MAX_SAMPLE_COUNT) {
+          samples.add(describeFile(fileId, file));
+        }
         if (file.getSealedLength() > 0 && findHolders(fileId, file).isEmpty()) {
           unavailableFiles.add(new UnavailableFile(fileId, FileRecords.getServerNames(file)));
         }
       }
     }
-    return new FileHealthReport(files.size(), underReplicatedCount, unavailableFiles);
+    return new FileHealthReport(files.size(), underReplicatedCount, samples, unavailableFiles);
+  }
+
+  /** Returns the open files that have a replica on a lost disk or on a decommissioning server. */
+  List<Long> findDegradedOpenFileIds() {
+    return files.entrySet().stream()
+        .filter(entry -> !entry.getValue().hasSealedLength())
+        .filter(entry -> isUnderReplicated(entry.getKey(), entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the sealed files whose replica set is not right, those with fewest copies first. */
@@ -129,6 +143,32 @@ final class ReplicaSurvey {
             })
         .map(Inventory::status)
         .toList();
+  }
+
+  private String describeFile(long fileId, FileRecord file) {
+    return "fileId=%d, %s %s of creatorId=%d, is under-replicated: %s"
+        .formatted(
+            fileId,
+            file.hasSealedLength() ? "a sealed" : "an open",
+            file.getIsLogSegment() ? "log segment" : "store file",
+            file.getCreatorId(),
+            file.getReplicasList().stream()
+                .map(it -> it.getServerName() + " " + describeReplica(fileId, file, it))
+                .collect(Collectors.joining(", ")));
+  }
+
+  private String describeReplica(long fileId, FileRecord file, ReplicaLocation location) {
+    Inventory inventory = inventories.get(location.getServerName());
+    if (inventory == null) {
+      return "does not answer";
+    }
+    if (inventory.status().getIsDecommissioning()) {
+      return "is decommissioning";
+    }
+    if (!file.hasSealedLength() && hasLostDisk(location)) {
+      return "has lost its disk";
+    }
+    return findHolders(fileId, file).contains(inventory.status()) ? "has it" : "has no intact copy";
   }
 
   private boolean isUnderReplicated(long fileId, FileRecord file) {

@@ -2,6 +2,7 @@ package io.regionstore.fileservice;
 
 import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
 import io.regionstore.fileservice.FileService.FileKind;
@@ -105,6 +106,26 @@ class FileRepairerTest {
     assertThat(cluster.getReplicaNodes(client, segment.getFileId()))
         .hasSize(3)
         .doesNotContain(target);
+  }
+
+  @Test
+  void sealsAndRepairsOpenFileThatItsWriterNeverCloses() {
+    FileWriter segment = cluster.await(client.files().createFile(FileKind.LOG_SEGMENT, 7));
+    cluster.await(segment.append(CONTENT, 0, CONTENT.length));
+    target.restartAfter(target.disk::wipe);
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(20);
+    assertThat(cluster.await(repairer.checkHealth()).underReplicatedSamples())
+        .singleElement()
+        .asString()
+        .startsWith("fileId=" + segment.getFileId() + ", an open log segment of creatorId=7")
+        .contains(target.name + " has lost its disk");
+
+    cluster.waitUntilHealthy(repairer);
+
+    cluster.assertReplica(client, target, segment.getFileId(), CONTENT);
+    assertThatThrownBy(() -> cluster.await(segment.append(CONTENT, 0, 1)))
+        .hasMessageContaining("fenced");
   }
 
   @Test

@@ -36,6 +36,7 @@ import java.util.stream.Collectors;
 final class ConsistencyChecker {
   private static final Duration MAX_SETTLING_TIME = Duration.ofSeconds(30);
   private static final int MAX_REPORTED_VIOLATIONS = 1_000;
+  private static final int MAX_GARBAGE_SAMPLE_COUNT = 10;
 
   private final MetadataStore store;
   private final List<MetadataState> states;
@@ -169,6 +170,12 @@ final class ConsistencyChecker {
         .setSplitsInTransition(survey.splits().size())
         .setUnderReplicatedFiles(survey.health().underReplicatedFileCount())
         .setGarbageFiles(countGarbage())
+        .addAllPendingFiles(survey.health().underReplicatedSamples())
+        .addAllPendingFiles(
+            states.stream()
+                .flatMap(MetadataState::describeGarbage)
+                .limit(MAX_GARBAGE_SAMPLE_COUNT)
+                .toList())
         .build();
   }
 

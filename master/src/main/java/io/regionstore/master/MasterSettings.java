@@ -30,8 +30,8 @@ public final class MasterSettings {
       definePositiveDuration(
           "master.sweep-interval",
           "10m",
-          "How often the file catalog is searched for files that a dead process never committed. A"
-              + " search also follows each failure.");
+          "The longest time between searches for files that a dead process never committed. The"
+              + " time is otherwise 30 s, plus 2 s per 1,000 files. A search also follows each failure.");
   public static final Setting<Boolean> BALANCER_ENABLED =
       Setting.ofBoolean(
           "master.balancer-enabled",

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,6 +181,12 @@ final class MetadataState {
   /** Returns the number of garbage rows, of files and of logs. */
   int getGarbageCount() {
     return garbageFileIds.size() + garbageLogIds.size();
+  }
+
+  Stream<String> describeGarbage() {
+    return Stream.concat(
+        garbageLogIds.stream().map(id -> "logId=" + id + " is garbage"),
+        garbageFileIds.stream().map(id -> "fileId=" + id + " is garbage"));
   }
 
   private void collectSplitParents(MetadataEdit edit, long fileId) {

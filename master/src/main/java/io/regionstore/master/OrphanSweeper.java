@@ -13,10 +13,19 @@ import java.util.concurrent.CompletableFuture;
  * Writes garbage rows for the files and logs that barred incarnations created and never committed.
  * The listings only propose candidates. Each is judged inside a transaction, by the metadata alone,
  * so a stale or incomplete listing can delay a deletion but never cause a wrong one.
+ *
+ * <p>A barred incarnation can still create files, for example when it resumes after a long pause.
+ * So the sweep after its failure is not the last: sweeps repeat as often as the catalog's size
+ * allows.
  */
 final class OrphanSweeper {
   /** The delay from a failure, or the start of a term, to a sweep. It lets recovery go first. */
   private static final Duration SWEEP_DELAY = Duration.ofSeconds(10);
+
+  private static final Duration MIN_SWEEP_INTERVAL = Duration.ofSeconds(30);
+
+  /** Keeps the share of time spent on sweeps constant as the catalog grows. */
+  private static final Duration SWEEP_INTERVAL_PER_FILE = Duration.ofMillis(2);
 
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
@@ -28,6 +37,7 @@ final class OrphanSweeper {
   private final FileService fileService;
   private final LogService logService;
   private long nextSweepNanos;
+  private int fileCount;
 
   OrphanSweeper(
       MasterTerm term, List<MetadataStore> stores, FileService fileService, LogService logService) {
@@ -35,7 +45,7 @@ final class OrphanSweeper {
     this.stores = stores;
     this.fileService = fileService;
     this.logService = logService;
-    nextSweepNanos = term.getNowNanos() + term.getSetting(MasterSettings.SWEEP_INTERVAL).toNanos();
+    nextSweepNanos = term.getNowNanos() + getSweepIntervalNanos();
   }
 
   void start() {
@@ -54,6 +64,12 @@ final class OrphanSweeper {
     term.repeatTask(POLL_INTERVAL, "sweeping orphans", this::sweepIfDue);
   }
 
+  private long getSweepIntervalNanos() {
+    return Math.min(
+        MIN_SWEEP_INTERVAL.plus(SWEEP_INTERVAL_PER_FILE.multipliedBy(fileCount)).toNanos(),
+        term.getSetting(MasterSettings.SWEEP_INTERVAL).toNanos());
+  }
+
   private void requestSweep() {
     long nowNanos = term.getNowNanos();
     nextSweepNanos = nowNanos + Math.min(nextSweepNanos - nowNanos, SWEEP_DELAY.toNanos());
@@ -63,7 +79,7 @@ final class OrphanSweeper {
     if (term.getNowNanos() - nextSweepNanos < 0) {
       return Futures.completedVoid();
     }
-    nextSweepNanos = term.getNowNanos() + term.getSetting(MasterSettings.SWEEP_INTERVAL).toNanos();
+    nextSweepNanos = term.getNowNanos() + getSweepIntervalNanos();
     return logService
         .listLogIds()
         .thenCompose(
@@ -77,6 +93,7 @@ final class OrphanSweeper {
   }
 
   private CompletableFuture<Void> sweepStores(List<Long> logIds, List<FileSummary> files) {
+    fileCount = files.size();
     return Futures.awaitAll(
             stores.stream()
                 .map(

@@ -75,7 +75,7 @@ final class Snapshots {
         List.of(
             new FileServerSummary(
                 "file-server-1", "127.0.0.1:1", "", FileServerSummary.State.UNREACHABLE, 0, 0)),
-        Optional.of(new FileHealthReport(10, 3, List.of())));
+        Optional.of(new FileHealthReport(10, 3, List.of(), List.of())));
   }
 
   /** Returns a split with a stall of 12.5 ms, whose daughters are numbered as in a binary heap. */

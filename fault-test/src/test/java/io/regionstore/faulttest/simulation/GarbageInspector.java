@@ -63,7 +63,10 @@ final class GarbageInspector {
             (findings, result) -> {
               findings.addAll(result.violations());
               if (result.underReplicatedFiles() > 0) {
-                findings.add(result.underReplicatedFiles() + " under-replicated files");
+                findings.add(
+                    result.underReplicatedFiles()
+                        + " under-replicated files: "
+                        + result.pendingFiles());
               }
               return findings;
             });

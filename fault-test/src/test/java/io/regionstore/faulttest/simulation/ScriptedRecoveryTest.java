@@ -26,8 +26,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Recoveries whose input is hard to read. */
+/** Recoveries whose input is hard to read, or that leave files behind. */
 class ScriptedRecoveryTest {
+  /** The server resumes after the sweep that its failure caused, and its log tries to roll. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void collectsFileThatAReplacedServerCreatesAfterALongPause(int seed) {
+    var script = new ScriptedCluster(seed, defineTable(), Map.of());
+    script.put("row", "old");
+    Node owner = script.findOwner("row");
+    owner.getProcess().pause();
+    script.put("row", "value");
+    script.simulation.runFor(Duration.ofSeconds(25));
+    owner.getProcess().resume();
+    script.simulation.runFor(Duration.ofSeconds(1));
+
+    Node fileServer = script.cluster.getNodes(Node.Role.FILE_SERVER).getFirst();
+    fileServer.losePower();
+    fileServer.getDisk().wipe();
+    fileServer.start();
+
+    new GarbageInspector(script.cluster).awaitGarbageDrained();
+    assertThat(script.get("row")).contains("value");
+  }
+
   /** Accumulo 608 and 2322: the master derives all mentions of files from this one scan. */
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 4})

@@ -136,7 +136,6 @@ final class SimulatedCluster {
         .withValue(StorageSettings.BLOCK_CACHE_SIZE, choose("16KiB", "4MiB"))
         .withValue(StorageSettings.MAX_FILE_SIZE, choose("4KiB", "1GiB"))
         .withValue(StorageSettings.SCAN_PAGE_SIZE, choose("512B", "256KiB"))
-        .withValue(MasterSettings.SWEEP_INTERVAL, "45s")
         .withValue(MasterSettings.GARBAGE_DELAY, choose("0s", "100ms", "2s"));
   }
 }
