@@ -97,13 +97,17 @@ final class FaultInjector {
     return createLinks(target, peers, FaultPlan.PARTITION_DELAY_MILLIS);
   }
 
-  /** Returns every node that {@code target} can have a link to. */
+  /**
+   * Returns every node that {@code target} can have a link to. A coordinator has links only to the
+   * other coordinators, so it keeps its sessions while it is cut off from the quorum.
+   */
   static List<String> listPeers(FaultyCluster cluster, ProcessStatus target) {
+    boolean isCoordinator = target.role() == Role.COORDINATOR;
     return Stream.concat(
-            Stream.of(FaultPlan.CLIENTS, FaultPlan.COORDINATION),
+            isCoordinator ? Stream.empty() : Stream.of(FaultPlan.CLIENTS, FaultPlan.COORDINATION),
             cluster.listProcesses().stream()
-                .filter(
-                    peer -> peer.role() != Role.COORDINATOR && !peer.name().equals(target.name()))
+                .filter(peer -> (peer.role() == Role.COORDINATOR) == isCoordinator)
+                .filter(peer -> !peer.name().equals(target.name()))
                 .map(peer -> peer.address().toString()))
         .toList();
   }
@@ -114,7 +118,7 @@ final class FaultInjector {
       case WIPED_DISK, ROLLED_BACK_DISK, CORRUPTED_DISK ->
           diskFaults.selectTarget(
               chooseProcess(random.nextInt(3) == 0 ? Role.COORDINATOR : Role.FILE_SERVER));
-      case FULL_PARTITION, PARTIAL_PARTITION, ONE_WAY_PARTITION, SLOW_LINKS, CLOCK_JUMP ->
+      case CLOCK_JUMP ->
           chooseAmongRoles(masterName, Role.REGION_SERVER, Role.MASTER, Role.FILE_SERVER);
       default ->
           chooseAmongRoles(
@@ -124,9 +128,14 @@ final class FaultInjector {
 
   private ProcessStatus chooseAmongRoles(String masterName, Role... roles) {
     Role role = chooseElement(List.of(roles));
-    return role == Role.MASTER && random.nextInt(4) > 0
-        ? cluster.getProcess(masterName)
-        : chooseProcess(role);
+    ProcessStatus randomProcess = chooseProcess(role);
+    boolean prefersLeader = random.nextInt(4) > 0;
+    return switch (role) {
+      case MASTER -> prefersLeader ? cluster.getProcess(masterName) : randomProcess;
+      case COORDINATOR ->
+          cluster.findLeadingCoordinator().filter(_ -> prefersLeader).orElse(randomProcess);
+      default -> randomProcess;
+    };
   }
 
   /** A step of a recovery is reached by killing another process first. */

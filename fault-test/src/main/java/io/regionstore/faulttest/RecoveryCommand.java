@@ -60,7 +60,8 @@ final class RecoveryCommand implements Callable<Integer> {
     FILE_SERVER_KILLED,
     FILE_SERVER_PAUSED,
     COORDINATOR_KILLED,
-    COORDINATOR_PAUSED;
+    COORDINATOR_PAUSED,
+    COORDINATOR_CUT_OFF;
 
     @Override
     public String toString() {
@@ -167,11 +168,7 @@ final class RecoveryCommand implements Callable<Integer> {
         case CPU_SATURATION -> saturateCpus();
         case REGION_SERVER_KILLED, REGION_SERVER_PAUSED ->
             cluster.signalProcess(findBusiestServer(), signal);
-        case REGION_SERVER_CUT_OFF -> {
-          ProcessStatus target = cluster.getProcess(findBusiestServer());
-          List<String> peers = FaultInjector.listPeers(cluster, target);
-          cluster.updatePlan(plan -> plan.withLinks(FaultInjector.createPartition(target, peers)));
-        }
+        case REGION_SERVER_CUT_OFF -> isolateProcess(cluster.getProcess(findBusiestServer()));
         case REGION_SERVER_KILLED_IN_SPLIT -> {
           Failpoint failpoint =
               random.nextBoolean() ? Failpoint.SPLIT_PARENT_OFFLINE : Failpoint.SPLIT_COMMITTED;
@@ -190,7 +187,13 @@ final class RecoveryCommand implements Callable<Integer> {
         }
         case COORDINATOR_KILLED, COORDINATOR_PAUSED ->
             cluster.signalProcess(cluster.findLeadingCoordinator().orElseThrow().name(), signal);
+        case COORDINATOR_CUT_OFF -> isolateProcess(cluster.findLeadingCoordinator().orElseThrow());
       }
+    }
+
+    private void isolateProcess(ProcessStatus target) throws IOException {
+      List<String> peers = FaultInjector.listPeers(cluster, target);
+      cluster.updatePlan(plan -> plan.withLinks(FaultInjector.createPartition(target, peers)));
     }
 
     /** Returns the name of the server that is blocked in the split. */

@@ -3,7 +3,9 @@ package io.regionstore.faulttest.injection;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.launcher.ProcessHooks;
+import io.regionstore.launcher.Role;
 import io.regionstore.launcher.ServerConfiguration;
 import io.regionstore.launcher.ServerProcess;
 import io.regionstore.rpc.Transport;
@@ -13,6 +15,7 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ProxySelector;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,10 +51,18 @@ public final class FaultyServer implements ProcessHooks {
   }
 
   /** Takes {@code ROLE CONFIGURATION_FILE}, and runs in a subdirectory of the cluster's. */
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     var server = new FaultyServer(ServerConfiguration.parseArguments(arguments), Path.of(".."));
     Thread.ofPlatform().name("fault-plan").daemon().start(server::pollPlan);
-    ServerProcess.runUntilExit(() -> server.configuration, server);
+    ServerConfiguration configuration = server.configuration;
+    if (configuration.role() == Role.COORDINATOR) {
+      ProxySelector.setDefault(
+          new CoordinatorProxy(
+              configuration.address(),
+              configuration.settings().get(CoordinatorSettings.COORDINATORS),
+              () -> server.plan));
+    }
+    ServerProcess.runUntilExit(() -> configuration, server);
   }
 
   @Override
