@@ -16,7 +16,7 @@ public final class Condition {
 
   /** Holds if {@code selection} yields a cell. */
   public static Condition cellExists(Selection selection) {
-    if (selection.isKeysOnly) {
+    if (selection.content != Selection.Content.CELLS) {
       throw new InvalidRequestException("the selection of a condition cannot be keys-only");
     }
     return new Condition(selection, null, false);

@@ -87,7 +87,8 @@ final class Schema {
             .setStartTimestampMicros(selection.startMicros)
             .setEndTimestampMicros(selection.endMicros)
             .setMaxVersions(selection.maxVersions)
-            .setIsKeysOnly(selection.isKeysOnly);
+            .setIsKeysOnly(selection.content != Selection.Content.CELLS)
+            .setIncludesExpiredRows(selection.content == Selection.Content.STORED_KEYS);
     for (Selection.Column column : selection.columns) {
       var selector = ColumnSelector.newBuilder().setFamilyId(getFamilyId(column.family()));
       if (column.qualifier() != null) {

@@ -7,7 +7,20 @@ import org.jspecify.annotations.Nullable;
 /** Which cells of a row a read returns. A row with no selected cell is left out. Immutable. */
 public final class Selection {
   /** The newest version of every column: the default of every read. */
-  public static final Selection NEWEST = new Selection(List.of(), 0, 0, 1, false, null);
+  public static final Selection NEWEST = new Selection(List.of(), 0, 0, 1, Content.CELLS, null);
+
+  /**
+   * The keys of all rows, including those whose cells have all expired but are still stored. A scan
+   * that deletes its rows uses it, so that no correction of the clocks can bring one back.
+   */
+  public static final Selection STORED_KEYS =
+      new Selection(List.of(), 0, 0, 1, Content.STORED_KEYS, null);
+
+  enum Content {
+    CELLS,
+    KEYS,
+    STORED_KEYS
+  }
 
   /** One column, or a whole family if {@code qualifier} is null. */
   record Column(String family, byte @Nullable [] qualifier) {}
@@ -17,7 +30,7 @@ public final class Selection {
   final long startMicros;
   final long endMicros;
   final int maxVersions;
-  final boolean isKeysOnly;
+  final Content content;
   final @Nullable RowFilter filter;
 
   private Selection(
@@ -25,13 +38,13 @@ public final class Selection {
       long startMicros,
       long endMicros,
       int maxVersions,
-      boolean isKeysOnly,
+      Content content,
       @Nullable RowFilter filter) {
     this.columns = columns;
     this.startMicros = startMicros;
     this.endMicros = endMicros;
     this.maxVersions = maxVersions;
-    this.isKeysOnly = isKeysOnly;
+    this.content = content;
     this.filter = filter;
   }
 
@@ -56,24 +69,24 @@ public final class Selection {
         startMicros,
         endMicros,
         maxVersions,
-        isKeysOnly,
+        content,
         filter);
   }
 
   /** Selects only timestamps in [startMicros, endMicros), before versions are counted. */
   public Selection withTimeRange(long startMicros, long endMicros) {
     Arguments.checkTimeRange(startMicros, endMicros);
-    return new Selection(columns, startMicros, endMicros, maxVersions, isKeysOnly, filter);
+    return new Selection(columns, startMicros, endMicros, maxVersions, content, filter);
   }
 
   /** Selects the newest {@code maxVersions} versions of each column. */
   public Selection withMaxVersions(int maxVersions) {
     Arguments.checkRange("maxVersions", maxVersions, 1, Integer.MAX_VALUE);
-    return new Selection(columns, startMicros, endMicros, maxVersions, isKeysOnly, filter);
+    return new Selection(columns, startMicros, endMicros, maxVersions, content, filter);
   }
 
   public Selection withAllVersions() {
-    return new Selection(columns, startMicros, endMicros, 0, isKeysOnly, filter);
+    return new Selection(columns, startMicros, endMicros, 0, content, filter);
   }
 
   /**
@@ -82,11 +95,11 @@ public final class Selection {
    */
   public Selection withFilter(RowFilter newFilter) {
     Arguments.runCheck(() -> FilterRules.checkExpression(newFilter.expression));
-    return new Selection(columns, startMicros, endMicros, maxVersions, isKeysOnly, newFilter);
+    return new Selection(columns, startMicros, endMicros, maxVersions, content, newFilter);
   }
 
   /** Returns the selected rows without their cells. */
   public Selection withKeysOnly() {
-    return new Selection(columns, startMicros, endMicros, maxVersions, true, filter);
+    return new Selection(columns, startMicros, endMicros, maxVersions, Content.KEYS, filter);
   }
 }

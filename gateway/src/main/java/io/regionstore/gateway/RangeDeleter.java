@@ -20,7 +20,7 @@ final class RangeDeleter {
 
   private RangeDeleter(AsyncTable table, Scan scan) {
     this.table = table;
-    this.keyReader = table.newPageReader(scan.withSelection(Selection.NEWEST.withKeysOnly()));
+    this.keyReader = table.newPageReader(scan.withSelection(Selection.STORED_KEYS));
   }
 
   static CompletableFuture<Void> deleteRows(AsyncTable table, Scan scan) {

@@ -10,11 +10,13 @@ import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /** Builds and changes table schemas, and throws {@code INVALID_ARGUMENT} for an invalid request. */
@@ -27,6 +29,9 @@ final class SchemaRules {
   private static final int MAX_FAMILY_COUNT = 256;
   private static final int MAX_RULE_BYTES = 500;
   private static final int MAX_RULE_DEPTH = 8;
+
+  /** Holds over 5,000 changes to one family's simple rule, or one to the longest rule of all. */
+  private static final int MAX_RETIRED_RULES_BYTES = 256 << 10;
 
   /** A master serves 60,000 regions, but cannot load 400,000 in time. See docs/scaling.md. */
   private static final int MAX_SPLIT_KEY_COUNT = 50_000;
@@ -59,8 +64,9 @@ final class SchemaRules {
     return schema.build();
   }
 
-  /** Returns the next version of a table. */
-  static TableSchema alterSchema(TableSchema current, AlterTableRequest request) {
+  /** Returns the next version of a table. {@code clusterTimeMicros} dates a change to a rule. */
+  static TableSchema alterSchema(
+      TableSchema current, AlterTableRequest request, LongSupplier clusterTimeMicros) {
     TableSchema.Builder schema = current.toBuilder().setVersion(current.getVersion() + 1);
     for (FamilyChange change : request.getFamilyChangesList()) {
       switch (change.getChangeCase()) {
@@ -76,7 +82,35 @@ final class SchemaRules {
     if (request.hasMaxRegionSizeBytes()) {
       setMaxRegionSize(schema, request.getMaxRegionSizeBytes());
     }
+    retireChangedRules(current, schema, clusterTimeMicros);
     return schema.build();
+  }
+
+  private static void retireChangedRules(
+      TableSchema current, TableSchema.Builder next, LongSupplier clusterTimeMicros) {
+    List<FamilySchema> changedFamilies =
+        current.getFamiliesList().stream()
+            .filter(
+                family ->
+                    next.getFamiliesList().stream()
+                        .anyMatch(
+                            other ->
+                                other.getFamilyId() == family.getFamilyId()
+                                    && !other.equals(family)))
+            .map(family -> family.toBuilder().clearName().build())
+            .toList();
+    if (changedFamilies.isEmpty()) {
+      return;
+    }
+    next.addRetiredRules(
+        RetiredRules.newBuilder()
+            .setRules(TableSchema.newBuilder().addAllFamilies(changedFamilies))
+            .setRetiredAtMicros(clusterTimeMicros.getAsLong()));
+    checkArgument(
+        next.getRetiredRulesList().stream().mapToInt(RetiredRules::getSerializedSize).sum()
+            <= MAX_RETIRED_RULES_BYTES,
+        "the former retention rules of table '%s' would exceed %d bytes: copy it to a new table"
+            .formatted(next.getName(), MAX_RETIRED_RULES_BYTES));
   }
 
   /** Returns the ranges into which {@code splitKeys}, in any order, divide the key space. */

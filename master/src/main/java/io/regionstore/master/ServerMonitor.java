@@ -236,12 +236,24 @@ final class ServerMonitor {
     }
   }
 
+  /** Returns the cluster time, or throws {@code UNAVAILABLE} while one clock could decide it. */
+  long getConfirmedTimeMicros() {
+    if (!isTimeConfirmed()) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE, "too few servers have reported their clocks to this master");
+    }
+    return clock.getTimeMicros();
+  }
+
   /** The median outvotes one wrong clock, which may be this master's, only with two more clocks. */
+  private boolean isTimeConfirmed() {
+    return clock.getSampleCount() >= 2
+        || sessionsById.values().stream()
+            .allMatch(other -> other.hasAnswered || !mayBeServing(other));
+  }
+
   private boolean canSendTime(ServerSession session) {
-    return session.hasAnswered
-        && (clock.getSampleCount() >= 2
-            || sessionsById.values().stream()
-                .allMatch(other -> other.hasAnswered || !mayBeServing(other)));
+    return session.hasAnswered && isTimeConfirmed();
   }
 
   /** A server that has a map serves requests, so the first map goes with the cluster time. */

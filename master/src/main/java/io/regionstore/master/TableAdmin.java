@@ -117,7 +117,8 @@ final class TableAdmin {
     if (request.getRequestId() != 0 && requestIds.contains(request.getRequestId())) {
       return table.getSchema();
     }
-    TableSchema schema = SchemaRules.alterSchema(table.getSchema(), request);
+    TableSchema schema =
+        SchemaRules.alterSchema(table.getSchema(), request, monitor::getConfirmedTimeMicros);
     edit.putRow(
         MetadataRows.of(
             table.toBuilder()

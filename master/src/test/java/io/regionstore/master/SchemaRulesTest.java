@@ -9,6 +9,7 @@ import io.regionstore.protocol.FamilyChange;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,9 +30,31 @@ class SchemaRulesTest {
             AlterTableRequest.newBuilder()
                 .addFamilyChanges(FamilyChange.newBuilder().setDrop("f"))
                 .addFamilyChanges(FamilyChange.newBuilder().setAdd(FAMILY))
-                .build());
+                .build(),
+            () -> 1);
+    assertThat(altered.getRetiredRulesList()).isEmpty();
     assertThat(altered.getVersion()).isEqualTo(2);
     assertThat(altered.getFamiliesList()).extracting(FamilySchema::getFamilyId).containsExactly(2);
+  }
+
+  @Test
+  void retiresARuleOnlyIfItChanges() {
+    FamilySchema limited =
+        FAMILY.toBuilder().setRetention(RetentionRule.newBuilder().setMaxVersions(1)).build();
+    AlterTableRequest request =
+        AlterTableRequest.newBuilder()
+            .addFamilyChanges(FamilyChange.newBuilder().setUpdate(limited))
+            .build();
+
+    TableSchema changed =
+        SchemaRules.alterSchema(SchemaRules.createSchema(REQUESTED, 4), request, () -> 10);
+    TableSchema unchanged = SchemaRules.alterSchema(changed, request, () -> 20);
+
+    assertThat(unchanged.getRetiredRulesList())
+        .extracting(RetiredRules::getRetiredAtMicros)
+        .containsExactly(10L);
+    assertThat(unchanged.getRetiredRules(0).getRules().getFamiliesList())
+        .containsExactly(FamilySchema.newBuilder().setFamilyId(1).build());
   }
 
   @Test

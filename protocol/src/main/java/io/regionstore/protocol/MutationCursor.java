@@ -46,6 +46,10 @@ public final class MutationCursor {
         familyId = reader.readVarint();
       }
       case PackedMutations.DELETE_ROW_TAG -> type = MutationType.DELETE_ROW;
+      case PackedMutations.GENERATION_TAG -> {
+        type = MutationType.GENERATION;
+        reader.skipBytes(PackedMutations.GENERATION_BYTES - 1);
+      }
       default ->
           throw new StoreException(
               ErrorCode.INVALID_ARGUMENT, "malformed data: unknown mutation tag " + tag);

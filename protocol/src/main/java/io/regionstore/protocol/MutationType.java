@@ -5,5 +5,6 @@ public enum MutationType {
   DELETE_ROW,
   DELETE_FAMILY,
   DELETE_COLUMN,
-  SET_CELL
+  SET_CELL,
+  GENERATION
 }

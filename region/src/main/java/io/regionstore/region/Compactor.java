@@ -56,7 +56,11 @@ final class Compactor {
 
   private CompletableFuture<JobOutput> writeFiles(Region region, CompactionPlan plan) {
     return host.engine()
-        .compact(plan, host.getSchema(region.getTableId()), host.cluster().getClusterTimeMicros());
+        .compact(
+            region.getStore(),
+            plan,
+            host.getSchema(region.getTableId()),
+            host.cluster().getClusterTimeMicros());
   }
 
   private CompletableFuture<Void> commitFiles(CompactionResult result) {

@@ -67,24 +67,49 @@ final class MutationResolver {
       }
     }
     if (partlyDeletedColumns != null) {
-      copy.reset(output.getArray(), entryOffset, output.getLength() - entryOffset);
-      copy.advance();
-      ByteWriter rewritten =
-          rewriteColumns(new LinkedHashSet<>(partlyDeletedColumns), region, schema, context);
-      byte[] key = copy.copyKey();
-      byte[] result =
-          Arrays.copyOfRange(
-              copy.getArray(),
-              copy.getResultOffset(),
-              copy.getResultOffset() + copy.getResultLength());
-      output.truncate(entryOffset);
-      RowEntryCursor.writeEntry(
-          output, key, copy.getClientId(), copy.getOperationTimeNanos(), result, rewritten);
+      seekEntry(output, entryOffset);
+      replaceMutations(
+          output,
+          rewriteColumns(new LinkedHashSet<>(partlyDeletedColumns), region, schema, context));
     }
+    if (schema.getRetiredRulesCount() > 0 && entry.getMutationsLength() > 0) {
+      seekEntry(output, entryOffset);
+      replaceMutations(output, prependGeneration(schema.getRetiredRulesCount()));
+    }
+  }
+
+  /** Positions {@link #copy} on the last entry of {@code output}. */
+  private void seekEntry(ByteWriter output, int entryOffset) {
+    copy.reset(output.getArray(), entryOffset, output.getLength() - entryOffset);
+    copy.advance();
+  }
+
+  private void replaceMutations(ByteWriter output, ByteWriter newMutations) {
+    byte[] key = copy.copyKey();
+    byte[] result =
+        Arrays.copyOfRange(
+            copy.getArray(),
+            copy.getResultOffset(),
+            copy.getResultOffset() + copy.getResultLength());
+    output.truncate(copy.getOffset());
+    RowEntryCursor.writeEntry(
+        output, key, copy.getClientId(), copy.getOperationTimeNanos(), result, newMutations);
+  }
+
+  /** Marks the mutations of {@link #copy} as later than the retention rules that were retired. */
+  private ByteWriter prependGeneration(int generation) {
+    var marked = new ByteWriter(PackedMutations.GENERATION_BYTES + copy.getMutationsLength());
+    PackedMutations.writeGeneration(marked, generation, copy.getMutationsLength());
+    marked.writeBytes(copy.getArray(), copy.getMutationsOffset(), copy.getMutationsLength());
+    return marked;
   }
 
   private void validateMutation(TableSchema schema) {
     MutationType type = mutations.getType();
+    if (type == MutationType.GENERATION) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "a request must not have a generation header");
+    }
     if (type != MutationType.DELETE_ROW) {
       getFamily(schema, mutations.getFamilyId());
     }

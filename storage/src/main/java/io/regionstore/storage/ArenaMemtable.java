@@ -47,6 +47,7 @@ final class ArenaMemtable implements Memtable {
   private final Map<Long, CellIndex> cellIndexes = new HashMap<>();
 
   private long tableId;
+  private int minGeneration = Integer.MAX_VALUE;
   private long maxOperationTimeNanos = Long.MIN_VALUE;
 
   // Scratch state of the thread that fills the memtable.
@@ -77,6 +78,7 @@ final class ArenaMemtable implements Memtable {
       tableId = schema.getTableId();
       entryKey.set(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
       entryValue.set(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
+      minGeneration = Math.min(minGeneration, Generations.getEarliest(entryValue));
       addDelta(entryKey, canonicalizer.canonicalize(entryValue), lsn, schema);
     }
     return true;
@@ -97,6 +99,11 @@ final class ArenaMemtable implements Memtable {
   /** Returns the newest operation time among the receipts, or {@link Long#MIN_VALUE}. */
   long getMaxOperationTimeNanos() {
     return maxOperationTimeNanos;
+  }
+
+  /** Returns the earliest of the {@link Generations} in which its rows were written. */
+  int getMinGeneration() {
+    return minGeneration;
   }
 
   long getTableId() {

@@ -1,7 +1,9 @@
 package io.regionstore.storage;
 
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
+import io.regionstore.protocol.PackedMutations;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,7 +16,8 @@ import java.util.List;
  *
  * <p>Deletes ascend by family; a family's own delete is first, and its column deletes follow by
  * qualifier and descending end. Cells ascend by family and qualifier, and then descend by
- * timestamp. Because deletes come first, they mask only older sources.
+ * timestamp. Because deletes come first, they mask only older sources. {@link Generations}
+ * describes the header that may precede a delta.
  */
 final class Canonicalizer {
   private static final int MAX_MERGE_WIDTH = 8;
@@ -24,6 +27,23 @@ final class Canonicalizer {
 
   /** Returns the delta that has the effect of {@code mutations}: that slice, if it is a delta. */
   Slice canonicalize(Slice mutations) {
+    if (!Generations.hasHeader(mutations)) {
+      return sortMutations(mutations);
+    }
+    var content = new Slice();
+    int generation =
+        Generations.readGeneration(mutations.getArray(), mutations.getOffset(), content);
+    Slice delta = sortMutations(content);
+    if (delta.equals(content)) {
+      return mutations;
+    }
+    var output = new ByteWriter(PackedMutations.GENERATION_BYTES + delta.getLength());
+    PackedMutations.writeGeneration(output, generation, delta.getLength());
+    output.writeBytes(delta.getArray(), delta.getOffset(), delta.getLength());
+    return Slice.wrap(output);
+  }
+
+  private Slice sortMutations(Slice mutations) {
     int endOffset = mutations.getOffset() + mutations.getLength();
     byte[] array = mutations.getArray();
     if (findRunEnd(array, mutations.getOffset(), endOffset) == endOffset) {
@@ -89,6 +109,7 @@ final class Canonicalizer {
 
   private static int getSectionIndex(MutationCursor mutation) {
     return switch (mutation.getType()) {
+      case GENERATION -> throw new IllegalStateException("a delta contains a generation header");
       case DELETE_ROW -> 0;
       case DELETE_FAMILY, DELETE_COLUMN -> 1;
       case SET_CELL -> 2;

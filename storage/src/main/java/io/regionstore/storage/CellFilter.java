@@ -64,6 +64,16 @@ record CellFilter(
     return forRewrite(schema, 0);
   }
 
+  /** Returns a filter that selects the key of every row that has a cell, expired or not. */
+  static CellFilter forKeysOfStoredRows() {
+    return new CellFilter(
+        KEEP_ALL.retention,
+        CellSelection.newBuilder().setIsKeysOnly(true).build(),
+        WHOLE_ROW,
+        /* isRead= */ false,
+        null);
+  }
+
   static CellFilter forRead(TableSchema schema, long nowMicros, CellSelection selection) {
     return forRead(schema, nowMicros, selection, null);
   }
@@ -76,6 +86,12 @@ record CellFilter(
     List<Span> spans = selection.getColumnsCount() == 0 ? WHOLE_ROW : createSpans(selection);
     return new CellFilter(
         new Retention(schema, nowMicros), selection, spans, /* isRead= */ true, program);
+  }
+
+  /** Returns a filter that passes what {@code newRetention} keeps of the selected columns. */
+  CellFilter forRewriteOfSameColumns(Retention newRetention) {
+    return new CellFilter(
+        newRetention, CellSelection.getDefaultInstance(), spans, /* isRead= */ false, null);
   }
 
   /** Returns the rule of a family, or null if none of its cells is output. */

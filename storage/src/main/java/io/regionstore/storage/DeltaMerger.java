@@ -34,16 +34,32 @@ final class DeltaMerger implements ValueSink {
 
   private boolean recordsTrimDeletes;
   private int readerCount;
+  private int maxGeneration;
   private long inputBytes;
 
   /** Starts the next row. */
   void clear() {
     readerCount = 0;
+    maxGeneration = 0;
     inputBytes = 0;
   }
 
   @Override
-  public void addOlderValue(Slice delta, @Nullable CellIndex cellIndex) {
+  public void addOlderValue(Slice storedRow, @Nullable CellIndex cellIndex) {
+    if (!Generations.hasHeader(storedRow)) {
+      addOlderDelta(storedRow, 0, cellIndex);
+      return;
+    }
+    var delta = new Slice();
+    for (int offset = storedRow.getOffset();
+        offset < storedRow.getEndOffset();
+        offset = delta.getEndOffset()) {
+      int generation = Generations.readGeneration(storedRow.getArray(), offset, delta);
+      addOlderDelta(delta, generation, offset == storedRow.getOffset() ? cellIndex : null);
+    }
+  }
+
+  private void addOlderDelta(Slice delta, int generation, @Nullable CellIndex cellIndex) {
     if (hasRowDelete()) {
       return;
     }
@@ -51,7 +67,8 @@ final class DeltaMerger implements ValueSink {
       readers = Arrays.copyOf(readers, readerCount + 1);
       readers[readerCount] = new DeltaReader();
     }
-    readers[readerCount++].reset(delta, cellIndex);
+    readers[readerCount++].reset(delta, generation, cellIndex);
+    maxGeneration = Math.max(maxGeneration, generation);
     inputBytes += delta.getLength();
   }
 
@@ -64,32 +81,74 @@ final class DeltaMerger implements ValueSink {
     return inputBytes;
   }
 
-  /** Returns the merged delta in a new array. */
-  Slice mergeToDelta(CellFilter filter) {
-    var output = new ByteWriter(Math.toIntExact(inputBytes));
-    writeDelta(output, filter);
-    var delta = new Slice();
-    delta.set(output.getArray(), 0, output.getLength());
-    return delta;
+  int getDeltaCount() {
+    return readerCount;
+  }
+
+  int getGeneration(int deltaIndex) {
+    return readers[deltaIndex].getGeneration();
   }
 
   /**
-   * Writes the merged delta to the empty {@code output}, for a source that has older ones.
+   * Returns a merger that consumes the deltas in [startIndex, endIndex), counted from the newest.
+   */
+  DeltaMerger selectDeltas(int startIndex, int endIndex) {
+    var selection = new DeltaMerger();
+    selection.readers = Arrays.copyOfRange(readers, startIndex, endIndex);
+    selection.readerCount = endIndex - startIndex;
+    return selection;
+  }
+
+  void replaceOldestDeltas(int startIndex, Slice delta, int generation) {
+    readers[startIndex].reset(delta, generation, null);
+    readerCount = startIndex + 1;
+  }
+
+  /** Returns the merged delta in a new array. */
+  Slice mergeToDelta(CellFilter filter) {
+    var output = new ByteWriter(Math.toIntExact(inputBytes) + PackedMutations.GENERATION_BYTES);
+    writeDelta(output, filter);
+    return Slice.wrap(output);
+  }
+
+  /** Appends the stored form of the row, for a source that has older ones. */
+  void writeDelta(ByteWriter output, CellFilter filter) {
+    if (maxGeneration == 0 && Generations.getCurrent(filter.retention().schema()) == 0) {
+      writeSingleGeneration(output, filter);
+    } else {
+      Generations.writeEachGeneration(this, output, filter);
+    }
+  }
+
+  /** Appends the stored form of the row, for the oldest source, which needs no deletes. */
+  void writeOldestDelta(ByteWriter output, CellFilter filter) {
+    int generation = Math.max(maxGeneration, Generations.getCurrent(filter.retention().schema()));
+    if (generation == 0) {
+      writeCells(output, filter);
+    } else {
+      Generations.writeGeneration(output, generation, () -> writeCells(output, filter));
+    }
+  }
+
+  /**
+   * Appends the merge of deltas that have the same generation.
    *
    * <p>A version beyond its family's limit may have overwritten a cell of an older source. It is
    * therefore replaced by a delete, so that a higher limit cannot reveal that cell.
    */
-  void writeDelta(ByteWriter output, CellFilter filter) {
+  void writeSingleGeneration(ByteWriter output, CellFilter filter) {
+    int offset = output.getLength();
     writeDeletes(output);
     trimDeletes.truncate(0);
     recordsTrimDeletes = !hasRowDelete();
-    writeCells(output, filter);
+    writeMergedCells(output, filter);
     recordsTrimDeletes = false;
     if (trimDeletes.getLength() > 0) {
       var union = new DeltaMerger();
-      union.addOlderValue(Slice.wrap(output.toByteArray()), null);
+      union.addOlderValue(
+          Slice.wrap(Arrays.copyOfRange(output.getArray(), offset, output.getLength())), null);
       union.addOlderValue(Slice.wrap(trimDeletes.toByteArray()), null);
-      output.truncate(0);
+      output.truncate(offset);
       union.writeDelta(output, CellFilter.KEEP_ALL);
     }
   }
@@ -114,6 +173,11 @@ final class DeltaMerger implements ValueSink {
 
   /** Writes the visible cells that {@code filter} selects. */
   void writeCells(ByteWriter output, CellFilter filter) {
+    Generations.applyRetiredRules(this, filter);
+    writeMergedCells(output, filter);
+  }
+
+  private void writeMergedCells(ByteWriter output, CellFilter filter) {
     if (readerCount == 1 && isOutputVerbatim(readers[0].getCells(), filter)) {
       Slice cells = readers[0].getCells();
       output.writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
@@ -144,6 +208,7 @@ final class DeltaMerger implements ValueSink {
 
   /** Returns whether {@code filter} selects a visible cell. It replaces {@link #writeCells}. */
   boolean hasSelectedCell(CellFilter filter) {
+    Generations.applyRetiredRules(this, filter);
     return selectCells(null, filter);
   }
 

@@ -12,13 +12,15 @@ final class DeltaReader {
 
   private final Slice cells = new Slice();
   private @Nullable CellIndex cellIndex;
+  private int generation;
   private int deletesOffset;
   private boolean hasRowDelete;
   private boolean hasDelete;
   private boolean hasCell;
 
   /** Positions the cursors on the first family or column delete and on the first cell. */
-  void reset(Slice delta, @Nullable CellIndex newCellIndex) {
+  void reset(Slice delta, int newGeneration, @Nullable CellIndex newCellIndex) {
+    generation = newGeneration;
     cellIndex = newCellIndex;
     cell.reset(delta.getArray(), delta.getOffset(), delta.getLength());
     advanceCell();
@@ -36,6 +38,10 @@ final class DeltaReader {
   /** Returns all cells of the delta, wherever the cursor is. */
   Slice getCells() {
     return cells;
+  }
+
+  int getGeneration() {
+    return generation;
   }
 
   boolean hasRowDelete() {

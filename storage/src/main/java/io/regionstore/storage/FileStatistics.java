@@ -22,6 +22,7 @@ final class FileStatistics {
   private final Extremes suffixes = new Extremes();
   private final MutationCursor mutation = new MutationCursor();
   private final Slice suffix = new Slice();
+  private int minGeneration = Integer.MAX_VALUE;
 
   FileStatistics(int seriesPrefixLength) {
     this.seriesPrefixLength = seriesPrefixLength;
@@ -29,6 +30,7 @@ final class FileStatistics {
 
   void addRow(Slice key, Slice delta) {
     rowKeys.addValue(key);
+    minGeneration = Math.min(minGeneration, Generations.getEarliest(delta));
     if (seriesPrefixLength > 0 && key.getLength() >= seriesPrefixLength) {
       suffix.set(
           key.getArray(),
@@ -59,6 +61,7 @@ final class FileStatistics {
   /** Returns a reference with the narrowest bounds that hold every row and receipt. */
   FileReference buildReference(long startOffset, long fileSizeBytes) {
     reference
+        .setMinGeneration(minGeneration)
         .setStartOffset(startOffset)
         .setFileSizeBytes(fileSizeBytes)
         .setSizeEstimateBytes(fileSizeBytes)

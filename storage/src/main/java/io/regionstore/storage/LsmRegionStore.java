@@ -7,6 +7,8 @@ import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's {@link RegionStore}. */
@@ -82,6 +84,18 @@ final class LsmRegionStore implements RegionStore {
         request,
         rowReader.createFilter(schema, nowMicros, request.getSelection()),
         (RequestContext) context);
+  }
+
+  /** Returns the earliest generation in the sources that are newer than all of {@code files}. */
+  int getMinGenerationAbove(List<FileReference> files) {
+    return IntStream.concat(
+            sources.memtables().stream().mapToInt(ArenaMemtable::getMinGeneration),
+            sources.files().stream()
+                .map(SourceSet.BoundedFile::reference)
+                .takeWhile(file -> !files.contains(file))
+                .mapToInt(FileReference::getMinGeneration))
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 
   private boolean hasReceipt(RowEntryCursor entry, ReadContext context) {

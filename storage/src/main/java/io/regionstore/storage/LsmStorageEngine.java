@@ -117,7 +117,12 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public CompletableFuture<JobOutput> compact(
-      CompactionPlan plan, TableSchema schema, long nowMicros) {
+      RegionStore store, CompactionPlan plan, TableSchema schema, long nowMicros) {
+    // A generation is resolved only by a merge that sees all of it.
+    boolean keepsDeletes =
+        !plan.includesOldestFile()
+            || ((LsmRegionStore) store).getMinGenerationAbove(plan.inputs())
+                < Generations.getCurrent(schema);
     Retention retention = createPolicy(schema, nowMicros).selectRetention(plan.olderFiles());
     var policy =
         new CompactionPolicy(
@@ -152,7 +157,7 @@ public final class LsmStorageEngine implements StorageEngine {
                           .reduce(KeyBounds::span)
                           .orElse(KeyBounds.ALL),
                       CellFilter.forRewrite(schema, retention.nowMicros()),
-                      !plan.includesOldestFile(),
+                      keepsDeletes,
                       policy.minOperationTimeNanos());
               return new MergeJob(jobResources, input, discardedOperationTimeNanos).runJob();
             });

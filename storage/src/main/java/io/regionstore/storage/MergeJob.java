@@ -192,7 +192,7 @@ final class MergeJob {
       if (input.keepsDeletes()) {
         merger.writeDelta(deltaBuffer, input.filter());
       } else {
-        merger.writeCells(deltaBuffer, input.filter());
+        merger.writeOldestDelta(deltaBuffer, input.filter());
       }
       if (deltaBuffer.getLength() == 0) {
         return;

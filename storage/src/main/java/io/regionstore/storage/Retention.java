@@ -11,7 +11,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Every rule that selects a cell also selects the older versions of its column. That is why a
  * merge of only some sources may drop the cells that have expired among them.
  */
-record Retention(TableSchema schema, long nowMicros) {
+record Retention(TableSchema schema, long nowMicros, boolean appliesVersionLimits) {
+  Retention(TableSchema schema, long nowMicros) {
+    this(schema, nowMicros, /* appliesVersionLimits= */ true);
+  }
+
+  Retention withoutVersionLimits() {
+    return new Retention(schema, nowMicros, /* appliesVersionLimits= */ false);
+  }
+
   /** Returns the rule of a family, or null if the schema lacks the family. */
   @Nullable RetentionRule findRule(int familyId) {
     for (int index = 0; index < schema.getFamiliesCount(); index++) {
@@ -36,7 +44,9 @@ record Retention(TableSchema schema, long nowMicros) {
   /** Returns whether {@code rule} selects a cell that has {@code newerVersionCount} newer ones. */
   boolean isExpired(RetentionRule rule, int newerVersionCount, long timestampMicros) {
     return switch (rule.getRuleCase()) {
-      case MAX_VERSIONS -> Integer.compareUnsigned(newerVersionCount, rule.getMaxVersions()) >= 0;
+      case MAX_VERSIONS ->
+          appliesVersionLimits
+              && Integer.compareUnsigned(newerVersionCount, rule.getMaxVersions()) >= 0;
       case MAX_AGE_MICROS ->
           timestampMicros < nowMicros
               && Long.compareUnsigned(nowMicros - timestampMicros, rule.getMaxAgeMicros()) > 0;

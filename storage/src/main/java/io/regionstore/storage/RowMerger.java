@@ -17,7 +17,11 @@ public final class RowMerger {
    */
   public static byte[] applyMutations(
       byte[] packedCells, byte[] packedMutations, TableSchema schema, long nowMicros) {
-    var filter = CellFilter.forRead(schema, nowMicros, CellSelection.getDefaultInstance());
+    var filter =
+        CellFilter.forRead(
+            schema.toBuilder().clearRetiredRules().build(),
+            nowMicros,
+            CellSelection.getDefaultInstance());
     var mutation = new MutationCursor();
     mutation.reset(packedMutations, 0, packedMutations.length);
     var batch = new Slice();

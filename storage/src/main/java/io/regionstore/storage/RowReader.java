@@ -37,6 +37,9 @@ final class RowReader {
   }
 
   CellFilter createFilter(TableSchema schema, long nowMicros, CellSelection selection) {
+    if (selection.getIncludesExpiredRows() && selection.getIsKeysOnly()) {
+      return CellFilter.forKeysOfStoredRows();
+    }
     if (!selection.hasFilter()) {
       return CellFilter.forRead(schema, nowMicros, selection);
     }

@@ -16,6 +16,13 @@ final class Slice {
     return slice;
   }
 
+  /** Returns a view of what {@code writer} holds now. */
+  static Slice wrap(ByteWriter writer) {
+    var slice = new Slice();
+    slice.set(writer.getArray(), 0, writer.getLength());
+    return slice;
+  }
+
   @SuppressWarnings("ReferenceEquality")
   void set(byte[] newArray, int newOffset, int newLength) {
     // Storing a reference runs the collector's barriers, and the array is usually the same.

@@ -42,8 +42,12 @@ public interface StorageEngine {
       TableSchema schema,
       long nowMicros);
 
-  /** Merges the plan's inputs, within their bounds, into files that take their position. */
-  CompletableFuture<JobOutput> compact(CompactionPlan plan, TableSchema schema, long nowMicros);
+  /**
+   * Merges the plan's inputs, within their bounds, into files that take their position in {@code
+   * store}.
+   */
+  CompletableFuture<JobOutput> compact(
+      RegionStore store, CompactionPlan plan, TableSchema schema, long nowMicros);
 
   /**
    * Returns references to the parts of {@code files} in {@code range}, in the same order, with new

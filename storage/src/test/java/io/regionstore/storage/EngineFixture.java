@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Environment;
@@ -44,6 +45,17 @@ final class EngineFixture {
   /** Replaces the engine with one that has nothing cached. */
   void restartEngine() {
     engine = new LsmStorageEngine(environment, fileAccess, settings);
+  }
+
+  /** Replaces a family's rule, as the master does. */
+  void changeRule(int familyId, RetentionRule rule) {
+    TableSchema.Builder next = schema.toBuilder();
+    next.addRetiredRulesBuilder()
+        .setRetiredAtMicros(nowMicros)
+        .getRulesBuilder()
+        .addFamilies(schema.getFamilies(familyId - 1));
+    next.getFamiliesBuilder(familyId - 1).setRetention(rule);
+    schema = next.build();
   }
 
   <T> T await(CompletableFuture<T> future) {

@@ -39,7 +39,7 @@ final class EngineModelTest {
   private ModelTable model;
 
   static LongStream getSeeds() {
-    return LongStream.range(0, Long.getLong("storage.seeds", 80));
+    return LongStream.range(0, Long.getLong("storage.seeds", 120));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -58,10 +58,15 @@ final class EngineModelTest {
                 "storage.max-file-size", workload.drawElement(List.of("4KiB", "16KiB", "1GiB")),
                 "storage.scan-page-size", workload.drawElement(List.of("1B", "1KiB", "256KiB"))));
     regions.add(new TestRegion(fixture, KeyRange.ALL));
+    boolean changesRules = seed % 2 == 1;
     boolean injectsFailures = random.nextInt(3) == 0;
     fixture.fileAccess.shouldFail = () -> injectsFailures && random.nextInt(100) == 0;
 
     for (int count = 0; count < OPERATION_COUNT; count++) {
+      if (changesRules && random.nextInt(100) == 0) {
+        fixture.changeRule(workload.drawFamilyId(), workload.drawRule());
+        model.changeSchema(fixture.schema, fixture.nowMicros);
+      }
       try {
         runRandomOperation();
       } catch (StoreException failure) {
@@ -223,12 +228,12 @@ final class EngineModelTest {
         .orElseThrow();
   }
 
-  private static RowEntryCursor createEntry(Operation operation, List<Mutation> mutations) {
+  private RowEntryCursor createEntry(Operation operation, List<Mutation> mutations) {
     return TestData.createEntry(
         operation.key(),
         operation.clientId(),
         operation.timeNanos(),
         operation.result(),
-        mutations);
+        TestData.packMutations(mutations, fixture.schema));
   }
 }

@@ -26,10 +26,16 @@ final class ModelTable {
           .thenComparingLong(cell -> -cell.timestampMicros());
 
   private final NavigableMap<String, List<Cell>> rows = new TreeMap<>();
-  private final TableSchema schema;
+  private TableSchema schema;
 
   ModelTable(TableSchema schema) {
     this.schema = schema;
+  }
+
+  /** Forgets what the present rules have expired, and then adopts those of {@code newSchema}. */
+  void changeSchema(TableSchema newSchema, long nowMicros) {
+    rows.replaceAll((key, _) -> getVisibleCells(key, nowMicros));
+    schema = newSchema;
   }
 
   void applyMutations(String key, List<Mutation> mutations, long nowMicros) {

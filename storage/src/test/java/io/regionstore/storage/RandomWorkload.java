@@ -58,7 +58,7 @@ final class RandomWorkload {
     schema =
         TestData.createSchema(
             random.nextBoolean() ? 0 : keyPrefix.length() + random.nextInt(1, 3),
-            Stream.generate(() -> drawElement(RULES))
+            Stream.generate(this::drawRule)
                 .limit(random.nextInt(1, 4))
                 .toArray(RetentionRule[]::new));
   }
@@ -66,6 +66,10 @@ final class RandomWorkload {
   /** Returns whether the region layer resolves partial column deletes for {@code rule}. */
   static boolean hasVersionLimit(RetentionRule rule) {
     return rule.hasMaxVersions() || rule.hasAnyOf();
+  }
+
+  RetentionRule drawRule() {
+    return drawElement(RULES);
   }
 
   String drawKey() {
@@ -148,7 +152,7 @@ final class RandomWorkload {
     return nowMicros + random.nextInt(-10, 2) * TICK_MICROS;
   }
 
-  private int drawFamilyId() {
+  int drawFamilyId() {
     return random.nextInt(schema.getFamiliesCount()) + 1;
   }
 

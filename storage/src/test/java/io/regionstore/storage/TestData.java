@@ -108,14 +108,30 @@ final class TestData {
       long operationTimeNanos,
       String result,
       List<? extends Mutation> mutations) {
+    return createEntry(key, clientId, operationTimeNanos, result, packMutations(mutations));
+  }
+
+  /** Packs {@code mutations} as the region layer logs them under {@code schema}. */
+  static ByteWriter packMutations(List<? extends Mutation> mutations, TableSchema schema) {
+    ByteWriter packed = packMutations(mutations);
+    if (schema.getRetiredRulesCount() == 0 || mutations.isEmpty()) {
+      return packed;
+    }
+    var output = new ByteWriter(0);
+    PackedMutations.writeGeneration(output, schema.getRetiredRulesCount(), packed.getLength());
+    output.writeBytes(packed.getArray(), 0, packed.getLength());
+    return output;
+  }
+
+  static RowEntryCursor createEntry(
+      String key,
+      long clientId,
+      long operationTimeNanos,
+      String result,
+      ByteWriter packedMutations) {
     var output = new ByteWriter(64);
     RowEntryCursor.writeEntry(
-        output,
-        toBytes(key),
-        clientId,
-        operationTimeNanos,
-        toBytes(result),
-        packMutations(mutations));
+        output, toBytes(key), clientId, operationTimeNanos, toBytes(result), packedMutations);
     var entry = new RowEntryCursor();
     entry.reset(output.getArray(), 0, output.getLength());
     entry.advance();

@@ -44,7 +44,13 @@ final class TestRegion {
   }
 
   void writeRow(String key, Mutation... mutations) {
-    applyEntry(TestData.createEntry(key, RowEntryCursor.NO_CLIENT_ID, 0, "", List.of(mutations)));
+    applyEntry(
+        TestData.createEntry(
+            key,
+            RowEntryCursor.NO_CLIENT_ID,
+            0,
+            "",
+            TestData.packMutations(List.of(mutations), fixture.schema)));
   }
 
   List<Cell> readRow(String key) {
@@ -213,7 +219,7 @@ final class TestRegion {
     replaceFiles(
         startIndex,
         startIndex + plan.inputs().size(),
-        fixture.engine.compact(plan, fixture.schema, fixture.nowMicros));
+        fixture.engine.compact(openStore(), plan, fixture.schema, fixture.nowMicros));
   }
 
   private void replaceFiles(int startIndex, int endIndex, CompletableFuture<JobOutput> job) {
