@@ -48,17 +48,24 @@ final class CompactionScheduler {
   }
 
   private void startCompactions() {
-    int freeCount = maxConcurrentCompactions - compactor.getRunningCount();
-    if (freeCount <= 0) {
+    if (!hasFreeSlot()) {
       return;
     }
     updateAssessments();
     assessmentsByRegionId.values().stream()
         .filter(assessment -> assessment.plan.isPresent())
         .sorted(Comparator.comparingDouble(assessment -> -assessment.plan.orElseThrow().priority()))
-        .limit(freeCount)
         .toList()
-        .forEach(this::startCompaction);
+        .forEach(
+            assessment -> {
+              if (hasFreeSlot()) {
+                startCompaction(assessment);
+              }
+            });
+  }
+
+  private boolean hasFreeSlot() {
+    return compactor.getUsedSlotCount() < maxConcurrentCompactions;
   }
 
   /**

@@ -6,6 +6,8 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.CompactionPlan;
 import io.regionstore.storage.JobOutput;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,9 +15,18 @@ import java.util.stream.Collectors;
 
 /** Rewrites a region's files and references. */
 final class Compactor {
+  /**
+   * A job of less than {@link #SMALL_JOB_BYTES} mostly waits for round trips, so this many of them
+   * count as one against {@link RegionSettings#MAX_CONCURRENT_COMPACTIONS}.
+   */
+  private static final int SMALL_JOBS_PER_SLOT = 4;
+
+  private static final long SMALL_JOB_BYTES = 1 << 20;
+
   private final HostContext host;
   private final JobCommitter jobCommitter;
   private int runningCount;
+  private int runningWeight;
 
   Compactor(HostContext host, JobCommitter jobCommitter) {
     this.host = host;
@@ -26,8 +37,28 @@ final class Compactor {
     return runningCount;
   }
 
+  /** Returns the number of slots that the running jobs fill completely. */
+  int getUsedSlotCount() {
+    return runningWeight / SMALL_JOBS_PER_SLOT;
+  }
+
+  /** Rewrites every file of {@code regions}, with one large job at a time. */
+  CompletableFuture<Void> compactRegions(List<Region> regions) {
+    var lanes = new ArrayList<>(Collections.nCopies(SMALL_JOBS_PER_SLOT, Futures.completedVoid()));
+    for (int index = 0; index < regions.size(); index++) {
+      Region region = regions.get(index);
+      int laneIndex = isSmall(region.getRecord().getFilesList()) ? index % lanes.size() : 0;
+      lanes.set(
+          laneIndex,
+          lanes
+              .get(laneIndex)
+              .thenComposeAsync(_ -> compactAllFiles(region), host.environment().getEventLoop()));
+    }
+    return Futures.awaitAll(lanes);
+  }
+
   /** Rewrites every file of {@code region} or, if it has split, of its descendants. */
-  CompletableFuture<Void> compactAllFiles(Region region) {
+  private CompletableFuture<Void> compactAllFiles(Region region) {
     if (region.getState() == Region.State.CLOSED) {
       List<Region> descendants =
           host.regions().listOverlapping(region.getTableId(), region.getRange());
@@ -46,12 +77,22 @@ final class Compactor {
   CompletableFuture<Void> startCompaction(Region region, CompactionPlan plan) {
     var job = new Job();
     region.setLastCompaction(job);
+    int weight = isSmall(plan.inputs()) ? 1 : SMALL_JOBS_PER_SLOT;
     runningCount++;
+    runningWeight += weight;
     host.environment().reachFailpoint(Failpoint.COMPACTION_STARTED);
     return job.endWith(
         Futures.invoke(() -> writeFiles(region, plan))
             .thenCompose(output -> commitFiles(new CompactionResult(job, region, plan, output)))
-            .whenComplete((_, _) -> runningCount--));
+            .whenComplete(
+                (_, _) -> {
+                  runningCount--;
+                  runningWeight -= weight;
+                }));
+  }
+
+  private static boolean isSmall(List<FileReference> files) {
+    return files.stream().mapToLong(FileReference::getSizeEstimateBytes).sum() < SMALL_JOB_BYTES;
   }
 
   private CompletableFuture<JobOutput> writeFiles(Region region, CompactionPlan plan) {

@@ -33,7 +33,9 @@ public final class RegionSettings {
           "A server starts the flush of a further table only while it runs fewer flush jobs than this.");
   public static final Setting<Integer> MAX_CONCURRENT_COMPACTIONS =
       Setting.ofCount(
-          "region.max-concurrent-compactions", "2", "The compactions that a server runs at once.");
+          "region.max-concurrent-compactions",
+          "2",
+          "The compactions that a server runs at once. Four of less than 1 MiB count as one.");
   public static final Setting<Boolean> AUTOMATIC_COMPACTION =
       Setting.ofBoolean(
           "region.automatic-compaction",

@@ -29,6 +29,7 @@ public final class LsmStorageEngine implements StorageEngine {
 
   private final ChunkPool chunkPool = new ChunkPool();
   private final MergeJob.Resources jobResources;
+  private final CompactionPacer compactionPacer;
   private final BlockLoader loader;
   private final RowReader rowReader;
   private final Duration receiptRetention;
@@ -48,6 +49,9 @@ public final class LsmStorageEngine implements StorageEngine {
             (int) blockBytes,
             settings.get(StorageSettings.MAX_FILE_SIZE),
             /* cachesDataBlocks= */ false);
+    compactionPacer =
+        new CompactionPacer(
+            fileAccess, environment.getEventLoop(), settings.get(StorageSettings.COMPACTION_RATE));
     loader = new BlockLoader(fileAccess, cache);
     rowReader = new RowReader(settings.get(StorageSettings.SCAN_PAGE_SIZE));
     receiptRetention = settings.get(StorageSettings.RECEIPT_RETENTION);
@@ -93,12 +97,13 @@ public final class LsmStorageEngine implements StorageEngine {
         .runJob()
         .thenApply(
             outputs -> {
+              long fileBytes =
+                  outputs.stream()
+                      .flatMap(output -> output.files().stream())
+                      .mapToLong(FileReference::getFileSizeBytes)
+                      .sum();
+              compactionPacer.recordFlush(fileBytes);
               if (rowBytes >= MIN_RATIO_SAMPLE_BYTES) {
-                long fileBytes =
-                    outputs.stream()
-                        .flatMap(output -> output.files().stream())
-                        .mapToLong(FileReference::getFileSizeBytes)
-                        .sum();
                 storedBytesRatios.put(
                     schema.getTableId(), Math.min(1, (double) fileBytes / rowBytes));
               }
@@ -159,7 +164,11 @@ public final class LsmStorageEngine implements StorageEngine {
                       CellFilter.forRewrite(schema, retention.nowMicros()),
                       keepsDeletes,
                       policy.minOperationTimeNanos());
-              return new MergeJob(jobResources, input, discardedOperationTimeNanos).runJob();
+              return new MergeJob(
+                      jobResources.withFileAccess(compactionPacer),
+                      input,
+                      discardedOperationTimeNanos)
+                  .runJob();
             });
   }
 

@@ -36,6 +36,11 @@ final class MergeJob {
           environment, fileAccess, cache, blockBytes, maxFileBytes, /* cachesDataBlocks= */ true);
     }
 
+    Resources withFileAccess(FileAccess newFileAccess) {
+      return new Resources(
+          environment, newFileAccess, cache, blockBytes, maxFileBytes, cachesDataBlocks);
+    }
+
     PhysicalFile createPhysicalFile() {
       return new PhysicalFile(fileAccess, cache, cachesDataBlocks);
     }

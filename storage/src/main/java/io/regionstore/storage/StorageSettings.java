@@ -28,6 +28,12 @@ public final class StorageSettings {
           "1GiB",
           "The size at which a flush or compaction starts its next output file.");
 
+  public static final Setting<Long> COMPACTION_RATE =
+      Setting.ofSize(
+          "storage.compaction-rate",
+          "48MiB",
+          "Bytes a second that a server's compactions write while they drain a backlog. They may also write 16 times what its flushes do, so the limit never creates a backlog.");
+
   public static final Setting<Long> SCAN_PAGE_SIZE =
       Setting.ofSize(
           "storage.scan-page-size",
@@ -43,7 +49,13 @@ public final class StorageSettings {
           StorageSettings::parseReceiptRetention);
 
   public static final List<Setting<?>> ALL =
-      List.of(BLOCK_CACHE_SIZE, BLOCK_SIZE, MAX_FILE_SIZE, SCAN_PAGE_SIZE, RECEIPT_RETENTION);
+      List.of(
+          BLOCK_CACHE_SIZE,
+          BLOCK_SIZE,
+          MAX_FILE_SIZE,
+          COMPACTION_RATE,
+          SCAN_PAGE_SIZE,
+          RECEIPT_RETENTION);
 
   private StorageSettings() {}
 
