@@ -34,11 +34,10 @@ public final class ClusterMap {
   /** The exclusive or of the hashes of all schemas and locations. */
   private long digest;
 
-  /** Applies {@code update}. The caller has checked that it follows this map's version. */
+  /**
+   * Applies {@code update}. It follows this map's version, or is a snapshot and this map is empty.
+   */
   public void applyUpdate(ClusterMapUpdate update) {
-    if (update.getIsSnapshot()) {
-      List.copyOf(schemasById.keySet()).forEach(this::removeTable);
-    }
     update.getSchemasList().forEach(this::putSchema);
     update
         .getLocationBlocksList()
@@ -51,7 +50,7 @@ public final class ClusterMap {
     version = update.getVersion();
   }
 
-  /** Returns the update that turns any map into a copy of this one. */
+  /** Returns the update that turns an empty map into a copy of this one. */
   public ClusterMapUpdate createSnapshot() {
     ClusterMapUpdate.Builder snapshot =
         ClusterMapUpdate.newBuilder()

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,21 @@ final class CommitQueue {
    * itself. The future never fails.
    */
   CompletableFuture<Outcome> commit(List<Region> regions, List<RegionRecord> replacements) {
+    return commit(
+        regions, replacements, current -> resolveConflict(regions, replacements, current));
+  }
+
+  /**
+   * As {@link #commit}, but any conflict is {@link Superseded} and leaves the regions as they are.
+   */
+  CompletableFuture<Outcome> tryCommit(List<Region> regions, List<RegionRecord> replacements) {
+    return commit(regions, replacements, _ -> new Superseded());
+  }
+
+  private CompletableFuture<Outcome> commit(
+      List<Region> regions,
+      List<RegionRecord> replacements,
+      Function<List<RegionRecord>, Outcome> conflictResolver) {
     CommitRequest.Builder builder = startRequest();
     for (Region region : regions) {
       builder
@@ -83,7 +99,7 @@ final class CommitQueue {
               }
               return response.getIsCommitted()
                   ? new Committed(request.getReplacementsList())
-                  : resolveConflict(regions, replacements, response.getCurrentRecordsList());
+                  : conflictResolver.apply(response.getCurrentRecordsList());
             });
   }
 

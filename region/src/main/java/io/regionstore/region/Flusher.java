@@ -11,6 +11,7 @@ import io.regionstore.storage.Memtable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Writes regions' memtables to files, and advances their redo points in the same commit. */
@@ -39,17 +40,22 @@ final class Flusher {
 
   /** Completes when all that this host holds now of a key range is in files. */
   CompletableFuture<Void> flushRange(long tableId, KeyRange range) {
-    List<Region> regions = host.regions().listOverlapping(tableId, range);
+    return flushRegions(() -> host.regions().listOverlapping(tableId, range));
+  }
+
+  /** As {@link #flushRange}. {@code listRegions} returns regions of one table, in key order. */
+  CompletableFuture<Void> flushRegions(Supplier<List<Region>> listRegions) {
+    List<Region> regions = listRegions.get();
     for (Region region : regions) {
       if (region.getLastFlush().isRunning()) {
-        return region.getLastFlush().awaitEnd().thenCompose(_ -> flushRange(tableId, range));
+        return region.getLastFlush().awaitEnd().thenCompose(_ -> flushRegions(listRegions));
       }
       if (!region.isOwned()) {
         return Futures.fail(ErrorCode.UNAVAILABLE, region + " was lost");
       }
     }
     if (regions.stream().anyMatch(Region::hasActiveRows)) {
-      freezeTable(tableId);
+      freezeTable(regions.getFirst().getTableId());
     }
     return flushFrozenMemtables(regions);
   }

@@ -52,11 +52,8 @@ public final class RegionHost {
       FileService fileService,
       MetadataCommitter committer,
       ClusterView cluster) {
-    var engine =
-        new LsmStorageEngine(
-            process.environment(),
-            new StoreFileAccess(fileService, log.getLogId()),
-            process.settings());
+    var fileAccess = new StoreFileAccess(fileService, log.getLogId());
+    var engine = new LsmStorageEngine(process.environment(), fileAccess, process.settings());
     host =
         new HostContext(
             process.environment(),
@@ -80,7 +77,7 @@ public final class RegionHost {
     compactor = new Compactor(host, jobCommitter);
     splitter = new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue);
     opener = new RegionOpener(host, commitQueue, new LogReplayer(host, logService));
-    releaser = new RegionReleaser(host, flusher, commitQueue);
+    releaser = new RegionReleaser(host, flusher, commitQueue, fileAccess);
 
     new FlushScheduler(host, flusher).start();
     new CompactionScheduler(host, compactor).start();
@@ -136,19 +133,14 @@ public final class RegionHost {
                 : splitter.splitAtKey(region, key));
   }
 
-  /** Flushes this host's regions of a table, and then compacts them one by one if so asked. */
+  /** Flushes this host's regions of a table, and then compacts them if so asked. */
   public CompletableFuture<Void> maintainTable(long tableId, boolean isCompaction) {
     List<Region> regions = host.regions().listOverlapping(tableId, KeyRange.ALL);
     CompletableFuture<Void> work =
         Futures.awaitAll(
                 regions.stream().map(region -> region.getLastTransition().awaitEnd()).toList())
             .thenCompose(_ -> flusher.flushRange(tableId, KeyRange.ALL));
-    for (Region region : isCompaction ? regions : List.<Region>of()) {
-      work =
-          work.thenComposeAsync(
-              _ -> compactor.compactAllFiles(region), host.environment().getEventLoop());
-    }
-    return work;
+    return isCompaction ? work.thenCompose(_ -> compactor.compactRegions(regions)) : work;
   }
 
   /** Closes the regions of the tables that the {@link ClusterView} no longer knows. */

@@ -11,7 +11,9 @@ import io.regionstore.storage.Memtable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,21 +24,27 @@ import org.slf4j.LoggerFactory;
 final class RegionOpener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegionOpener.class);
 
+  private static final int MAX_CLAIMS_PER_COMMIT = 256;
+
   private final HostContext host;
   private final CommitQueue commitQueue;
   private final LogReplayer replayer;
+
+  /** One commit at a time, so that all servers together cannot stall the master's event loop. */
+  private final SerialExecutor claimExecutor;
 
   RegionOpener(HostContext host, CommitQueue commitQueue, LogReplayer replayer) {
     this.host = host;
     this.commitQueue = commitQueue;
     this.replayer = replayer;
+    claimExecutor = new SerialExecutor(host.environment().getEventLoop());
   }
 
   /** Completes when each region serves, or has turned out to belong to another server. */
   CompletableFuture<Void> openRegions(List<RegionRecord> records) {
     var job = new Job();
     var completions = new ArrayList<CompletableFuture<Void>>();
-    var claims = new ArrayList<CompletableFuture<Optional<Region>>>();
+    var newRegionsByTableId = new TreeMap<Long, List<Region>>();
     for (RegionRecord record : records) {
       List<Region> hosted =
           host.regions().listOverlapping(record.getTableId(), KeyRange.of(record));
@@ -46,15 +54,22 @@ final class RegionOpener {
         Region region = createRegion(record);
         region.beginTransition(RegionState.OPENING, job);
         host.regions().add(region);
-        claims.add(claimRegion(region));
+        newRegionsByTableId
+            .computeIfAbsent(region.getTableId(), _ -> new ArrayList<>())
+            .add(region);
       }
     }
+    List<CompletableFuture<List<Region>>> claims =
+        newRegionsByTableId.values().stream()
+            .flatMap(
+                regions -> regions.stream().gather(Gatherers.windowFixed(MAX_CLAIMS_PER_COMMIT)))
+            .map(regions -> claimExecutor.submit(() -> claimRegions(regions)))
+            .toList();
     completions.add(
         job.endWith(
             Futures.collectAll(claims)
                 .thenCompose(
-                    claimed ->
-                        recoverRegions(claimed.stream().flatMap(Optional::stream).toList()))));
+                    claimed -> recoverRegions(claimed.stream().flatMap(List::stream).toList()))));
     return Futures.awaitAll(completions);
   }
 
@@ -69,7 +84,39 @@ final class RegionOpener {
     return region;
   }
 
+  /** Claims regions of one table in one commit or, if a record is stale, one by one. */
+  private CompletableFuture<List<Region>> claimRegions(List<Region> regions) {
+    List<RegionRecord> records = regions.stream().map(Region::getRecord).toList();
+    if (records.stream().anyMatch(RecordTransitions::isOpenedByOwner)) {
+      return claimSeparately(regions);
+    }
+    long fromLsn = host.log().getLastLsn();
+    return commitQueue
+        .tryCommit(
+            regions,
+            records.stream().map(record -> RecordTransitions.open(record, fromLsn)).toList())
+        .thenCompose(
+            outcome -> {
+              if (!(outcome instanceof CommitQueue.Committed(var openedRecords))) {
+                return claimSeparately(regions);
+              }
+              for (int index = 0; index < regions.size(); index++) {
+                regions.get(index).setRecord(openedRecords.get(index));
+              }
+              host.environment().reachFailpoint(Failpoint.OPEN_COMMITTED);
+              return completedFuture(regions);
+            });
+  }
+
+  private CompletableFuture<List<Region>> claimSeparately(List<Region> regions) {
+    return Futures.collectAll(regions.stream().map(this::claimRegion).toList())
+        .thenApply(claimed -> claimed.stream().flatMap(Optional::stream).toList());
+  }
+
   private CompletableFuture<Optional<Region>> claimRegion(Region region) {
+    if (!region.isOwned()) {
+      return discardRegion(region);
+    }
     if (RecordTransitions.isOpenedByOwner(region.getRecord())) {
       return verifyRequestIsStale(region);
     }
