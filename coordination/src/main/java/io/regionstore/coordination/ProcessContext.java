@@ -12,4 +12,9 @@ public record ProcessContext(
     Settings settings,
     Environment environment,
     Transport transport,
-    CoordinationStore coordinationStore) {}
+    CoordinationStore coordinationStore) {
+  public ProcessContext withSettings(Settings newSettings) {
+    return new ProcessContext(
+        name, address, newSettings, environment, transport, coordinationStore);
+  }
+}

@@ -40,13 +40,13 @@ final class ActiveMaster {
       LogService logService,
       ClusterClock clock,
       MetadataRegion metadataRegion,
-      MetadataStore store) {
+      MapPublisher publisher) {
     this.term = term;
     this.fileService = fileService;
     this.clock = clock;
     this.metadataRegion = metadataRegion;
-    this.store = store;
-    publisher = new MapPublisher(store.getState(), term.getContext().address());
+    this.publisher = publisher;
+    store = new MetadataStore(term, publisher.getState(), metadataRegion);
     monitor = new ServerMonitor(term, store, publisher, clock);
     var reconciler = new Reconciler(term, store, monitor, logService);
     var balancer = new Balancer(term, store.getState(), monitor);
@@ -89,10 +89,13 @@ final class ActiveMaster {
         .thenCompose(
             region ->
                 region
-                    .openStore()
+                    .loadState()
+                    .thenCompose(
+                        state -> term.computeInBackground(() -> new MapPublisher(term, state)))
                     .thenApply(
-                        store ->
-                            new ActiveMaster(term, fileService, logService, clock, region, store)));
+                        publisher ->
+                            new ActiveMaster(
+                                term, fileService, logService, clock, region, publisher)));
   }
 
   CompletableFuture<CommitResponse> commit(CommitRequest request) {

@@ -4,9 +4,13 @@ import io.regionstore.protocol.RegionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /**
  * Chooses moves that even out the servers' costs. A region's cost is a weighted sum of its shares
@@ -27,7 +31,6 @@ final class BalancePlanner {
 
   private static final double TOLERANCE = 0.3;
   private static final double MAX_SHARE_OF_DIFFERENCE = 0.7;
-  private static final int MAX_MOVES_PER_SERVER = 4;
 
   private final List<ServerLoad> servers;
   private final double costPerOperation;
@@ -35,6 +38,17 @@ final class BalancePlanner {
   private final double costPerRegion;
 
   record Move(long regionId, long sourceId, long targetId) {}
+
+  /** A server's cost after the moves that have been planned so far. */
+  private record Projection(ServerLoad server, double cost) {
+    long serverId() {
+      return server.serverId();
+    }
+
+    Projection addCost(double addedCost) {
+      return new Projection(server, cost + addedCost);
+    }
+  }
 
   BalancePlanner(List<ServerLoad> servers) {
     this.servers = servers;
@@ -45,51 +59,45 @@ final class BalancePlanner {
     costPerRegion = COUNT_WEIGHT / Math.max(getMean(server -> server.regionsById().size()), 1);
   }
 
-  /** Pairs the costliest servers with the cheapest, and reads only the regions of those pairs. */
+  /** Moves one region at a time from the server that is then costliest to the cheapest. */
   List<Move> planMoves(int maxMoveCount, LongPredicate isMovable) {
     double minDifference = TOLERANCE * getMean(this::getServerCost);
     var ranking =
-        new ArrayDeque<>(
-            servers.stream().sorted(Comparator.comparingDouble(this::getServerCost)).toList());
+        new TreeSet<>(
+            Comparator.comparingDouble(Projection::cost).thenComparingLong(Projection::serverId));
+    servers.forEach(server -> ranking.add(new Projection(server, getServerCost(server))));
+    var candidatesByServerId = new HashMap<Long, Deque<RegionLoad>>();
     var moves = new ArrayList<Move>();
     while (ranking.size() >= 2 && moves.size() < maxMoveCount) {
-      ServerLoad source = ranking.removeLast();
-      ServerLoad target = ranking.getFirst();
-      if (getServerCost(source) - getServerCost(target) <= minDifference) {
+      Projection source = ranking.removeLast();
+      double difference = source.cost() - ranking.getFirst().cost();
+      if (difference <= minDifference) {
         break;
       }
-      int maxPairMoveCount = Math.min(MAX_MOVES_PER_SERVER, maxMoveCount - moves.size());
-      if (moves.addAll(planPair(source, target, minDifference, maxPairMoveCount, isMovable))) {
-        ranking.removeFirst();
+      Deque<RegionLoad> candidates =
+          candidatesByServerId.computeIfAbsent(
+              source.serverId(), _ -> listCandidates(source.server(), isMovable));
+      RegionLoad region = candidates.pollFirst();
+      while (region != null && getRegionCost(region) >= MAX_SHARE_OF_DIFFERENCE * difference) {
+        region = candidates.pollFirst();
+      }
+      if (region != null) {
+        Projection target = ranking.removeFirst();
+        moves.add(new Move(region.getRegionId(), source.serverId(), target.serverId()));
+        ranking.add(source.addCost(-getRegionCost(region)));
+        ranking.add(target.addCost(getRegionCost(region)));
       }
     }
     return moves;
   }
 
-  private List<Move> planPair(
-      ServerLoad source,
-      ServerLoad target,
-      double minDifference,
-      int maxMoveCount,
-      LongPredicate isMovable) {
-    List<RegionLoad> candidates =
-        source.regionsById().values().stream()
-            .filter(region -> region.report().getState() == RegionState.ONLINE)
-            .filter(region -> isMovable.test(region.getRegionId()))
-            .sorted(Comparator.comparingDouble(this::getRegionCost).reversed())
-            .toList();
-    double difference = getServerCost(source) - getServerCost(target);
-    var moves = new ArrayList<Move>();
-    for (RegionLoad region : candidates) {
-      if (moves.size() == maxMoveCount || difference <= minDifference) {
-        break;
-      }
-      if (getRegionCost(region) < MAX_SHARE_OF_DIFFERENCE * difference) {
-        moves.add(new Move(region.getRegionId(), source.serverId(), target.serverId()));
-        difference -= 2 * getRegionCost(region);
-      }
-    }
-    return moves;
+  /** Returns the regions that may leave {@code server}, costliest first. */
+  private Deque<RegionLoad> listCandidates(ServerLoad server, LongPredicate isMovable) {
+    return server.regionsById().values().stream()
+        .filter(region -> region.report().getState() == RegionState.ONLINE)
+        .filter(region -> isMovable.test(region.getRegionId()))
+        .sorted(Comparator.comparingDouble(this::getRegionCost).reversed())
+        .collect(Collectors.toCollection(ArrayDeque::new));
   }
 
   private double getServerCost(ServerLoad server) {

@@ -22,8 +22,8 @@ final class Balancer {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_DRAIN_MOVES_PER_SERVER = 32;
 
-  /** After a move, a server's reports need this long to show its new rates. */
-  private static final Duration SERVER_COOLDOWN = Duration.ofSeconds(3);
+  /** After a move, a server needs this many report intervals to show its new rates. */
+  private static final int SERVER_COOLDOWN_REPORT_COUNT = 3;
 
   private static final Duration REGION_COOLDOWN = Duration.ofSeconds(20);
   private static final Duration MANUAL_MOVE_COOLDOWN = Duration.ofMinutes(10);
@@ -125,8 +125,11 @@ final class Balancer {
         .whenComplete(
             (response, failure) -> {
               movesByRegionId.remove(move.regionId(), move);
-              cooldownEndNanosByServerId.put(move.sourceId(), getEndNanos(SERVER_COOLDOWN));
-              cooldownEndNanosByServerId.put(move.targetId(), getEndNanos(SERVER_COOLDOWN));
+              long endNanos =
+                  getEndNanos(
+                      monitor.getReportInterval().multipliedBy(SERVER_COOLDOWN_REPORT_COUNT));
+              cooldownEndNanosByServerId.put(move.sourceId(), endNanos);
+              cooldownEndNanosByServerId.put(move.targetId(), endNanos);
             })
         .thenAccept(response -> {});
   }

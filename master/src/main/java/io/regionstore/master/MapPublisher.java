@@ -6,7 +6,6 @@ import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.ClusterMap;
 import io.regionstore.region.LocationBlocks;
-import io.regionstore.rpc.Address;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -16,30 +15,44 @@ import java.util.stream.Stream;
  * The cluster map of the durable metadata, and its recent changes as updates for region servers.
  */
 final class MapPublisher {
-  /** Bounds the locations in retained updates. A server that is further behind gets a snapshot. */
-  private static final int MAX_HISTORY_WEIGHT = 50_000;
+  /**
+   * The retained updates may outweigh a snapshot by this many locations. A server that is further
+   * behind gets a snapshot.
+   */
+  private static final int HISTORY_WEIGHT_MARGIN = 50_000;
 
   private static final int MAX_ADVERTISED_SERVERS = 64;
 
+  private final MasterTerm term;
   private final MetadataState state;
-  private final Address masterAddress;
   private final ClusterMap map = new ClusterMap();
   private final Deque<RetainedUpdate> history = new ArrayDeque<>();
   private final long initialDigest;
   private int historyWeight;
   private long lastSchemaChangeVersion;
-  private ClusterMapUpdate cachedSnapshot = ClusterMapUpdate.getDefaultInstance();
+  private boolean isPackingSnapshot;
 
-  /** Publishes {@code state}, all of which is durable. */
-  MapPublisher(MetadataState state, Address masterAddress) {
+  /** The history holds every update that follows it. */
+  private ClusterMapUpdate packedSnapshot;
+
+  /**
+   * Publishes {@code state}, all of which is durable. This takes time in proportion to the region
+   * count, and may run on any thread that owns {@code state}.
+   */
+  MapPublisher(MasterTerm term, MetadataState state) {
+    this.term = term;
     this.state = state;
-    this.masterAddress = masterAddress;
     ClusterMapUpdate.Builder snapshot =
         ClusterMapUpdate.newBuilder().setIsSnapshot(true).setVersion(1);
     state.getRows().forEach(row -> addChange(snapshot, RowChange.ABSENT, row));
     map.applyUpdate(
         snapshot.setClusterInfo(createClusterInfo(state.getServers().stream())).build());
     initialDigest = map.getDigest();
+    packedSnapshot = LocationBlocks.packLocations(map.createSnapshot());
+  }
+
+  MetadataState getState() {
+    return state;
   }
 
   ClusterMap getMap() {
@@ -81,11 +94,8 @@ final class MapPublisher {
       update.setBaseDigest(initialDigest);
       baseVersion = 1;
     } else if (!isInHistory(baseVersion)) {
-      if (!isInHistory(cachedSnapshot.getVersion())) {
-        cachedSnapshot = LocationBlocks.packLocations(map.createSnapshot());
-      }
-      update.mergeFrom(cachedSnapshot);
-      baseVersion = cachedSnapshot.getVersion();
+      update.mergeFrom(packedSnapshot);
+      baseVersion = packedSnapshot.getVersion();
     }
     history.reversed().stream()
         .limit(map.getVersion() - baseVersion)
@@ -137,14 +147,32 @@ final class MapPublisher {
     history.addLast(
         new RetainedUpdate(LocationBlocks.packLocations(update), 10 + update.getLocationsCount()));
     historyWeight += history.getLast().weight();
-    while (historyWeight > MAX_HISTORY_WEIGHT) {
+    if (historyWeight > getMaxHistoryWeight() && !isPackingSnapshot) {
+      isPackingSnapshot = true;
+      ClusterMapUpdate snapshot = map.createSnapshot();
+      term.runInBackground(
+          term.computeInBackground(() -> LocationBlocks.packLocations(snapshot))
+              .whenComplete((_, _) -> isPackingSnapshot = false)
+              .thenAccept(this::replaceSnapshot),
+          "packing the cluster map");
+    }
+  }
+
+  private int getMaxHistoryWeight() {
+    return state.getRegionCount() + HISTORY_WEIGHT_MARGIN;
+  }
+
+  private void replaceSnapshot(ClusterMapUpdate snapshot) {
+    packedSnapshot = snapshot;
+    while (historyWeight > getMaxHistoryWeight() / 2
+        && history.getFirst().update().getVersion() <= snapshot.getVersion()) {
       historyWeight -= history.removeFirst().weight();
     }
   }
 
   private ClusterInfo createClusterInfo(Stream<ServerRecord> servers) {
     return ClusterInfo.newBuilder()
-        .setMasterAddress(masterAddress.toString())
+        .setMasterAddress(term.getContext().address().toString())
         .addAllRegionServerAddresses(
             servers.map(ServerRecord::getAddress).distinct().limit(MAX_ADVERTISED_SERVERS).toList())
         .build();

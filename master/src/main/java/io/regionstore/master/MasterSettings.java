@@ -40,7 +40,7 @@ public final class MasterSettings {
   public static final Setting<Integer> BALANCER_MAX_MOVES =
       Setting.ofCount(
           "master.balancer-max-moves",
-          "32",
+          "256",
           "The most moves that the balancer starts in a second, and has in progress, in the cluster.");
 
   public static final List<Setting<?>> ALL =

@@ -123,6 +123,11 @@ final class MasterTerm {
             context.environment(), timeout, this::isRetryable, () -> invokeIfActive(attempt)));
   }
 
+  /** Runs {@code computation} on a background thread, and binds its result to this term. */
+  <T> CompletableFuture<T> computeInBackground(Supplier<T> computation) {
+    return bind(Futures.computeInBackground(context.environment(), computation));
+  }
+
   /** Ends a chain whose result nobody awaits, and logs its failure unless the term has ended. */
   void runInBackground(CompletableFuture<?> future, String description) {
     future.exceptionally(

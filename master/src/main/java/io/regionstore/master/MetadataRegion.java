@@ -3,6 +3,7 @@ package io.regionstore.master;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.log.LogService;
@@ -25,8 +26,10 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.region.ClusterView;
 import io.regionstore.region.RegionHost;
+import io.regionstore.region.RegionSettings;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -45,6 +48,9 @@ final class MetadataRegion implements MetadataStorage {
   static final long REGION_ID = 1;
   private static final int FAMILY_ID = 1;
   private static final byte[] QUALIFIER = "row".getBytes(StandardCharsets.UTF_8);
+
+  /** Bounds the log that the next master replays before it is active. */
+  private static final long MAX_FLUSH_SIZE_BYTES = 16 << 20;
 
   static final TableSchema SCHEMA =
       TableSchema.newBuilder()
@@ -72,16 +78,21 @@ final class MetadataRegion implements MetadataStorage {
     this.log = log;
     this.rootStore = rootStore;
     host =
-        new RegionHost(term.getContext(), log, logService, fileService, rootStore, new View(clock));
+        new RegionHost(
+            limitFlushSize(term.getContext()),
+            log,
+            logService,
+            fileService,
+            rootStore,
+            new View(clock));
     term.addCleanup(host::close);
   }
 
   /** Opens the region, which replays its predecessors' logs, and loads every row. */
-  CompletableFuture<MetadataStore> openStore() {
+  CompletableFuture<MetadataState> loadState() {
     var state = new MetadataState(/* minServerId= */ 1);
     return term.retry(() -> host.openRegions(List.of(getRecord())))
-        .thenCompose(_ -> loadRows(state, ByteString.EMPTY))
-        .thenApply(_ -> new MetadataStore(term, state, this));
+        .thenCompose(_ -> loadRows(state, ByteString.EMPTY, Futures.completedVoid()));
   }
 
   static StoreException createReadOnlyError() {
@@ -150,7 +161,36 @@ final class MetadataRegion implements MetadataStorage {
     return log.awaitReadBarrier();
   }
 
-  private CompletableFuture<Void> loadRows(MetadataState state, ByteString startKey) {
+  private static ProcessContext limitFlushSize(ProcessContext context) {
+    Settings settings = context.settings();
+    long flushSizeBytes = Math.min(settings.get(RegionSettings.FLUSH_SIZE), MAX_FLUSH_SIZE_BYTES);
+    return context.withSettings(
+        settings.withValue(RegionSettings.FLUSH_SIZE, Long.toString(flushSizeBytes)));
+  }
+
+  /**
+   * Scans a page while a background thread indexes the previous one. That thread owns {@code state}
+   * until {@code previousIndexing} completes.
+   */
+  private CompletableFuture<MetadataState> loadRows(
+      MetadataState state, ByteString startKey, CompletableFuture<?> previousIndexing) {
+    return scanPage(startKey)
+        .thenCombine(previousIndexing, (page, _) -> page)
+        .thenCompose(
+            page -> {
+              CompletableFuture<MetadataState> indexing =
+                  term.computeInBackground(
+                      () -> {
+                        decodeRows(page).forEach(state::loadRow);
+                        return state;
+                      });
+              return page.getResumeKey().isEmpty()
+                  ? indexing
+                  : loadRows(state, page.getResumeKey(), indexing);
+            });
+  }
+
+  private CompletableFuture<ScanResponse> scanPage(ByteString startKey) {
     ScanRequest request =
         ScanRequest.newBuilder()
             .setTableId(TABLE_ID)
@@ -158,23 +198,15 @@ final class MetadataRegion implements MetadataStorage {
             .setStartKey(startKey)
             .build();
     return term.retry(
-            () ->
-                host.scan(request)
-                    .thenApply(
-                        page -> {
-                          if (page.hasRefusal()) {
-                            throw createRefusalError(page.getRefusal());
-                          }
-                          return page;
-                        }))
-        .thenComposeAsync(
-            page -> {
-              decodeRows(page).forEach(state::loadRow);
-              return page.getResumeKey().isEmpty()
-                  ? Futures.completedVoid()
-                  : loadRows(state, page.getResumeKey());
-            },
-            term.getLoop());
+        () ->
+            host.scan(request)
+                .thenApply(
+                    page -> {
+                      if (page.hasRefusal()) {
+                        throw createRefusalError(page.getRefusal());
+                      }
+                      return page;
+                    }));
   }
 
   static List<MetadataRow> decodeRows(ScanResponse page) {

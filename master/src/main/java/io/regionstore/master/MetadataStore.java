@@ -7,7 +7,9 @@ import io.regionstore.protocol.CommitResponse;
 import io.regionstore.region.MetadataCommitter;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,11 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class MetadataStore implements MetadataCommitter {
   private static final int MAX_QUEUED_CHANGES = 100_000;
 
+  /** A batch takes no further transaction above this size, so that it fits one write request. */
+  private static final long MAX_BATCH_BYTES = 1 << 20;
+
   private final MasterTerm term;
   private final MetadataState state;
   private final MetadataStorage storage;
   private final List<Consumer<List<RowChange>>> listeners = new ArrayList<>();
-  private Batch queuedBatch = new Batch();
+  private final Deque<Batch> queuedBatches = new ArrayDeque<>();
+  private int queuedChangeCount;
   private @Nullable Batch writingBatch;
 
   MetadataStore(MasterTerm term, MetadataState state, MetadataStorage storage) {
@@ -63,7 +69,7 @@ final class MetadataStore implements MetadataCommitter {
     if (result.isCompletedExceptionally() || edit.getRowsByKey().isEmpty()) {
       return probe().thenCompose(_ -> result);
     }
-    queuedBatch.changes().addAll(state.applyEdit(edit));
+    enqueueChanges(state.applyEdit(edit));
     CompletableFuture<Void> durable = awaitDurable();
     writeNextBatch();
     return durable.thenCompose(_ -> result);
@@ -86,15 +92,15 @@ final class MetadataStore implements MetadataCommitter {
 
   /** Completes once the present state is durable. */
   CompletableFuture<Void> awaitDurable() {
-    Batch lastBatch = queuedBatch.changes().isEmpty() ? writingBatch : queuedBatch;
-    return term.bind(lastBatch == null ? Futures.completedVoid() : lastBatch.durable());
+    Batch lastBatch = queuedBatches.isEmpty() ? writingBatch : queuedBatches.getLast();
+    return term.bind(lastBatch == null ? Futures.completedVoid() : lastBatch.durable);
   }
 
   @Override
   public CompletableFuture<CommitResponse> commit(CommitRequest request) {
-    if (queuedBatch.changes().size() > MAX_QUEUED_CHANGES) {
+    if (queuedChangeCount > MAX_QUEUED_CHANGES) {
       return Futures.fail(
-          ErrorCode.UNAVAILABLE, queuedBatch.changes().size() + " metadata changes await the log");
+          ErrorCode.UNAVAILABLE, queuedChangeCount + " metadata changes await the log");
     }
     return transact(edit -> CommitRules.decideCommit(state, request, edit));
   }
@@ -106,29 +112,41 @@ final class MetadataStore implements MetadataCommitter {
         awaitDurable(), term.require(storage.awaitReadBarrier(), "a read barrier"));
   }
 
+  private void enqueueChanges(List<RowChange> changes) {
+    if (queuedBatches.isEmpty() || queuedBatches.getLast().sizeBytes > MAX_BATCH_BYTES) {
+      queuedBatches.addLast(new Batch());
+    }
+    Batch batch = queuedBatches.getLast();
+    batch.changes.addAll(changes);
+    for (RowChange change : changes) {
+      batch.sizeBytes += change.key().length() + change.newRow().getSerializedSize();
+    }
+    queuedChangeCount += changes.size();
+  }
+
   private void writeNextBatch() {
-    if (writingBatch != null || queuedBatch.changes().isEmpty()) {
+    if (writingBatch != null || queuedBatches.isEmpty()) {
       return;
     }
-    Batch batch = queuedBatch;
+    Batch batch = queuedBatches.removeFirst();
     writingBatch = batch;
-    queuedBatch = new Batch();
+    queuedChangeCount -= batch.changes.size();
     CompletableFuture<Void> written =
-        term.bind(Futures.invoke(() -> storage.writeChanges(batch.changes())))
+        term.bind(Futures.invoke(() -> storage.writeChanges(batch.changes)))
             .thenRun(
                 () -> {
                   // Commit point: every later master loads these changes.
-                  listeners.forEach(listener -> listener.accept(batch.changes()));
-                  batch.durable().complete(null);
+                  listeners.forEach(listener -> listener.accept(batch.changes));
+                  batch.durable.complete(null);
                   writingBatch = null;
                   writeNextBatch();
                 });
     term.runInBackground(term.require(written, "a metadata write"), "metadata write");
   }
 
-  private record Batch(List<RowChange> changes, CompletableFuture<Void> durable) {
-    Batch() {
-      this(new ArrayList<>(), new CompletableFuture<>());
-    }
+  private static final class Batch {
+    final List<RowChange> changes = new ArrayList<>();
+    final CompletableFuture<Void> durable = new CompletableFuture<>();
+    long sizeBytes;
   }
 }

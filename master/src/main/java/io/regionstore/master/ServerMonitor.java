@@ -33,7 +33,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ServerMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerMonitor.class);
-  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MIN_REPORT_INTERVAL = Duration.ofSeconds(1);
+
+  /** Bounds the periodic reports at 50,000 regions a second. */
+  private static final Duration REPORT_INTERVAL_PER_REGION = Duration.ofNanos(20_000);
 
   /** Bounds the map updates in flight, so that heartbeats do not queue behind them. */
   private static final int MAX_MAP_BYTES_IN_FLIGHT = 8 << 20;
@@ -121,6 +124,11 @@ final class ServerMonitor {
     return listJoinedServers().stream()
         .filter(session -> !session.isDraining && detector.isHealthy(session.getId()))
         .toList();
+  }
+
+  Duration getReportInterval() {
+    Duration interval = REPORT_INTERVAL_PER_REGION.multipliedBy(store.getState().getRegionCount());
+    return interval.compareTo(MIN_REPORT_INTERVAL) > 0 ? interval : MIN_REPORT_INTERVAL;
   }
 
   long getLastJoinNanos() {
@@ -230,7 +238,7 @@ final class ServerMonitor {
     for (ServerSession session : List.copyOf(sessionsById.values())) {
       boolean isReportDue = !session.hasAnswered || nowNanos - session.nextReportNanos >= 0;
       if (isReportDue) {
-        session.nextReportNanos = nowNanos + REPORT_INTERVAL.toNanos();
+        session.nextReportNanos = nowNanos + getReportInterval().toNanos();
       }
       term.runInBackground(sendHeartbeat(session, isReportDue), "heartbeat");
     }

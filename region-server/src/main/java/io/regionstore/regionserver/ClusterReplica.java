@@ -12,8 +12,10 @@ import io.regionstore.region.ClusterMap;
 import io.regionstore.region.ClusterView;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterReplica implements ClusterView {
   private final Environment environment;
-  private final ClusterMap map = new ClusterMap();
+  private ClusterMap map = new ClusterMap();
+  private CompletableFuture<Void> snapshotLoad = Futures.completedVoid();
   private long newestTerm;
   private long mapTerm;
 
@@ -33,8 +36,11 @@ final class ClusterReplica implements ClusterView {
     this.environment = environment;
   }
 
-  /** Applies a heartbeat, or throws {@code FENCED} if its master has been succeeded. */
-  void applyHeartbeat(HeartbeatRequest heartbeat) {
+  /**
+   * Applies a heartbeat, or throws {@code FENCED} if its master has been succeeded. The future
+   * completes when the map has the update, or will not take it.
+   */
+  CompletableFuture<Void> applyHeartbeat(HeartbeatRequest heartbeat) {
     if (heartbeat.getMasterTerm() < newestTerm) {
       throw new StoreException(
           ErrorCode.FENCED,
@@ -44,13 +50,37 @@ final class ClusterReplica implements ClusterView {
     if (heartbeat.getClusterTimeMicros() != 0) {
       clusterTimeOffsetMicros = heartbeat.getClusterTimeMicros() - getMonotonicMicros();
     }
+    if (!snapshotLoad.isDone()) {
+      return heartbeat.hasMapUpdate() ? snapshotLoad : Futures.completedVoid();
+    }
     if (heartbeat.hasMapUpdate() && isApplicable(heartbeat.getMapUpdate())) {
+      if (heartbeat.getMapUpdate().getIsSnapshot()) {
+        snapshotLoad = loadSnapshot(heartbeat.getMapUpdate(), newestTerm);
+        return snapshotLoad;
+      }
       map.applyUpdate(heartbeat.getMapUpdate());
       mapTerm = newestTerm;
     } else if (mapTerm == 0 && map.getDigest() == 0) {
       map.applyUpdate(
           ClusterMapUpdate.newBuilder().addAllSchemas(heartbeat.getInitialSchemasList()).build());
     }
+    return Futures.completedVoid();
+  }
+
+  /** Builds the new map on a background thread, while requests use the present one. */
+  private CompletableFuture<Void> loadSnapshot(ClusterMapUpdate snapshot, long term) {
+    return Futures.computeInBackground(
+            environment,
+            () -> {
+              var newMap = new ClusterMap();
+              newMap.applyUpdate(snapshot);
+              return newMap;
+            })
+        .thenAccept(
+            newMap -> {
+              map = newMap;
+              mapTerm = term;
+            });
   }
 
   private boolean isApplicable(ClusterMapUpdate update) {

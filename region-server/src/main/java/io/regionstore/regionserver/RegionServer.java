@@ -83,7 +83,7 @@ public final class RegionServer implements Service {
     serveOnHost(DataMethods.UPDATE, RegionHost::update);
     serveOnHost(DataMethods.GET, RegionHost::get);
     serveOnHost(DataMethods.SCAN, RegionHost::scan);
-    transport.serve(ClusterMethods.HEARTBEAT, request -> completedFuture(answerHeartbeat(request)));
+    transport.serve(ClusterMethods.HEARTBEAT, this::answerHeartbeat);
     transport.serve(ClusterMethods.OPEN_REGIONS, request -> replyEmpty(openRegions(request)));
     transport.serve(
         ClusterMethods.RELEASE_REGION,
@@ -186,14 +186,22 @@ public final class RegionServer implements Service {
         "Rejoining the cluster");
   }
 
-  private HeartbeatResponse answerHeartbeat(HeartbeatRequest request) {
+  private CompletableFuture<HeartbeatResponse> answerHeartbeat(HeartbeatRequest request) {
     Joined incarnation = getIncarnation(request.getServerId());
-    cluster.applyHeartbeat(request);
+    CompletableFuture<Void> applied = cluster.applyHeartbeat(request);
     master.observeMaster(
         request.getMasterTerm(), request.getMapUpdate().getClusterInfo().getMasterAddress());
-    if (request.hasMapUpdate()) {
-      incarnation.host.closeDroppedTables();
-    }
+    return applied.thenApply(
+        _ -> {
+          // The incarnation may have changed while a snapshot was loading.
+          if (request.hasMapUpdate() && membership instanceof Joined current) {
+            current.host.closeDroppedTables();
+          }
+          return createHeartbeatResponse(request, incarnation);
+        });
+  }
+
+  private HeartbeatResponse createHeartbeatResponse(HeartbeatRequest request, Joined incarnation) {
     return HeartbeatResponse.newBuilder()
         .setMapVersion(cluster.getMapVersion())
         .setMapDigest(cluster.getMapDigest())

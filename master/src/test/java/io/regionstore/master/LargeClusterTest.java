@@ -1,0 +1,147 @@
+package io.regionstore.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.LocateResponse;
+import io.regionstore.protocol.MoveRegionRequest;
+import io.regionstore.protocol.RegionSummary;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.Futures;
+import io.regionstore.simulation.NetworkRule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The batching and paging that many regions need. */
+class LargeClusterTest {
+  @Test
+  void opensManyRegionsInFewCommitsAndLoadsThemAfterFailover() {
+    var cluster = new TestCluster(1, 2, Map.of("storage.scan-page-size", "4KiB"));
+    NetworkRule commits = countRequests(cluster, ClusterMethods.COMMIT);
+    cluster.createTable(2000);
+    assertThat(commits.getMatchCount()).isEqualTo(8);
+
+    List<RegionSummary> expectedRegions = cluster.listRegions();
+    cluster.getActiveMaster().kill();
+    assertThat(cluster.listRegions()).isEqualTo(expectedRegions);
+  }
+
+  @Test
+  void fillsEmptyServerInFewRounds() {
+    var cluster = new TestCluster(1, 3, Map.of());
+    cluster.createTable(1200);
+    cluster.start("server-3");
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.countRegionsPerServer()).hasSize(4).allMatch(count -> count >= 225);
+  }
+
+  @Test
+  void sharesFlushesAmongConcurrentMoves() {
+    var cluster = new TestCluster(1, 1, Map.of(MasterSettings.BALANCER_ENABLED.key(), "false"));
+    cluster.createTable(20);
+    cluster.writeRows(200);
+    cluster.start("server-1");
+    cluster.waitUntil(() -> cluster.countRegionsPerServer().size() == 2);
+
+    cluster.await(
+        Futures.awaitAll(
+            cluster.listRegions().stream()
+                .map(
+                    region ->
+                        MoveRegionRequest.newBuilder()
+                            .setRegionId(region.getRegionId())
+                            .setServerName("server-1")
+                            .build())
+                .map(request -> cluster.startCall(AdminMethods.MOVE_REGION, request))
+                .toList()));
+
+    assertThat(cluster.countRegionsPerServer()).containsExactly(0, 20);
+    assertThat(cluster.listRegions()).allMatch(region -> region.getFileCount() == 1);
+    assertThat(cluster.listStoreFileIds()).hasSizeLessThanOrEqualTo(2);
+    cluster.assertRows(200);
+  }
+
+  @Test
+  void givesNewServerCurrentMapAfterHistoryIsTrimmed() {
+    var cluster = new TestCluster(1, 1, Map.of(MasterSettings.BALANCER_ENABLED.key(), "false"));
+    long tableId = cluster.createTable(1).getTableId();
+    // Each schema change weighs as much as 10 locations, so these exceed the history's bound.
+    for (int round = 0; round < 5100; round++) {
+      cluster.callMaster(
+          AdminMethods.ALTER_TABLE,
+          AlterTableRequest.newBuilder()
+              .setTableName(TestCluster.TABLE_NAME)
+              .setMaxRegionSizeBytes(1_000_000 + round)
+              .build());
+    }
+    cluster.start("server-1");
+    cluster.waitUntil(() -> cluster.countRegionsPerServer().size() == 2);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    List.of("master-0", "master-1").forEach(name -> cluster.getProcess(name).kill());
+
+    LocateResponse response =
+        cluster.await(
+            cluster
+                .client
+                .transport()
+                .call(
+                    TestCluster.getAddress("server-1"),
+                    DataMethods.LOCATE,
+                    LocateRequest.newBuilder().setTableName(TestCluster.TABLE_NAME).build(),
+                    TestCluster.TIMEOUT));
+    assertThat(response.getSchema().getVersion()).isEqualTo(5101);
+    assertThat(response.getLocationsList())
+        .singleElement()
+        .matches(location -> location.getTableId() == tableId);
+  }
+
+  @Test
+  void dividesQueuedTransactionsIntoBoundedWrites() {
+    var cluster = new TestCluster(1, 1, Map.of());
+    var rowCounts = new ArrayList<Integer>();
+    var storage =
+        new MetadataStorage() {
+          @Override
+          public CompletableFuture<Void> writeChanges(List<RowChange> changes) {
+            rowCounts.add(changes.size());
+            return Futures.sleep(cluster.client.environment().getEventLoop(), Duration.ofMillis(1));
+          }
+
+          @Override
+          public CompletableFuture<Void> awaitReadBarrier() {
+            return Futures.completedVoid();
+          }
+        };
+    var store = new MetadataStore(new MasterTerm(cluster.client, 1), new MetadataState(1), storage);
+    ServerRecord.Builder largeServer = ServerRecord.newBuilder().setName("n".repeat(600 << 10));
+
+    cluster.await(
+        Futures.awaitAll(
+            IntStream.rangeClosed(1, 6)
+                .mapToObj(
+                    id ->
+                        store.update(
+                            edit ->
+                                edit.putRow(MetadataRows.of(largeServer.setServerId(id).build()))))
+                .toList()));
+
+    assertThat(rowCounts).containsExactly(1, 2, 2, 1);
+  }
+
+  private static NetworkRule countRequests(TestCluster cluster, RpcMethod<?, ?> method) {
+    return cluster
+        .simulation
+        .getNetwork()
+        .delayMessages(NetworkRule.matchRequests(method), Duration.ZERO);
+  }
+}
