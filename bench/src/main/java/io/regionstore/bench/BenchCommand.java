@@ -9,6 +9,8 @@ import io.regionstore.workload.DebtBenchmark;
 import io.regionstore.workload.DebtOptions;
 import io.regionstore.workload.FleetBenchmark;
 import io.regionstore.workload.FleetOptions;
+import io.regionstore.workload.MoveBenchmark;
+import io.regionstore.workload.MoveOptions;
 import io.regionstore.workload.Report;
 import io.regionstore.workload.StampedeBenchmark;
 import io.regionstore.workload.StampedeOptions;
@@ -72,6 +74,17 @@ public final class BenchCommand {
       throws InterruptedException {
     return runBenchmark(
         cluster, output, driver -> new DebtBenchmark(driver, options, output::printProgress));
+  }
+
+  @Command(
+      name = "moves",
+      description = "Move every region under load, measure each stall, then audit every row.",
+      footer = "%nExample:%n  regionstore bench moves --rate 5000 --vehicles 10000 --regions 50")
+  int runMoves(
+      @Mixin MoveOptions options, @Mixin ClientArguments cluster, @Mixin OutputArguments output)
+      throws InterruptedException {
+    return runBenchmark(
+        cluster, output, driver -> new MoveBenchmark(driver, options, output::printProgress));
   }
 
   private static int runBenchmark(

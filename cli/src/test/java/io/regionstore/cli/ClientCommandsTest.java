@@ -69,6 +69,40 @@ class ClientCommandsTest {
   }
 
   @Test
+  void benchStampedeServesEveryClient() {
+    JsonNode report = runScaleBenchmark("stampede --regions 4 --cold");
+
+    assertThat(report.get("split_count").asInt()).isEqualTo(4);
+    assertThat(report.get("stampede_failed_count").asInt()).isZero();
+    // Each client writes a preloaded row, 5 warm-up rows and one row in each of 2 releases.
+    assertThat(report.get("audited_row_count").asInt()).isEqualTo(32 * 8);
+  }
+
+  @Test
+  void benchDebtDrainsEveryReference() {
+    JsonNode report =
+        runScaleBenchmark("debt --regions 1 --generations 2 --rate 100 --duration 100ms");
+
+    assertThat(report.get("split_count").asInt()).isEqualTo(3);
+    assertThat(report.get("reference_count_end").asInt()).isZero();
+  }
+
+  @Test
+  void benchMovesProbesEachMove() {
+    JsonNode report = runScaleBenchmark("moves --regions 3 --rate 100 --warmup 100ms");
+
+    assertThat(report.get("move_count").asInt()).isEqualTo(3);
+    assertThat(report.get("move_stall_p99_ms").asDouble()).isPositive();
+  }
+
+  /** Runs a benchmark of 32 vehicles, which must find no violation. */
+  private static JsonNode runScaleBenchmark(String arguments) {
+    return cluster
+        .executeForJson("bench " + arguments + " --table scale --vehicles 32 --clients 1")
+        .getFirst();
+  }
+
+  @Test
   void secondStartLaunchesNothing() {
     Map<String, JsonNode> expectedProcesses = cluster.getProcesses();
     cluster.executeClusterCommand("start").expectSuccess();

@@ -34,6 +34,7 @@ final class BenchmarkRun implements AutoCloseable {
   private static final int BULK_REQUEST_BYTES = 512 << 10;
   private static final int BULK_THREADS_PER_CLIENT = 4;
   private static final int SERIES_PER_TASK = 128;
+  private static final int FLEET_BATCH_SIZE = 50;
 
   /** Processes the series or ranks {@code [start, end)}, and returns the number of rows. */
   interface BulkTask {
@@ -190,16 +191,21 @@ final class BenchmarkRun implements AutoCloseable {
     report.addDecimal("client_cpu_us_per_row", getResult("load", clientCpuNanos) / 1000 / rowCount);
   }
 
-  /** Runs the load for as long as {@code action}, and reports it as {@code phaseName}. */
-  void runLoadDuring(
-      String phaseName,
-      Runnable action,
-      Pacing pacing,
-      Function<SplittableRandom, OperationSource> sourceFactory)
+  /** Runs the fleet's load for as long as {@code action}, and reports it as {@code phaseName}. */
+  void runFleetLoadDuring(String phaseName, int rowsPerSecond, Runnable action)
       throws InterruptedException {
     Schedule schedule = Schedule.startNow(Duration.ZERO, MAX_PHASE_DURATION);
-    LoadGenerator generator = createGenerator(schedule, pacing);
-    List<Future<?>> tasks = startSenders(generator, sourceFactory);
+    LoadGenerator generator =
+        createGenerator(schedule, FleetPlan.createOpenLoopPacing(rowsPerSecond, FLEET_BATCH_SIZE));
+    List<Future<?>> tasks =
+        startSenders(
+            generator,
+            senderRandom ->
+                new FleetOperations(
+                    table,
+                    FLEET_BATCH_SIZE,
+                    FleetPlan.getUploadDelayRowCount(rowsPerSecond, options.clientCount),
+                    senderRandom));
     tasks.add(
         threads.submit(
             () -> {

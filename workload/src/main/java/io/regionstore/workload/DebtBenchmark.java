@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
  * only accumulates on a cluster with {@code region.automatic-compaction=false}.
  */
 public final class DebtBenchmark implements Benchmark {
-  private static final int BATCH_SIZE = 50;
   private static final int PRELOADED_ROWS_PER_VEHICLE = 60;
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(30);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -75,20 +74,11 @@ public final class DebtBenchmark implements Benchmark {
 
   private void runPhase(BenchmarkRun run, String phaseName, Runnable action)
       throws InterruptedException {
-    run.runLoadDuring(
-        phaseName,
-        action,
-        FleetPlan.createOpenLoopPacing(options.rowsPerSecond, BATCH_SIZE),
-        random ->
-            new FleetOperations(
-                table,
-                BATCH_SIZE,
-                FleetPlan.getUploadDelayRowCount(options.rowsPerSecond, options.clientCount),
-                random));
+    run.runFleetLoadDuring(phaseName, options.rowsPerSecond, action);
   }
 
   private void waitForDuration() {
-    Schedule.sleepUntil(System.nanoTime() + options.duration.toNanos());
+    Schedule.sleepFor(options.duration);
   }
 
   private void waitUntilGarbageIsDeleted() {

@@ -24,6 +24,10 @@ record Schedule(long startNanos, long measurementStartNanos, long endNanos) {
     return (endNanos - measurementStartNanos) / 1e9;
   }
 
+  static void sleepFor(Duration duration) {
+    sleepUntil(System.nanoTime() + duration.toNanos());
+  }
+
   static void sleepUntil(long timeNanos) {
     for (long remainingNanos; (remainingNanos = timeNanos - System.nanoTime()) > 0; ) {
       LockSupport.parkNanos(remainingNanos);
