@@ -197,6 +197,8 @@ class ScriptedRaceTest {
     assertThat(compaction).isNotDone();
 
     script.await(compaction);
+    // One task in 50 takes up to 20 times the latency, which exceeds the timeout of the scan below.
+    firstOwner.getProcess().setBackgroundLatency(Duration.ZERO);
 
     new GarbageInspector(script.cluster).awaitGarbageDrained();
     script.crashOwner("a");
