@@ -10,7 +10,8 @@ import java.util.function.BooleanSupplier;
  * only while a deadline is pending.
  */
 final class TimeoutClock {
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
+  /** Each tick wakes the process, which is costly for a lightly loaded one. */
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(25);
 
   /** What exceeds this between two ticks is a pause. */
   private static final long MAX_STEP_NANOS = Duration.ofMillis(50).toNanos();
