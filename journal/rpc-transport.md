@@ -12,7 +12,7 @@ replica. A raw Netty echo costs a server 1.5 µs per pipelined call on this mach
 - A frame within one socket read is decoded in place. Netty's `ByteToMessageDecoder` was not used:
   its buffer grows in 4 MiB steps, so the copying for a 160 MiB frame is quadratic. Ours grows
   fourfold, and only as bytes arrive.
-- Deadlines are checked on a 10 ms tick that runs only while one is pending. The clock advances by
+- Deadlines are checked on a 25 ms tick that runs only while one is pending. The clock advances by
   at most 50 ms per tick, so a pause of the caller cannot time out a response that is already queued.
   Without that cap, `discountsAPauseOfTheCallersLoop` fails. The cost: on a loop whose turns exceed
   50 ms, timeouts stretch.
