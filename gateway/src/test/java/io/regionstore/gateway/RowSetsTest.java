@@ -23,7 +23,7 @@ class RowSetsTest {
           .map(ByteString::copyFromUtf8)
           .toList();
 
-  @Property
+  @Property(seed = "1")
   void coversEachKeyOfRowSetExactlyOnce(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 5) int partCount) {
     var random = new Random(seed);

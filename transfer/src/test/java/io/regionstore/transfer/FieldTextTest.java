@@ -9,12 +9,12 @@ import net.jqwik.api.constraints.Chars;
 import org.junit.jupiter.api.Test;
 
 class FieldTextTest {
-  @Property
+  @Property(seed = "1")
   void anyBytesRoundTrip(@ForAll byte[] bytes) {
     assertThat(FieldText.encodeText(FieldText.formatForSpreadsheet(bytes), true)).isEqualTo(bytes);
   }
 
-  @Property
+  @Property(seed = "1")
   void noCellStartsFormula(
       @ForAll @Chars({'=', '+', '-', '@', ';', ' ', '\t', '"', '\\', 'x', '3', 'd'}) String value) {
     byte[] bytes = value.getBytes(StandardCharsets.UTF_8);

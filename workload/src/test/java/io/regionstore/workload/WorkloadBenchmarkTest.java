@@ -11,9 +11,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class WorkloadBenchmarkTest {
-  private static Map<String, Object> runWorkload(InMemoryStore store, String name)
+  private static Map<String, Object> runWorkload(InMemoryStore store, String workloadArguments)
       throws InterruptedException {
-    String arguments = name + " --records 50 --warmup 0s --duration 300ms --clients 2";
+    String arguments = workloadArguments + " --records 50 --warmup 0s --duration 300ms --clients 2";
     return new WorkloadBenchmark(
             store, WorkloadOptions.parseArguments(arguments.split(" ")), line -> {})
         .run()
@@ -67,7 +67,11 @@ class WorkloadBenchmarkTest {
             return super.deleteRows(keys.subList(1, keys.size()));
           }
         };
-    assertThat(runWorkload(faultyStore, workloadName).get("violations").toString())
+    // A closed loop sends its initial operations even if the machine stalls for the whole duration.
+    assertThat(
+            runWorkload(faultyStore, workloadName + " --closed-loop 2000")
+                .get("violations")
+                .toString())
         .contains(expectedKind);
   }
 }

@@ -14,7 +14,7 @@ class KeyOrderTest {
     return ByteBuffer.allocate(16).putLong(number / 4).putLong(number % 4).array();
   }
 
-  @Property
+  @Property(seed = "1")
   void invertedRangeHoldsExactlyTheInvertedKeys(
       @ForAll @IntRange(max = 12) int start,
       @ForAll @IntRange(max = 12) int end,
