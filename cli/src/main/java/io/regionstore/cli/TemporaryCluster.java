@@ -4,7 +4,7 @@ import io.regionstore.bench.RegionStoreDriver;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
-import io.regionstore.launcher.LocalPorts;
+import io.regionstore.rpc.LocalPorts;
 import io.regionstore.workload.FleetBenchmark;
 import io.regionstore.workload.FleetOptions;
 import io.regionstore.workload.ProgressListener;
@@ -37,7 +37,7 @@ final class TemporaryCluster implements AutoCloseable {
     long startNanos = System.nanoTime();
     int processCount =
         cluster.start(
-            arguments.applyTo(new ClusterOptions().setBasePort(LocalPorts.findFreeBasePort())));
+            arguments.applyTo(new ClusterOptions().setBasePort(LocalPorts.reserveBlock())));
     output.printProgress(
         "Started %d processes in %d ms"
             .formatted(

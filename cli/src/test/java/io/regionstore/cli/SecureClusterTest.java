@@ -24,7 +24,6 @@ import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Table;
 import io.regionstore.launcher.LocalCluster;
-import io.regionstore.launcher.LocalPorts;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
 import io.regionstore.protocol.AdminMethods;
@@ -35,6 +34,7 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.Lane;
+import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
@@ -80,7 +80,7 @@ class SecureClusterTest {
     CommandResult.execute(
             "cluster start --secure --gateway --region-servers 2 --file-servers 3"
                 + " --set security.rights-refresh-interval=100ms --base-port "
-                + LocalPorts.findFreeBasePort(),
+                + LocalPorts.reserveBlock(),
             "--directory",
             directory.toString())
         .expectSuccess();

@@ -1,7 +1,7 @@
 package io.regionstore.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.regionstore.launcher.LocalPorts;
+import io.regionstore.rpc.LocalPorts;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,7 @@ final class TestCluster {
   TestCluster(Path directory) {
     this.directory = directory;
     this.seeds =
-        executeClusterCommand("start --format json --base-port " + LocalPorts.findFreeBasePort())
+        executeClusterCommand("start --format json --base-port " + LocalPorts.reserveBlock())
             .expectJsonLines()
             .getFirst()
             .get("seeds")

@@ -2,7 +2,7 @@ package io.regionstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.regionstore.launcher.LocalPorts;
+import io.regionstore.rpc.LocalPorts;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,7 @@ class UsageTest {
 
   @Test
   void unreachableClusterIsNamed() {
-    String seed = "127.0.0.1:" + LocalPorts.findFreeBasePort();
+    String seed = LocalPorts.reserveAddress().toString();
     CommandResult.execute("table list --timeout 200ms --seeds " + seed).expectError(1, seed);
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.rpc.NettyRuntime;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ class BlockingClientTest {
   private Table table;
 
   @BeforeEach
-  void connectClient() throws IOException {
+  void connectClient() {
     server = new LoopbackServer();
     client = RegionStoreClient.connect(server.address.toString());
     table = client.getTable("vehicles");

@@ -15,11 +15,9 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.RpcMethod;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -27,15 +25,12 @@ import java.util.concurrent.atomic.AtomicLong;
 final class LoopbackServer implements AutoCloseable {
   static final int SCAN_ROW_COUNT = 12;
 
-  final Address address;
+  final Address address = LocalPorts.reserveAddress();
   final AtomicLong writtenRowCount = new AtomicLong();
 
   private final NettyRuntime runtime = NettyRuntime.create("loopback-server", 1, 1);
 
-  LoopbackServer() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", socket.getLocalPort());
-    }
+  LoopbackServer() {
     var rows = new ByteWriter(0);
     for (int index = 0; index < SCAN_ROW_COUNT; index++) {
       var cells = new ByteWriter(0);

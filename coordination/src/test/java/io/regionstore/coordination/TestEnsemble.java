@@ -3,14 +3,13 @@ package io.regionstore.coordination;
 import static org.awaitility.Awaitility.await;
 
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -33,11 +31,6 @@ final class TestEnsemble implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int PORTS_PER_MEMBER = 4;
 
-  /** Below the ephemeral range, so that no outbound connection takes a stopped member's port. */
-  private static final int MIN_PORT = 10_000;
-
-  private static final int MAX_PORT = 20_000;
-
   private record Member(NettyRuntime runtime, Coordinator coordinator) {}
 
   private final Path directory;
@@ -49,7 +42,7 @@ final class TestEnsemble implements AutoCloseable {
 
   TestEnsemble(Path directory, int memberCount) {
     this.directory = directory;
-    int basePort = findFreePorts(memberCount * PORTS_PER_MEMBER);
+    int basePort = LocalPorts.reservePorts(memberCount * PORTS_PER_MEMBER);
     addresses =
         IntStream.range(0, memberCount)
             .mapToObj(index -> new Address("127.0.0.1", basePort + index * PORTS_PER_MEMBER))
@@ -99,9 +92,10 @@ final class TestEnsemble implements AutoCloseable {
       Member member = membersByIndex.remove(index);
       runOnLoop(member.runtime().getEnvironment(), member.coordinator()::stop);
       member.runtime().close();
+      int port = addresses.get(index).port();
       await()
           .atMost(TIMEOUT)
-          .until(() -> arePortsFree(addresses.get(index).port(), PORTS_PER_MEMBER));
+          .until(() -> LocalPorts.findBindError(port, port + PORTS_PER_MEMBER).isEmpty());
     }
   }
 
@@ -177,24 +171,5 @@ final class TestEnsemble implements AutoCloseable {
     return Futures.invokeOn(environment.getEventLoop(), action)
         .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .join();
-  }
-
-  private static int findFreePorts(int portCount) {
-    return new Random()
-        .ints(MAX_PORT - MIN_PORT, MIN_PORT, MAX_PORT)
-        .filter(basePort -> arePortsFree(basePort, portCount))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean arePortsFree(int basePort, int portCount) {
-    try {
-      for (int port = basePort; port < basePort + portCount; port++) {
-        new ServerSocket(port, 0, InetAddress.getLoopbackAddress()).close();
-      }
-      return true;
-    } catch (IOException exception) {
-      return false;
-    }
   }
 }

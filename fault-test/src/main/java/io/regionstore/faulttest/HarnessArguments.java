@@ -1,7 +1,7 @@
 package io.regionstore.faulttest;
 
 import io.regionstore.launcher.ClusterOptions;
-import io.regionstore.launcher.LocalPorts;
+import io.regionstore.rpc.LocalPorts;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
@@ -54,7 +54,7 @@ final class HarnessArguments {
 
   FaultyCluster startCluster(Path directory, ClusterOptions options) throws IOException {
     settings.forEach(options::putSetting);
-    options.setBasePort(basePort == null ? LocalPorts.findFreeBasePort() : basePort);
+    options.setBasePort(basePort == null ? LocalPorts.reserveBlock() : basePort);
     return FaultyCluster.start(directory.resolve("cluster"), options);
   }
 }

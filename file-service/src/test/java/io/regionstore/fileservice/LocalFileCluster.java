@@ -7,14 +7,13 @@ import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -60,7 +59,7 @@ final class LocalFileCluster implements AutoCloseable {
     }
   }
 
-  Client startClient() throws IOException {
+  Client startClient() {
     ProcessContext context = startProcess("client");
     return new Client(context.environment(), new FileServiceClient(context));
   }
@@ -77,13 +76,10 @@ final class LocalFileCluster implements AutoCloseable {
     stopProcesses();
   }
 
-  private ProcessContext startProcess(String name) throws IOException {
+  private ProcessContext startProcess(String name) {
     NettyRuntime runtime = NettyRuntime.create(name, 1, FileServer.DISK_THREAD_COUNT);
     resources.push(runtime::close);
-    Address address;
-    try (var socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", socket.getLocalPort());
-    }
+    Address address = LocalPorts.reserveAddress();
     runtime.listen(address);
     var settings = new Settings(Map.of(FileServiceSettings.FAILURE_DOMAIN.key(), name));
     return new ProcessContext(

@@ -30,9 +30,9 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.examples.FleetExample;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
-import io.regionstore.launcher.LocalPorts;
 import io.regionstore.launcher.Signal;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LocalPorts;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -77,7 +77,7 @@ class GatewayTest {
     cluster = LocalCluster.openOrCreate(directory);
     cluster.start(
         new ClusterOptions()
-            .setBasePort(LocalPorts.findFreeBasePort())
+            .setBasePort(LocalPorts.reserveBlock())
             .addGateway()
             .putSetting("gateway.max-read-pages", String.valueOf(MAX_READ_PAGES))
             .setJvmOptions(List.of("-XX:TieredStopAtLevel=1")));

@@ -6,6 +6,7 @@ import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.ServerSummary;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
+import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;

@@ -3,6 +3,7 @@ package io.regionstore.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.rpc.LocalPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Starts that fail, and stops that must not hit another process. */
 class LocalClusterTest {
-  private final int basePort = LocalPorts.findFreeBasePort();
+  private final int basePort = LocalPorts.reserveBlock();
   private final ClusterOptions options = new ClusterOptions().setBasePort(basePort);
   private LocalCluster cluster;
 

@@ -8,6 +8,7 @@ import com.sun.security.auth.module.UnixSystem;
 import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.protocol.SplitStep;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LocalPorts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -171,7 +172,7 @@ class ConsoleTest {
   }
 
   private Address serveConsole(Console console) throws IOException {
-    Address address = HttpEndpointTest.findFreeAddress();
+    Address address = LocalPorts.reserveAddress();
     endpoints.add(new HttpEndpoint(address, console.createRoutes(), null));
     return address;
   }

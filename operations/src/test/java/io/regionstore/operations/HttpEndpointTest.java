@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LocalPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -21,15 +20,9 @@ class HttpEndpointTest {
   private Address address;
   private HttpEndpoint endpoint;
 
-  static Address findFreeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address("127.0.0.1", socket.getLocalPort());
-    }
-  }
-
   @BeforeEach
   void startEndpoint() throws IOException {
-    address = findFreeAddress();
+    address = LocalPorts.reserveAddress();
     var console =
         new Console(
             "master-1",

@@ -53,8 +53,8 @@ class NettyRuntimeTest {
   private Address address;
 
   @BeforeEach
-  void startServer() throws IOException {
-    address = findFreeAddress();
+  void startServer() {
+    address = LocalPorts.reserveAddress();
     startServer(NettyRuntime.create("server", 1, 1));
   }
 
@@ -393,11 +393,5 @@ class NettyRuntimeTest {
 
   private static ServerSocket bindSocket() throws IOException {
     return new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-  }
-
-  private static Address findFreeAddress() throws IOException {
-    try (ServerSocket socket = bindSocket()) {
-      return new Address("127.0.0.1", socket.getLocalPort());
-    }
   }
 }

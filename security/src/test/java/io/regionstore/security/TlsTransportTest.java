@@ -11,6 +11,7 @@ import io.regionstore.rpc.Address;
 import io.regionstore.rpc.CallGuard;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.Lane;
+import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.PemFile;
 import io.regionstore.rpc.RpcMethod;
@@ -18,8 +19,6 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -61,18 +60,18 @@ class TlsTransportTest {
   }
 
   @Test
-  void carriesMessageOfManyRecords() throws IOException {
+  void carriesMessageOfManyRecords() {
     String text = "0123456789".repeat(500_000);
     assertThat(callEcho(clientCredential, startServer(serverCredential), text)).isEqualTo(text);
   }
 
   @Test
-  void tlsServerRefusesPlaintextClient() throws IOException {
+  void tlsServerRefusesPlaintextClient() {
     assertRejection(null, startServer(serverCredential), "the server requires TLS");
   }
 
   @Test
-  void tlsClientRefusesPlaintextServer() throws IOException {
+  void tlsClientRefusesPlaintextServer() {
     assertRejection(clientCredential, startServer(null), "the server does not use TLS");
   }
 
@@ -189,7 +188,7 @@ class TlsTransportTest {
   }
 
   /** {@code credential} is null for a plaintext server. */
-  private Address startServer(Credential credential) throws IOException {
+  private Address startServer(Credential credential) {
     NettyRuntime runtime = createRuntime();
     runtime
         .getTransport()
@@ -199,10 +198,7 @@ class TlsTransportTest {
               handledCallCount.incrementAndGet();
               return completedFuture(request);
             });
-    Address address;
-    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
-      address = new Address(HOST, socket.getLocalPort());
-    }
+    Address address = LocalPorts.reserveAddress();
     if (credential == null) {
       runtime.listen(address);
     } else {
