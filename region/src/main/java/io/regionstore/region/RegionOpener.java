@@ -25,6 +25,7 @@ final class RegionOpener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegionOpener.class);
 
   private static final int MAX_CLAIMS_PER_COMMIT = 256;
+  private static final int PREFETCHED_FILE_COUNT = 4;
 
   private final HostContext host;
   private final CommitQueue commitQueue;
@@ -54,6 +55,7 @@ final class RegionOpener {
         Region region = createRegion(record);
         region.beginTransition(RegionState.OPENING, job);
         host.regions().add(region);
+        prefetchIfMoved(record);
         newRegionsByTableId
             .computeIfAbsent(region.getTableId(), _ -> new ArrayList<>())
             .add(region);
@@ -71,6 +73,13 @@ final class RegionOpener {
                 .thenCompose(
                     claimed -> recoverRegions(claimed.stream().flatMap(List::stream).toList()))));
     return Futures.awaitAll(completions);
+  }
+
+  /** The requests that waited for a move search the newest files for receipts and recent rows. */
+  private void prefetchIfMoved(RegionRecord record) {
+    if (record.getRedoPointsCount() == 0) {
+      record.getFilesList().reversed().stream().limit(PREFETCHED_FILE_COUNT).forEach(host.engine()::prefetchSummary);
+    }
   }
 
   private Region createRegion(RegionRecord record) {

@@ -73,6 +73,11 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   @Override
+  public void prefetchSummary(FileReference file) {
+    loader.findSummary(file, new RequestContext());
+  }
+
+  @Override
   public RegionStore openStore(
       KeyRange range, List<Memtable> memtables, List<FileReference> files) {
     return new LsmRegionStore(SourceSet.of(loader, range, memtables, files), rowReader);

@@ -21,6 +21,9 @@ public interface StorageEngine {
 
   ReadContext createReadContext();
 
+  /** Starts to load what every read of {@code file} needs first. A failure is ignored. */
+  void prefetchSummary(FileReference file);
+
   /**
    * Returns a view of the given sources, each list oldest first, without I/O. Only the last
    * memtable is written to. The caller holds the memtables for as long as it uses the view.

@@ -1,4 +1,5 @@
 package io.regionstore.workload;
+import java.util.stream.Stream;
 
 import io.regionstore.workload.StoreDriver.Region;
 import java.time.Duration;
@@ -18,7 +19,6 @@ public final class MoveBenchmark implements Benchmark {
   private final MoveOptions options;
   private final ProgressListener listener;
   private final CheckedTable table;
-  private final Latencies stalls = new Latencies();
 
   public MoveBenchmark(ClusterDriver driver, MoveOptions options, ProgressListener listener) {
     this.driver = driver;
@@ -36,26 +36,37 @@ public final class MoveBenchmark implements Benchmark {
           SplitStorm.listFirstVehicles(options.vehicleCount, options.regionCount),
           TelemetryFormat.PREFIX_LENGTH);
       run.preloadRows(new Popularity(options.vehicleCount, 0), rank -> PRELOADED_ROWS_PER_VEHICLE);
-      run.runFleetLoadDuring(
-          "warmup", options.rowsPerSecond, () -> Schedule.sleepFor(options.warmup));
-      run.runFleetLoadDuring("moves", options.rowsPerSecond, () -> moveRegions(run.getThreads()));
+      Latencies stalls = new Latencies();
+      run.runFleetLoadDuring("warmup", options.rowsPerSecond, () -> warmUp(run.getThreads()));
+      run.runFleetLoadDuring("moves", options.rowsPerSecond, () -> moveRegions(listRegions().stream(), stalls, run.getThreads()));
       report.addCount("move_count", stalls.getSuccessCount());
       stalls.addPercentiles(report, "move_stall");
       return run.auditTable();
     }
   }
 
-  private void moveRegions(Executor executor) {
+  private List<Region> listRegions() {
+    return driver.listRegions(options.tableName);
+  }
+
+  /** A server compiles the code of a move during its first moves. */
+  private void warmUp(Executor executor) {
+    long endNanos = System.nanoTime() + options.warmup.toNanos();
+    moveRegions(listRegions().stream().takeWhile(region -> System.nanoTime() - endNanos < 0), new Latencies(), executor);
+    Schedule.sleepUntil(endNanos);
+  }
+
+  private void moveRegions(Stream<Region> regions, Latencies stalls, Executor executor) {
     SplittableRandom random = new SplittableRandom(~options.seed);
     try (TableConnection connection = driver.openConnection(options.tableName)) {
-      for (Region region : driver.listRegions(options.tableName)) {
+      regions.forEach(region -> {
         VehicleRange vehicles = VehicleRange.findInRegion(region, table);
-        moveRegion(region, new StallProbe(table, connection, vehicles, random.split()), executor);
-      }
+        moveRegion(region, new StallProbe(table, connection, vehicles, random.split()), stalls, executor);
+      });
     }
   }
 
-  private void moveRegion(Region region, StallProbe probe, Executor executor) {
+  private void moveRegion(Region region, StallProbe probe, Latencies stalls, Executor executor) {
     CompletableFuture<Long> longestGapNanos =
         CompletableFuture.supplyAsync(probe::probeUntilStopped, executor);
     long deadlineNanos = System.nanoTime() + Latencies.FAILURE_NANOS;

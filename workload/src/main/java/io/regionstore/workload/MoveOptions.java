@@ -23,13 +23,13 @@ public final class MoveOptions extends TableOptions {
       names = "--regions",
       paramLabel = "N",
       converter = RunOptions.CountConverter.class,
-      description = "Regions. Each moves once. Default: 300.")
+      description = "Regions. Each moves once in the measurement. Default: 300.")
   int regionCount = 300;
 
   @Option(
       names = "--warmup",
       paramLabel = "TIME",
       converter = RunOptions.PositiveDurationConverter.class,
-      description = "Load before the first move. Default: 20s.")
+      description = "Load and moves before the measurement. Default: 20s.")
   Duration warmup = Duration.ofSeconds(20);
 }
