@@ -27,14 +27,12 @@ final class HedgedReader {
   private static final long TRANSFER_NANOS_PER_BYTE = 50;
 
   private final EventLoop loop;
-  private final String localHost;
   private final ServerDirectory directory;
   private final ReadClass smallReads = new ReadClass(FileMethods.READ_SMALL, Duration.ofMillis(4));
   private final ReadClass bulkReads = new ReadClass(FileMethods.READ_BULK, Duration.ofMillis(50));
 
   HedgedReader(ProcessContext context, ServerDirectory directory) {
     this.loop = context.environment().getEventLoop();
-    this.localHost = context.address().host();
     this.directory = directory;
   }
 
@@ -50,11 +48,10 @@ final class HedgedReader {
 
   /** One slow answer gives a live server a penalty too, so silence must weigh more. */
   private int rankServer(RemoteServer server) {
-    boolean isLocal = server.getAddress().filter(it -> it.host().equals(localHost)).isPresent();
     return (server.isResponsive() ? 0 : 8)
         + (server.isSilentSinceReadFailure() ? 4 : 0)
         + (server.hasReadPenalty() ? 2 : 0)
-        + (isLocal ? 0 : 1);
+        + (server.isLocal() ? 0 : 1);
   }
 
   /** Reads of a similar size, and their moving mean latency. */

@@ -57,6 +57,11 @@ final class RemoteServer {
     return Optional.ofNullable(address);
   }
 
+  /** Returns whether the server runs on the host of this process. */
+  boolean isLocal() {
+    return address != null && address.host().equals(context.address().host());
+  }
+
   Optional<String> getFailureDomain() {
     return getStatus()
         .map(ServerStatus::getFailureDomain)

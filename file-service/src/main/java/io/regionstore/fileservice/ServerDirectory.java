@@ -112,13 +112,20 @@ final class ServerDirectory {
   /**
    * Returns at most {@code maxCount} random servers that accept a file of {@code kind}, in failure
    * domains that differ from each other and from those of {@code peers}. A server that has failed a
-   * write lately is the last choice.
+   * write lately is the last choice. A new file's first replica is on this host if possible, so
+   * that one copy and the reads need no network.
    */
   List<ServerStatus> chooseServers(FileKind kind, int maxCount, List<RemoteServer> peers) {
     var candidates = new ArrayList<>(serversByName.values());
     candidates.removeAll(peers);
     Collections.shuffle(candidates, context.environment().getRandom());
     candidates.sort(Comparator.comparing(RemoteServer::hasWritePenalty));
+    if (peers.isEmpty()) {
+      candidates.stream()
+          .filter(server -> server.isLocal() && !server.hasWritePenalty())
+          .findFirst()
+          .ifPresent(local -> Collections.swap(candidates, 0, candidates.indexOf(local)));
+    }
     var usedDomains = new HashSet<String>();
     peers.forEach(peer -> peer.getFailureDomain().ifPresent(usedDomains::add));
     var chosen = new ArrayList<ServerStatus>();

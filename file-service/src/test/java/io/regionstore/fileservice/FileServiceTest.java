@@ -284,6 +284,17 @@ class FileServiceTest {
   }
 
   @Test
+  void placesFirstReplicaOnHostOfWriter() {
+    Node localNode = cluster.nodes.getLast();
+    Client localClient = cluster.startClient(localNode.address.host());
+
+    for (int count = 0; count < 10; count++) {
+      long fileId = cluster.createLogSegment(localClient).getFileId();
+      assertThat(cluster.getReplicaNodes(localClient, fileId)).hasSize(3).startsWith(localNode);
+    }
+  }
+
+  @Test
   void refusesToCreateFileInOneFailureDomain() {
     for (Node node : cluster.nodes) {
       node.settings = node.settings.withValue(FileServiceSettings.FAILURE_DOMAIN, "rack-1");

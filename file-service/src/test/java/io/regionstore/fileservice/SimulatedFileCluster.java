@@ -104,9 +104,13 @@ final class SimulatedFileCluster {
   }
 
   Client startClient() {
+    return startClient("client-" + clientCount);
+  }
+
+  Client startClient(String host) {
     String name = "client-" + clientCount++;
     SimulatedProcess process =
-        simulation.startProcess(name, new Address(name, 1), new Settings(Map.of()));
+        simulation.startProcess(name, new Address(host, 2), new Settings(Map.of()));
     var client = new Client(process, new FileServiceClient(process.getContext()));
     simulation.runFor(Duration.ofMillis(50));
     return client;

@@ -78,7 +78,9 @@ final class RegionOpener {
   /** The requests that waited for a move search the newest files for receipts and recent rows. */
   private void prefetchIfMoved(RegionRecord record) {
     if (record.getRedoPointsCount() == 0) {
-      record.getFilesList().reversed().stream().limit(PREFETCHED_FILE_COUNT).forEach(host.engine()::prefetchSummary);
+      record.getFilesList().reversed().stream()
+          .limit(PREFETCHED_FILE_COUNT)
+          .forEach(host.engine()::prefetchSummary);
     }
   }
 

@@ -1,5 +1,4 @@
 package io.regionstore.workload;
-import java.util.stream.Stream;
 
 import io.regionstore.workload.StoreDriver.Region;
 import java.time.Duration;
@@ -7,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Runs the fleet's load while every region moves in turn, and measures each move's stall. */
 public final class MoveBenchmark implements Benchmark {
@@ -38,7 +38,10 @@ public final class MoveBenchmark implements Benchmark {
       run.preloadRows(new Popularity(options.vehicleCount, 0), rank -> PRELOADED_ROWS_PER_VEHICLE);
       Latencies stalls = new Latencies();
       run.runFleetLoadDuring("warmup", options.rowsPerSecond, () -> warmUp(run.getThreads()));
-      run.runFleetLoadDuring("moves", options.rowsPerSecond, () -> moveRegions(listRegions().stream(), stalls, run.getThreads()));
+      run.runFleetLoadDuring(
+          "moves",
+          options.rowsPerSecond,
+          () -> moveRegions(listRegions().stream(), stalls, run.getThreads()));
       report.addCount("move_count", stalls.getSuccessCount());
       stalls.addPercentiles(report, "move_stall");
       return run.auditTable();
@@ -52,17 +55,25 @@ public final class MoveBenchmark implements Benchmark {
   /** A server compiles the code of a move during its first moves. */
   private void warmUp(Executor executor) {
     long endNanos = System.nanoTime() + options.warmup.toNanos();
-    moveRegions(listRegions().stream().takeWhile(region -> System.nanoTime() - endNanos < 0), new Latencies(), executor);
+    moveRegions(
+        listRegions().stream().takeWhile(region -> System.nanoTime() - endNanos < 0),
+        new Latencies(),
+        executor);
     Schedule.sleepUntil(endNanos);
   }
 
   private void moveRegions(Stream<Region> regions, Latencies stalls, Executor executor) {
     SplittableRandom random = new SplittableRandom(~options.seed);
     try (TableConnection connection = driver.openConnection(options.tableName)) {
-      regions.forEach(region -> {
-        VehicleRange vehicles = VehicleRange.findInRegion(region, table);
-        moveRegion(region, new StallProbe(table, connection, vehicles, random.split()), stalls, executor);
-      });
+      regions.forEach(
+          region -> {
+            VehicleRange vehicles = VehicleRange.findInRegion(region, table);
+            moveRegion(
+                region,
+                new StallProbe(table, connection, vehicles, random.split()),
+                stalls,
+                executor);
+          });
     }
   }
 
