@@ -28,6 +28,12 @@ final class HarnessArguments {
       description = "The first port of the cluster. Default: free ports.")
   private @Nullable Integer basePort;
 
+  @Option(
+      names = "--region-servers",
+      paramLabel = "N",
+      description = "The number of region servers. Give many a --base-port.")
+  private @Nullable Integer regionServerCount;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every process.")
   private Map<String, String> settings = new TreeMap<>();
 
@@ -54,6 +60,9 @@ final class HarnessArguments {
 
   FaultyCluster startCluster(Path directory, ClusterOptions options) throws IOException {
     settings.forEach(options::putSetting);
+    if (regionServerCount != null) {
+      options.setRegionServerCount(regionServerCount);
+    }
     options.setBasePort(basePort == null ? LocalPorts.reserveBlock() : basePort);
     return FaultyCluster.start(directory.resolve("cluster"), options);
   }
