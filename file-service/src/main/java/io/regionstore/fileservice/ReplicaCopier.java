@@ -8,6 +8,7 @@ import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Throttle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Throttle;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -15,6 +16,14 @@ final class FlushScheduler {
 
   /** Large flushes save compaction work, which is worth a longer replay only under heavy writes. */
   private static final Duration HEAVY_WRITE_INTERVAL = Duration.ofSeconds(4);
+
+  /**
+   * A flush at full speed saturates the disks and delays the log. It writes this many times as fast
+   * as its memtable filled, and at least at {@link #MIN_BYTES_PER_SECOND}.
+   */
+  private static final int FILL_RATE_FACTOR = 3;
+
+  private static final long MIN_BYTES_PER_SECOND = 48 << 20;
 
   private final HostContext host;
   private final Flusher flusher;
@@ -81,20 +90,41 @@ final class FlushScheduler {
           || regions.stream().anyMatch(region -> region.getOldestUnflushedLsn() <= truncationLsn)) {
         flushTable(regions);
       } else {
-        flushRegions(regions.stream().filter(FlushScheduler::hasUrgentFrozenMemtables));
+        flushRegions(
+            regions.stream().filter(FlushScheduler::hasUrgentFrozenMemtables),
+            MIN_BYTES_PER_SECOND);
       }
     }
   }
 
   private void flushTable(List<Region> regions) {
-    lastTableFlushNanos = host.environment().getEventLoop().getMonotonicNanos();
-    flusher.freezeTable(regions.getFirst().getTableId());
-    flushRegions(regions.stream());
+    long tableId = regions.getFirst().getTableId();
+    long nowNanos = host.environment().getEventLoop().getMonotonicNanos();
+    double fileBytes = sumUnflushedBytes(regions) * host.engine().getStoredBytesRatio(tableId);
+    double fillBytesPerSecond = 1e9 * fileBytes / Math.max(1, nowNanos - lastTableFlushNanos);
+    lastTableFlushNanos = nowNanos;
+    flusher.freezeTable(tableId);
+    flushRegions(regions.stream(), FILL_RATE_FACTOR * fillBytesPerSecond);
   }
 
-  private void flushRegions(Stream<Region> regions) {
+  private void flushRegions(Stream<Region> regions, double bytesPerSecond) {
+    var throttle =
+        new Throttle(
+            host.environment().getEventLoop(),
+            () ->
+                isFlushUrgent()
+                    ? Double.POSITIVE_INFINITY
+                    : Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond));
     Futures.logFailure(
-        flusher.flushFrozenMemtables(regions.filter(Region::isOwned).toList()), "A flush");
+        flusher.flushFrozenMemtables(regions.filter(Region::isOwned).toList(), throttle),
+        "A flush");
+  }
+
+  /** Writes are refused at twice the memory threshold, and at four times the log size. */
+  private boolean isFlushUrgent() {
+    return flusher.hasWaiter()
+        || host.engine().getMemtableBytes() > memoryThresholdBytes * 3 / 2
+        || host.log().getRetainedBytes() > 2 * logMaxSizeBytes;
   }
 
   /** A recovered memtable keeps a dead server's log alive, and lengthens the next recovery. */

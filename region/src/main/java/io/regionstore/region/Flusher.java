@@ -5,6 +5,7 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.FlushInput;
 import io.regionstore.storage.JobOutput;
 import io.regionstore.storage.Memtable;
@@ -29,6 +30,9 @@ final class Flusher {
   private final JobCommitter jobCommitter;
   private int runningCount;
 
+  /** The calls of {@link #flushRegions} in progress. */
+  private int waiterCount;
+
   Flusher(HostContext host, JobCommitter jobCommitter) {
     this.host = host;
     this.jobCommitter = jobCommitter;
@@ -38,6 +42,11 @@ final class Flusher {
     return runningCount;
   }
 
+  /** Returns whether a move or a request waits for a flush. */
+  boolean hasWaiter() {
+    return waiterCount > 0;
+  }
+
   /** Completes when all that this host holds now of a key range is in files. */
   CompletableFuture<Void> flushRange(long tableId, KeyRange range) {
     return flushRegions(() -> host.regions().listOverlapping(tableId, range));
@@ -45,10 +54,15 @@ final class Flusher {
 
   /** As {@link #flushRange}. {@code listRegions} returns regions of one table, in key order. */
   CompletableFuture<Void> flushRegions(Supplier<List<Region>> listRegions) {
+    waiterCount++;
+    return Futures.invoke(() -> flushWhenIdle(listRegions)).whenComplete((_, _) -> waiterCount--);
+  }
+
+  private CompletableFuture<Void> flushWhenIdle(Supplier<List<Region>> listRegions) {
     List<Region> regions = listRegions.get();
     for (Region region : regions) {
       if (region.getLastFlush().isRunning()) {
-        return region.getLastFlush().awaitEnd().thenCompose(_ -> flushRegions(listRegions));
+        return region.getLastFlush().awaitEnd().thenCompose(_ -> flushWhenIdle(listRegions));
       }
       if (!region.isOwned()) {
         return Futures.fail(ErrorCode.UNAVAILABLE, region + " was lost");
@@ -57,7 +71,8 @@ final class Flusher {
     if (regions.stream().anyMatch(Region::hasActiveRows)) {
       freezeTable(regions.getFirst().getTableId());
     }
-    return flushFrozenMemtables(regions);
+    return flushFrozenMemtables(
+        regions, Throttle.createUnlimited(host.environment().getEventLoop()));
   }
 
   /** Gives all regions of a table a new active memtable. */
@@ -70,7 +85,7 @@ final class Flusher {
   }
 
   /** Flushes regions of one table, given in key order. None of them has a flush running. */
-  CompletableFuture<Void> flushFrozenMemtables(List<Region> regions) {
+  CompletableFuture<Void> flushFrozenMemtables(List<Region> regions, Throttle throttle) {
     var jobs = new ArrayList<CompletableFuture<Void>>();
     var group = new ArrayList<Region>();
     long groupBytes = 0;
@@ -81,7 +96,7 @@ final class Flusher {
       }
       boolean isFull = group.size() == MAX_REGIONS_PER_JOB || groupBytes >= TARGET_BYTES_PER_JOB;
       if (!group.isEmpty() && (isFull || region.equals(regions.getLast()))) {
-        jobs.add(startJob(List.copyOf(group)));
+        jobs.add(startJob(List.copyOf(group), throttle));
         group.clear();
         groupBytes = 0;
       }
@@ -89,7 +104,7 @@ final class Flusher {
     return Futures.awaitAll(jobs);
   }
 
-  private CompletableFuture<Void> startJob(List<Region> regions) {
+  private CompletableFuture<Void> startJob(List<Region> regions, Throttle throttle) {
     var job = new Job();
     List<Snapshot> snapshots =
         regions.stream().map(region -> new Snapshot(region, region.getFrozenMemtables())).toList();
@@ -107,7 +122,8 @@ final class Flusher {
                         .flush(
                             inputs,
                             host.getSchema(regions.getFirst().getTableId()),
-                            host.cluster().getClusterTimeMicros()))
+                            host.cluster().getClusterTimeMicros(),
+                            throttle))
             .thenCompose(outputs -> commitFiles(job, snapshots, outputs))
             .whenComplete(
                 (_, _) -> {

@@ -1,34 +1,45 @@
 package io.regionstore.storage;
 
 import io.regionstore.runtime.EventLoop;
-import io.regionstore.runtime.Futures;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import io.regionstore.runtime.Throttle;
 
 /**
- * The file access of compactions, which limits the bytes a second that all of them append. The
- * limit is a fixed rate plus a multiple of the recent flush rate. Owned by the event loop.
+ * Chooses the bytes a second that all compactions together may append. The maximum is a fixed rate
+ * plus a multiple of the recent flush rate. Compactions get a share of it that keeps them busy most
+ * of the time, so that their work is spread out and no backlog remains. Owned by the event loop.
  */
-final class CompactionPacer implements FileAccess {
+final class CompactionPacer {
   /** Above the write amplification of {@link CompactionPolicy}. */
   private static final int FLUSH_RATE_FACTOR = 16;
 
   /** The time constant of the flush rate's moving average. */
   private static final double DECAY_SECONDS = 30;
 
-  private final FileAccess fileAccess;
+  private static final double MIN_SHARE = 1.0 / 8;
+  private static final double SHARE_GAIN_PER_BUSY_SECOND = 1.0 / 30;
+  private static final double SHARE_LOSS_PER_IDLE_SECOND = 1.0 / 10;
+
+  /** A busy compaction also has gaps between appends, in which it reads, merges and commits. */
+  private static final double MAX_BUSY_GAP_SECONDS = 0.1;
+
   private final EventLoop loop;
   private final long baseBytesPerSecond;
+  private final Throttle throttle;
   private double flushBytesPerSecond;
+  private double share = MIN_SHARE;
   private long lastFlushNanos;
-  private long nextAppendNanos;
+  private long lastAppendNanos;
 
-  CompactionPacer(FileAccess fileAccess, EventLoop loop, long baseBytesPerSecond) {
-    this.fileAccess = fileAccess;
+  CompactionPacer(EventLoop loop, long baseBytesPerSecond) {
     this.loop = loop;
     this.baseBytesPerSecond = baseBytesPerSecond;
+    throttle = new Throttle(loop, this::updateRate);
     lastFlushNanos = loop.getMonotonicNanos();
-    nextAppendNanos = lastFlushNanos;
+    lastAppendNanos = lastFlushNanos;
+  }
+
+  Throttle getThrottle() {
+    return throttle;
   }
 
   void recordFlush(long fileBytes) {
@@ -36,57 +47,21 @@ final class CompactionPacer implements FileAccess {
     lastFlushNanos = loop.getMonotonicNanos();
   }
 
-  @Override
-  public CompletableFuture<byte[]> read(long fileId, long offset, int length) {
-    return fileAccess.read(fileId, offset, length);
-  }
-
-  @Override
-  public CompletableFuture<FileOutput> createFile() {
-    return fileAccess.createFile().thenApply(PacedOutput::new);
+  /** Records an append, and returns the bytes a second for it. */
+  private double updateRate() {
+    double idleSeconds = Math.max(0, throttle.getIdleNanos() / 1e9 - MAX_BUSY_GAP_SECONDS);
+    double busySeconds = getSecondsSince(lastAppendNanos) - idleSeconds;
+    lastAppendNanos = loop.getMonotonicNanos();
+    share += busySeconds * SHARE_GAIN_PER_BUSY_SECOND - idleSeconds * SHARE_LOSS_PER_IDLE_SECOND;
+    share = Math.clamp(share, MIN_SHARE, 1);
+    return share * (baseBytesPerSecond + FLUSH_RATE_FACTOR * getFlushBytesPerSecond());
   }
 
   private double getFlushBytesPerSecond() {
-    double elapsedSeconds = (loop.getMonotonicNanos() - lastFlushNanos) / 1e9;
-    return flushBytesPerSecond * StrictMath.exp(-elapsedSeconds / DECAY_SECONDS);
+    return flushBytesPerSecond * StrictMath.exp(-getSecondsSince(lastFlushNanos) / DECAY_SECONDS);
   }
 
-  /** Completes when the bytes of all earlier calls have had their time at the present rate. */
-  private CompletableFuture<Void> awaitPermit(int byteCount) {
-    long nowNanos = loop.getMonotonicNanos();
-    long delayNanos = Math.max(0, nextAppendNanos - nowNanos);
-    double bytesPerSecond = baseBytesPerSecond + FLUSH_RATE_FACTOR * getFlushBytesPerSecond();
-    nextAppendNanos = nowNanos + delayNanos + (long) (1e9 * byteCount / bytesPerSecond);
-    return delayNanos == 0
-        ? Futures.completedVoid()
-        : Futures.sleep(loop, Duration.ofNanos(delayNanos));
-  }
-
-  private final class PacedOutput implements FileOutput {
-    private final FileOutput output;
-
-    PacedOutput(FileOutput output) {
-      this.output = output;
-    }
-
-    @Override
-    public long getFileId() {
-      return output.getFileId();
-    }
-
-    @Override
-    public CompletableFuture<Void> append(byte[] bytes, int offset, int length) {
-      return CompletableFuture.allOf(output.append(bytes, offset, length), awaitPermit(length));
-    }
-
-    @Override
-    public CompletableFuture<Void> finish() {
-      return output.finish();
-    }
-
-    @Override
-    public void abandon() {
-      output.abandon();
-    }
+  private double getSecondsSince(long startNanos) {
+    return (loop.getMonotonicNanos() - startNanos) / 1e9;
   }
 }

@@ -10,6 +10,7 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.Throttle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ public final class LsmStorageEngine implements StorageEngine {
   private final BlockLoader loader;
   private final RowReader rowReader;
   private final Duration receiptRetention;
+  private final long maxCachedOutputBytes;
 
   /** File bytes per memtable row byte in each table's last flush, by table id. */
   private final Map<Long, Double> storedBytesRatios = new HashMap<>();
@@ -41,6 +43,9 @@ public final class LsmStorageEngine implements StorageEngine {
     long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
     Limits.checkLength("setting " + StorageSettings.BLOCK_SIZE.key(), blockBytes, MAX_BLOCK_BYTES);
     var cache = new BlockCache(settings.get(StorageSettings.BLOCK_CACHE_SIZE));
+    compactionPacer =
+        new CompactionPacer(
+            environment.getEventLoop(), settings.get(StorageSettings.COMPACTION_RATE));
     jobResources =
         new MergeJob.Resources(
             environment,
@@ -48,13 +53,12 @@ public final class LsmStorageEngine implements StorageEngine {
             cache,
             (int) blockBytes,
             settings.get(StorageSettings.MAX_FILE_SIZE),
+            compactionPacer.getThrottle(),
             /* cachesDataBlocks= */ false);
-    compactionPacer =
-        new CompactionPacer(
-            fileAccess, environment.getEventLoop(), settings.get(StorageSettings.COMPACTION_RATE));
     loader = new BlockLoader(fileAccess, cache);
     rowReader = new RowReader(settings.get(StorageSettings.SCAN_PAGE_SIZE));
     receiptRetention = settings.get(StorageSettings.RECEIPT_RETENTION);
+    maxCachedOutputBytes = settings.get(StorageSettings.BLOCK_CACHE_SIZE) / 4;
   }
 
   @Override
@@ -85,7 +89,7 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public CompletableFuture<List<JobOutput>> flush(
-      List<FlushInput> inputs, TableSchema schema, long nowMicros) {
+      List<FlushInput> inputs, TableSchema schema, long nowMicros, Throttle throttle) {
     long rowBytes =
         inputs.stream()
             .flatMapToLong(
@@ -94,7 +98,7 @@ public final class LsmStorageEngine implements StorageEngine {
                         .mapToLong(memtable -> estimateRowBytes(memtable, input.range())))
             .sum();
     return new FlushJob(
-            jobResources.withDataBlockCaching(),
+            jobResources.withOutput(throttle, /* cachesOutput= */ true),
             inputs,
             schema,
             nowMicros,
@@ -169,10 +173,7 @@ public final class LsmStorageEngine implements StorageEngine {
                       CellFilter.forRewrite(schema, retention.nowMicros()),
                       keepsDeletes,
                       policy.minOperationTimeNanos());
-              return new MergeJob(
-                      jobResources.withFileAccess(compactionPacer),
-                      input,
-                      discardedOperationTimeNanos)
+              return new MergeJob(selectResources(plan), input, discardedOperationTimeNanos)
                   .runJob();
             });
   }
@@ -224,6 +225,13 @@ public final class LsmStorageEngine implements StorageEngine {
         .thenApply(
             extent ->
                 narrowed.toBuilder().setSizeEstimateBytes(extent.sizeEstimateBytes()).build());
+  }
+
+  /** A small output replaces its inputs in the cache. A large one would evict everything else. */
+  private MergeJob.Resources selectResources(CompactionPlan plan) {
+    long inputBytes = plan.inputs().stream().mapToLong(FileReference::getSizeEstimateBytes).sum();
+    return jobResources.withOutput(
+        compactionPacer.getThrottle(), inputBytes <= maxCachedOutputBytes);
   }
 
   private CompactionPolicy createPolicy(TableSchema schema, long nowMicros) {

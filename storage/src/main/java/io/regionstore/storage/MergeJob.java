@@ -4,6 +4,7 @@ import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.SourceCursor.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,27 +23,22 @@ final class MergeJob {
   private static final int ENTRY_COST_BYTES = 128;
   private static final int MIN_APPEND_BYTES = 480 << 10;
 
-  /** What all jobs of one engine share. */
+  /** What a job works with. */
   record Resources(
       Environment environment,
       FileAccess fileAccess,
       BlockCache cache,
       int blockBytes,
       long maxFileBytes,
+      Throttle throttle,
       boolean cachesDataBlocks) {
-    /** Returns the resources of a flush, whose rows are the newest and the likeliest to be read. */
-    Resources withDataBlockCaching() {
+    Resources withOutput(Throttle outputThrottle, boolean cachesOutput) {
       return new Resources(
-          environment, fileAccess, cache, blockBytes, maxFileBytes, /* cachesDataBlocks= */ true);
-    }
-
-    Resources withFileAccess(FileAccess newFileAccess) {
-      return new Resources(
-          environment, newFileAccess, cache, blockBytes, maxFileBytes, cachesDataBlocks);
+          environment, fileAccess, cache, blockBytes, maxFileBytes, outputThrottle, cachesOutput);
     }
 
     PhysicalFile createPhysicalFile() {
-      return new PhysicalFile(fileAccess, cache, cachesDataBlocks);
+      return new PhysicalFile(fileAccess, cache, throttle, cachesDataBlocks);
     }
 
     /** Runs {@code step} on a background thread, and completes on the event loop. */

@@ -3,6 +3,7 @@ package io.regionstore.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.FileAccess.FileOutput;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class PhysicalFile {
   private final FileAccess fileAccess;
   private final BlockCache cache;
+  private final Throttle throttle;
   private final boolean cachesDataBlocks;
   private final FileBuffer buffer = new FileBuffer();
   private @Nullable FileOutput output;
 
-  PhysicalFile(FileAccess fileAccess, BlockCache cache, boolean cachesDataBlocks) {
+  PhysicalFile(
+      FileAccess fileAccess, BlockCache cache, Throttle throttle, boolean cachesDataBlocks) {
     this.fileAccess = fileAccess;
     this.cache = cache;
+    this.throttle = throttle;
     this.cachesDataBlocks = cachesDataBlocks;
   }
 
@@ -70,6 +74,7 @@ final class PhysicalFile {
     if (cachesDataBlocks) {
       buffer.cachePendingDataBlocks(cache, target.getFileId());
     }
-    return buffer.drainTo(target);
+    CompletableFuture<Void> permit = throttle.awaitPermit(buffer.getPendingLength());
+    return CompletableFuture.allOf(permit, buffer.drainTo(target));
   }
 }

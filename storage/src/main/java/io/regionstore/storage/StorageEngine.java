@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.Throttle;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ public interface StorageEngine {
 
   /** Returns the output of each of {@code inputs}, which are disjoint and in key order. */
   CompletableFuture<List<JobOutput>> flush(
-      List<FlushInput> inputs, TableSchema schema, long nowMicros);
+      List<FlushInput> inputs, TableSchema schema, long nowMicros, Throttle throttle);
 
   /**
    * Returns the most useful compaction of {@code files}, if any is due. It does no I/O.

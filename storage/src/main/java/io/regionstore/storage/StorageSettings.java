@@ -32,7 +32,7 @@ public final class StorageSettings {
       Setting.ofSize(
           "storage.compaction-rate",
           "48MiB",
-          "Bytes a second that a server's compactions write while they drain a backlog. They may also write 16 times what its flushes do, so the limit never creates a backlog.");
+          "The most bytes a second that a server's compactions write, plus 16 times what its flushes do. They start at an eighth of that, and reach it after 30 s with a backlog.");
 
   public static final Setting<Long> SCAN_PAGE_SIZE =
       Setting.ofSize(

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class CompactionPacerTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int BYTES_PER_SECOND = 1000;
+  private static final int APPEND_BYTES = 5;
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop =
@@ -22,30 +23,36 @@ class CompactionPacerTest {
           .getContext()
           .environment()
           .getEventLoop();
-  private final CompactionPacer pacer =
-      new CompactionPacer(new MemoryFileAccess(loop), loop, BYTES_PER_SECOND);
+  private final CompactionPacer pacer = new CompactionPacer(loop, BYTES_PER_SECOND);
 
   @Test
-  void limitsAppendsToBaseRate() {
-    assertThat(measureAppendSeconds()).isBetween(9.9, 10.1);
+  void reachesBaseRateOnlyWithABacklog() {
+    assertThat(measureRate(1)).isBetween(125.0, 160.0);
+    measureRate(30);
+    assertThat(measureRate(10)).isBetween(990.0, 1010.0);
+
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(measureRate(1)).isBetween(125.0, 160.0);
   }
 
   @Test
   void raisesRateOnlyWhileFlushesAreRecent() {
+    measureRate(30);
     pacer.recordFlush(30 * BYTES_PER_SECOND);
-    assertThat(measureAppendSeconds()).isBetween(0.5, 0.7);
+    assertThat(measureRate(1)).isBetween(16_000.0, 17_100.0);
 
-    simulation.runFor(Duration.ofMinutes(10));
-    assertThat(measureAppendSeconds()).isBetween(9.9, 10.1);
+    measureRate(300);
+    assertThat(measureRate(10)).isBetween(990.0, 1010.0);
   }
 
-  /** Appends the bytes of 11 seconds at the base rate. The first append does not wait. */
-  private double measureAppendSeconds() {
-    FileAccess.FileOutput output = simulation.await(pacer.createFile(), TIMEOUT);
-    long startNanos = simulation.getNowNanos();
-    for (int count = 0; count < 11; count++) {
-      simulation.await(output.append(new byte[BYTES_PER_SECOND], 0, BYTES_PER_SECOND), TIMEOUT);
+  /** Appends without a pause for {@code seconds}, and returns the bytes a second. */
+  private double measureRate(int seconds) {
+    long endNanos = simulation.getNowNanos() + Duration.ofSeconds(seconds).toNanos();
+    long byteCount = 0;
+    while (simulation.getNowNanos() < endNanos) {
+      simulation.await(pacer.getThrottle().awaitPermit(APPEND_BYTES), TIMEOUT);
+      byteCount += APPEND_BYTES;
     }
-    return (simulation.getNowNanos() - startNanos) / 1e9;
+    return (double) byteCount / seconds;
   }
 }

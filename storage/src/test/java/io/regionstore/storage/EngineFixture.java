@@ -6,8 +6,10 @@ import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.Throttle;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -56,6 +58,11 @@ final class EngineFixture {
         .addFamilies(schema.getFamilies(familyId - 1));
     next.getFamiliesBuilder(familyId - 1).setRetention(rule);
     schema = next.build();
+  }
+
+  CompletableFuture<List<JobOutput>> startFlush(List<FlushInput> inputs) {
+    return engine.flush(
+        inputs, schema, nowMicros, Throttle.createUnlimited(environment.getEventLoop()));
   }
 
   <T> T await(CompletableFuture<T> future) {

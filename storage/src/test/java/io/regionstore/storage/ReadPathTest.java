@@ -15,8 +15,10 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestData.DeleteRow;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -49,6 +51,20 @@ final class ReadPathTest {
     writeFiles(5, 10);
 
     assertThat(scanLatestKeys(7, 50)).hasSize(50);
+    assertThat(fixture.fileAccess.readCount).isZero();
+  }
+
+  @Test
+  void keepsRowsCachedThroughCompactions() {
+    writeFiles(2, 10);
+    region.compactFiles(0, 2);
+    var otherRegion = new TestRegion(fixture, KeyRange.ALL);
+    writeIncompressibleFile(otherRegion, 400 << 10);
+    otherRegion.compactFiles(0, 1);
+    otherRegion.compactFiles(0, 1);
+    fixture.fileAccess.readCount = 0;
+
+    assertThat(scanLatestKeys(7, 20)).hasSize(20);
     assertThat(fixture.fileAccess.readCount).isZero();
   }
 
@@ -225,13 +241,22 @@ final class ReadPathTest {
     }
   }
 
-  /** Rewrites each file, because a compaction caches only the indexes and filters of its output. */
+  /** Evicts the data blocks with those of another region. Indexes and filters stay cached. */
   private void dropCachedDataBlocks() {
-    for (int index = 0; index < region.files.size(); index++) {
-      region.compactFiles(index, index + 1);
-    }
+    writeIncompressibleFile(new TestRegion(fixture, KeyRange.ALL), 2 << 20);
     fixture.fileAccess.readCount = 0;
     fixture.fileAccess.maxConcurrentReadCount = 0;
+  }
+
+  private static void writeIncompressibleFile(TestRegion target, int sizeBytes) {
+    var random = new Random(1);
+    for (int index = 0; index < sizeBytes / 1024; index++) {
+      byte[] value = new byte[768];
+      random.nextBytes(value);
+      target.writeRow(
+          formatKey(0, index), new Cell(1, "q", 1, Base64.getEncoder().encodeToString(value)));
+    }
+    target.flushMemtables();
   }
 
   private static String formatKey(int series, int time) {

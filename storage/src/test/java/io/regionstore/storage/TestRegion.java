@@ -130,10 +130,7 @@ final class TestRegion {
     replaceFiles(
         files.size(),
         files.size(),
-        fixture
-            .engine
-            .flush(List.of(new FlushInput(range, flushed)), fixture.schema, fixture.nowMicros)
-            .thenApply(List::getFirst));
+        fixture.startFlush(List.of(new FlushInput(range, flushed))).thenApply(List::getFirst));
     flushed.forEach(Memtable::release);
     flushed.clear();
   }
@@ -146,8 +143,7 @@ final class TestRegion {
             .map(region -> new FlushInput(region.range, List.copyOf(region.memtables)))
             .toList();
     regions.forEach(TestRegion::freezeMemtable);
-    List<JobOutput> outputs =
-        fixture.await(fixture.engine.flush(inputs, fixture.schema, fixture.nowMicros));
+    List<JobOutput> outputs = fixture.await(fixture.startFlush(inputs));
     assertThat(
             outputs.stream()
                 .flatMap(output -> output.files().stream())
