@@ -34,6 +34,10 @@ final class BlockCache {
     return decodedBlocks.findBlock(fileId, offset, countsAsUse);
   }
 
+  DecodedBlockCache.@Nullable Entry findDecodedEntry(long fileId, long offset) {
+    return decodedBlocks.findEntry(fileId, offset);
+  }
+
   /** Decodes a block of the compressed tier, or returns null. */
   @Nullable Cacheable decodeCompressedBlock(BlockId id, boolean countsAsUse) {
     CompressedBlockCache.Hit hit =

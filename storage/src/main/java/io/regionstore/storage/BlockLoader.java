@@ -40,6 +40,12 @@ final class BlockLoader {
     return (FileSummary) summary;
   }
 
+  /** Looks up a summary without starting a load. */
+  DecodedBlockCache.@Nullable Entry findSummaryEntry(FileReference file) {
+    return cache.findDecodedEntry(
+        file.getFileId(), BlockId.getSummaryOffset(file.getStartOffset()));
+  }
+
   /** Looks up an index or a filter. */
   @Nullable Cacheable findMetadataBlock(long fileId, BlockHandle handle, RequestContext context) {
     Cacheable block = findInMemory(fileId, handle.offset(), /* countsAsUse= */ true, context);

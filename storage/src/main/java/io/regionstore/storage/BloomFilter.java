@@ -43,7 +43,7 @@ record BloomFilter(byte[] bits) implements Cacheable {
     return lineIndex * LINE_BYTES * Byte.SIZE + bitInLine;
   }
 
-  private static long hashKey(byte[] array, int offset, int length) {
+  static long hashKey(byte[] array, int offset, int length) {
     long hash = Bytes.mixBits(length);
     for (int index = offset; index < offset + length; index += Long.BYTES) {
       hash = Bytes.mixBits(hash ^ Bytes.getPaddedLong(array, index, offset + length));

@@ -24,15 +24,16 @@ final class DecodedBlockCache {
 
   /** Returns a block, or null. A block that {@code countsAsUse} survives the next pass. */
   @Nullable Cacheable findBlock(long fileId, long offset, boolean countsAsUse) {
+    Entry entry = findEntry(fileId, offset);
+    return entry == null ? null : entry.getBlock(countsAsUse);
+  }
+
+  @Nullable Entry findEntry(long fileId, long offset) {
     Entry entry = buckets[getBucketIndex(fileId, offset)];
     while (entry != null && (entry.offset != offset || entry.fileId != fileId)) {
       entry = entry.next;
     }
-    if (entry == null) {
-      return null;
-    }
-    entry.isUsed |= countsAsUse;
-    return entry.block;
+    return entry;
   }
 
   boolean hasFreeSpace(Cacheable block) {
@@ -71,6 +72,8 @@ final class DecodedBlockCache {
         other.next = entry.next;
       }
     }
+    entry.block = null;
+    entry.next = null;
   }
 
   private int getBucketIndex(long fileId, long offset) {
@@ -81,20 +84,31 @@ final class DecodedBlockCache {
     return block.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
   }
 
-  private static final class Entry {
-    final long fileId;
-    final long offset;
-    final Cacheable block;
-    final long sizeBytes;
-    @Nullable Entry next;
-    boolean isUsed;
+  /** A cached block. A holder of the entry needs no lookup, and does not prevent eviction. */
+  static final class Entry {
+    private final long fileId;
+    private final long offset;
+    private final long sizeBytes;
+    private @Nullable Cacheable block;
+    private @Nullable Entry next;
+    private boolean isUsed;
 
-    Entry(BlockId id, Cacheable block, @Nullable Entry next) {
+    private Entry(BlockId id, Cacheable block, @Nullable Entry next) {
       this.fileId = id.fileId();
       this.offset = id.offset();
       this.block = block;
       this.sizeBytes = getEntryBytes(block);
       this.next = next;
+    }
+
+    boolean isEvicted() {
+      return block == null;
+    }
+
+    /** Returns null after the eviction. */
+    @Nullable Cacheable getBlock(boolean countsAsUse) {
+      isUsed |= countsAsUse;
+      return block;
     }
   }
 }

@@ -73,11 +73,14 @@ final class FileCursor extends SourceCursor {
     sink.addOlderValue(value, block.findCellIndex(entryIndex));
   }
 
-  /** A partition's filters have equal bits per key, so their sizes give the rows per series. */
+  /** Without a series index, the sizes of a partition's two filters give the rows per series. */
   @Override
   int estimateRemainingCount() {
     if (query.target() != FileQuery.Target.SERIES) {
       return Integer.MAX_VALUE;
+    }
+    if (query.seriesRowCount() > 0) {
+      return Math.max(0, query.seriesRowCount() - returnedRowCount);
     }
     if (!hasSeriesFilter || sectionIndex == null || !sectionIndex.hasEntry(partitionIndex)) {
       return 1;
@@ -113,7 +116,7 @@ final class FileCursor extends SourceCursor {
         switch (query.target()) {
           case ROW -> testFilter(summary, FileSummary.KEY_FILTER_HANDLE);
           case SERIES ->
-              hasSeriesFilter ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE) : Step.ENTRY;
+              hasSeriesFilter && query.seriesRowCount() == 0 ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE) : Step.ENTRY;
           case ROW_RANGE, RECEIPT -> Step.ENTRY;
         };
     if (step == Step.ENTRY) {

@@ -1,77 +1,82 @@
 package io.regionstore.storage;
 
 import io.regionstore.storage.SourceSet.BoundedFile;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A region's files in the orders in which scans reach them, so that a scan spends nothing on the
- * files beyond its last row.
+ * Lists a region's files in the order in which a scan reaches them, so that it opens none beyond
+ * its last row.
  */
 final class FileOrder {
-  private static final Comparator<byte[]> ASCENDING = Arrays::compareUnsigned;
-  private static final Comparator<byte[]> DESCENDING = ASCENDING.reversed();
+  private static final Comparator<Candidate> BY_START_KEY =
+      (left, right) -> Arrays.compareUnsigned(left.bounds().start(), right.bounds().start());
 
-  /** A file without series bounds may hold the first key of any series. */
-  private static final Comparator<BoundedFile> UNBOUNDED_SERIES_FIRST =
-      Comparator.comparing(file -> file.seriesPrefixLength() > 0);
+  private static final Comparator<Candidate> BY_END_KEY_DESCENDING =
+      (left, right) ->
+          left.bounds().hasEnd() && right.bounds().hasEnd()
+              ? Arrays.compareUnsigned(right.bounds().end(), left.bounds().end())
+              : Boolean.compare(left.bounds().hasEnd(), right.bounds().hasEnd());
 
-  private final BoundedFile[] byStartKey;
-  private final BoundedFile[] byEndKey;
-  private final BoundedFile[] byMinSuffix;
-  private final BoundedFile[] byEndSuffix;
+  /**
+   * A file that may have rows for a scan.
+   *
+   * @param bounds contains those rows
+   * @param seriesRowCount the file's rows in the scanned series, or 0 if that is unknown
+   */
+  record Candidate(BoundedFile file, KeyBounds bounds, int seriesRowCount) {}
 
-  /** The prefix length of all series bounds, or 0 if there are none or they differ. */
-  private final int seriesPrefixLength;
+  private final BoundedFile[] files;
+  private final StoreFile[] storeFiles;
+  private final List<Candidate> byStartKey;
+  private final List<Candidate> byEndKey;
+
+  /** Keeps the compiler from removing the loads of {@link SeriesIndex#touchSlots}. */
+  @SuppressWarnings("UnusedVariable")
+  private int touchedSum;
 
   FileOrder(List<BoundedFile> files) {
-    byStartKey = sortFiles(files, Comparator.comparing(file -> file.bounds().start(), ASCENDING));
-    byEndKey =
-        sortFiles(
-            files,
-            Comparator.comparing((BoundedFile file) -> file.bounds().hasEnd())
-                .thenComparing(file -> file.bounds().end(), DESCENDING));
-    byMinSuffix =
-        sortFiles(files, UNBOUNDED_SERIES_FIRST.thenComparing(BoundedFile::minSuffix, ASCENDING));
-    byEndSuffix =
-        sortFiles(files, UNBOUNDED_SERIES_FIRST.thenComparing(BoundedFile::endSuffix, DESCENDING));
-    int[] lengths =
-        files.stream()
-            .mapToInt(BoundedFile::seriesPrefixLength)
-            .filter(length -> length > 0)
-            .distinct()
-            .toArray();
-    seriesPrefixLength = lengths.length == 1 ? lengths[0] : 0;
+    this.files = files.toArray(BoundedFile[]::new);
+    storeFiles = files.stream().map(BoundedFile::storeFile).toArray(StoreFile[]::new);
+    List<Candidate> candidates =
+        files.stream().map(file -> new Candidate(file, file.bounds(), 0)).toList();
+    byStartKey = candidates.stream().sorted(BY_START_KEY).toList();
+    byEndKey = candidates.stream().sorted(BY_END_KEY_DESCENDING).toList();
   }
 
-  /** Returns the files, sorted by the end of {@link #getBounds} at which the scan starts. */
-  BoundedFile[] getFiles(byte[] seriesPrefix, boolean isReverse) {
-    if (usesSeriesBounds(seriesPrefix)) {
-      return isReverse ? byEndSuffix : byMinSuffix;
+  /** Returns the candidates, sorted by the bound at which the scan starts. It starts no load. */
+  List<Candidate> listCandidates(FileQuery query, BlockLoader loader) {
+    if (query.target() != FileQuery.Target.SERIES) {
+      return query.isReverse() ? byEndKey : byStartKey;
     }
-    return isReverse ? byEndKey : byStartKey;
-  }
-
-  /** Returns bounds on a file's keys with {@code seriesPrefix}, or on all if that is empty. */
-  KeyBounds getBounds(BoundedFile file, byte[] seriesPrefix) {
-    if (!usesSeriesBounds(seriesPrefix)) {
-      return file.bounds();
+    byte[] prefix = query.filterKey();
+    long hash = BloomFilter.hashKey(prefix, 0, prefix.length);
+    // Each step is taken for all files before the next, so that their CPU cache misses overlap.
+    @Nullable SeriesIndex[] seriesIndexes = new SeriesIndex[files.length];
+    for (int index = 0; index < files.length; index++) {
+      FileSummary summary = storeFiles[index].findCachedSummary(loader);
+      if (summary != null && summary.seriesPrefixLength() == prefix.length) {
+        seriesIndexes[index] = summary.seriesIndex();
+      }
     }
-    return file.seriesPrefixLength() == 0
-        ? KeyBounds.ALL
-        : new KeyBounds(
-            Bytes.concatenate(seriesPrefix, file.minSuffix()),
-            Bytes.concatenate(seriesPrefix, file.endSuffix()));
-  }
-
-  private boolean usesSeriesBounds(byte[] seriesPrefix) {
-    return seriesPrefixLength > 0 && seriesPrefix.length == seriesPrefixLength;
-  }
-
-  private static BoundedFile[] sortFiles(List<BoundedFile> files, Comparator<BoundedFile> order) {
-    BoundedFile[] sortedFiles = files.toArray(BoundedFile[]::new);
-    Arrays.sort(sortedFiles, order);
-    return sortedFiles;
+    for (SeriesIndex seriesIndex : seriesIndexes) {
+      touchedSum += seriesIndex == null ? 0 : seriesIndex.touchSlots(hash);
+    }
+    var candidates = new ArrayList<Candidate>(files.length);
+    for (int index = 0; index < files.length; index++) {
+      SeriesIndex seriesIndex = seriesIndexes[index];
+      SeriesIndex.Extent extent =
+          seriesIndex != null
+              ? seriesIndex.findExtent(prefix)
+              : new SeriesIndex.Extent(files[index].getSeriesBounds(prefix), 0);
+      if (extent != null) {
+        candidates.add(new Candidate(files[index], extent.bounds(), extent.rowCount()));
+      }
+    }
+    candidates.sort(query.isReverse() ? BY_END_KEY_DESCENDING : BY_START_KEY);
+    return candidates;
   }
 }

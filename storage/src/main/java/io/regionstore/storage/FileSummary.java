@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import org.jspecify.annotations.Nullable;
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
@@ -10,10 +11,11 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * summary = receiptsOffset:8 summaryOffset:8 seriesPrefixLength rowsPerBlock rowIndex receiptIndex
+ *           seriesIndex?
  * footer  = summaryBlockLength:4 formatVersion:4 magic:8
  * </pre>
  *
- * <p>The two numbers are varints. Each index is a varint length and the content of a {@link
+ * <p>The two numbers are varints. The first two indexes are each a varint length and the content of a {@link
  * SortedBlock} with one entry per partition.
  *
  * @param receiptsOffset where the row section ends and the receipt section starts
@@ -26,7 +28,8 @@ record FileSummary(
     int seriesPrefixLength,
     int rowsPerBlock,
     SortedBlock rowIndex,
-    SortedBlock receiptIndex)
+    SortedBlock receiptIndex,
+    @Nullable SeriesIndex seriesIndex)
     implements Cacheable {
   static final int FOOTER_BYTES = 16;
 
@@ -49,7 +52,8 @@ record FileSummary(
         reader.readVarint(),
         reader.readVarint(),
         readIndex(reader),
-        readIndex(reader));
+        readIndex(reader),
+ reader.hasRemaining() ? SeriesIndex.decode(reader) : null);
   }
 
   byte[] encode() {
@@ -60,6 +64,9 @@ record FileSummary(
     output.writeVarint(rowsPerBlock);
     output.writeField(rowIndex.getContent());
     output.writeField(receiptIndex.getContent());
+    if (seriesIndex != null) {
+ seriesIndex.encode(output);
+}
     return output.toByteArray();
   }
 
@@ -93,7 +100,7 @@ record FileSummary(
 
   @Override
   public long getSizeBytes() {
-    return rowIndex.getSizeBytes() + receiptIndex.getSizeBytes();
+    return rowIndex.getSizeBytes() + receiptIndex.getSizeBytes() + (seriesIndex == null ? 0 : seriesIndex.slots().length);
   }
 
   private static SortedBlock readIndex(ByteReader reader) {

@@ -44,6 +44,15 @@ record SourceSet(
           series.getMinSuffix().toByteArray(),
           Slice.wrap(series.getMaxSuffix().toByteArray()).createSuccessor());
     }
+
+    /** Returns bounds on the keys with {@code seriesPrefix}, from the reference alone. */
+    KeyBounds getSeriesBounds(byte[] seriesPrefix) {
+      return seriesPrefixLength != seriesPrefix.length
+          ? KeyBounds.ALL
+          : new KeyBounds(
+              Bytes.concatenate(seriesPrefix, minSuffix),
+              Bytes.concatenate(seriesPrefix, endSuffix));
+    }
   }
 
   SourceSet(
@@ -89,7 +98,7 @@ record SourceSet(
     byte[] seriesPrefix = findSeriesPrefix(scanBounds, seriesPrefixLength);
     FileQuery.Target target =
         seriesPrefix.length > 0 ? FileQuery.Target.SERIES : FileQuery.Target.ROW_RANGE;
-    var query = new FileQuery(target, scanBounds, isReverse, seriesPrefix, expectedRowCount);
+    var query = new FileQuery(target, scanBounds, isReverse, seriesPrefix, expectedRowCount, 0);
     return new MergingCursor(cursors, new FileInputs(this, query, context), isReverse);
   }
 
@@ -118,28 +127,28 @@ record SourceSet(
     private final SourceSet sources;
     private final FileQuery query;
     private final RequestContext context;
-    private final BoundedFile[] files;
+    private final List<FileOrder.Candidate> candidates;
     private int nextIndex;
 
     FileInputs(SourceSet sources, FileQuery query, RequestContext context) {
       this.sources = sources;
       this.query = query;
       this.context = context;
-      this.files = sources.fileOrder.getFiles(query.filterKey(), query.isReverse());
+      this.candidates = sources.fileOrder.listCandidates(query, sources.loader);
     }
 
     @Override
     public MergingCursor.@Nullable Input pollInput() {
-      while (nextIndex < files.length) {
-        BoundedFile file = files[nextIndex++];
-        KeyBounds orderingBounds =
-            query.bounds().intersect(sources.fileOrder.getBounds(file, query.filterKey()));
+      while (nextIndex < candidates.size()) {
+        FileOrder.Candidate candidate = candidates.get(nextIndex++);
+        BoundedFile file = candidate.file();
+        KeyBounds orderingBounds = query.bounds().intersect(candidate.bounds());
         KeyBounds fileBounds = orderingBounds.intersect(file.bounds());
         if (!fileBounds.isEmpty()) {
           byte[] openingKey = orderingBounds.getFirstBound(query.isReverse());
           return new MergingCursor.Input(
               new FileCursor(
-                  sources.loader, file.storeFile(), query.withBounds(fileBounds), context),
+                  sources.loader, file.storeFile(), query.narrowToFile(fileBounds, candidate.seriesRowCount()), context),
               file.age(),
               Arrays.equals(openingKey, query.bounds().getFirstBound(query.isReverse()))
                   ? null

@@ -4,16 +4,13 @@ import io.regionstore.protocol.FileReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store file that is being read. It keeps a small summary, which saves each request a lookup in
- * the block cache. It is confined to the event loop.
+ * A store file that is being read. It keeps the cache entry of its summary, which saves each
+ * request a lookup. It is confined to the event loop.
  */
 final class StoreFile {
-  /** Summaries that are kept do not count against the cache. */
-  private static final int MAX_KEPT_SUMMARY_BYTES = 16 << 10;
-
   private final FileReference reference;
   private final long fileId;
-  private @Nullable FileSummary keptSummary;
+  private DecodedBlockCache.@Nullable Entry summaryEntry;
 
   StoreFile(FileReference reference) {
     this.reference = reference;
@@ -26,13 +23,15 @@ final class StoreFile {
 
   /** See {@link BlockLoader} for the meaning of null. */
   @Nullable FileSummary findSummary(BlockLoader loader, RequestContext context) {
-    if (keptSummary != null) {
-      return keptSummary;
+    FileSummary summary = findCachedSummary(loader);
+    return summary != null ? summary : loader.findSummary(reference, context);
+  }
+
+  /** Returns the summary, or null if it is not in the cache. It starts no load. */
+  @Nullable FileSummary findCachedSummary(BlockLoader loader) {
+    if (summaryEntry == null || summaryEntry.isEvicted()) {
+      summaryEntry = loader.findSummaryEntry(reference);
     }
-    FileSummary summary = loader.findSummary(reference, context);
-    if (summary != null && summary.getSizeBytes() <= MAX_KEPT_SUMMARY_BYTES) {
-      keptSummary = summary;
-    }
-    return summary;
+    return summaryEntry == null ? null : (FileSummary) summaryEntry.getBlock(/* countsAsUse= */ true);
   }
 }

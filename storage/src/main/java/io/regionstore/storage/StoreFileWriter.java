@@ -26,6 +26,7 @@ final class StoreFileWriter {
   private final long startOffset;
   private final BloomFilter.Builder keyFilter = new BloomFilter.Builder();
   private final BloomFilter.Builder seriesFilter = new BloomFilter.Builder();
+  private final SeriesIndex.Builder seriesIndex;
   private final FileStatistics statistics;
   private final SectionWriter rows;
   private final SectionWriter receipts;
@@ -37,6 +38,7 @@ final class StoreFileWriter {
     this.buffer = buffer;
     this.startOffset = buffer.getFileSizeBytes();
     this.seriesPrefixLength = seriesPrefixLength;
+    seriesIndex = new SeriesIndex.Builder(seriesPrefixLength);
     statistics = new FileStatistics(seriesPrefixLength);
     rows =
         new SectionWriter(
@@ -50,6 +52,7 @@ final class StoreFileWriter {
     keyFilter.addKey(key, key.getLength());
     if (seriesPrefixLength > 0 && key.getLength() >= seriesPrefixLength) {
       seriesFilter.addKey(key, seriesPrefixLength);
+ seriesIndex.addKey(key);
     }
     statistics.addRow(key, delta);
     rows.addEntry(key, delta);
@@ -79,7 +82,8 @@ final class StoreFileWriter {
             seriesPrefixLength,
             rows.getEntriesPerBlock(),
             requireNonNull(rowIndex),
-            receiptIndex));
+            receiptIndex,
+ seriesIndex.buildIndex()));
   }
 
   /** Returns the finished file's reference, without its file id, or nothing if it is empty. */

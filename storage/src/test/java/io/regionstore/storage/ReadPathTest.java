@@ -91,6 +91,22 @@ final class ReadPathTest {
   }
 
   @Test
+  void readsNoFurtherFileBecauseTheClocksOfOtherSeriesAreWrong() {
+    for (int time = 1; time <= 5; time++) {
+      region.writeRow(formatKey(6, 0), CELL);
+      region.writeRow(formatKey(7, time), CELL);
+      region.writeRow(formatKey(8, 90_000), CELL);
+      region.flushMemtables();
+    }
+    dropCachedDataBlocks();
+
+    assertThat(scanLatestKeys(7, 1)).containsExactly(formatKey(7, 5));
+    assertThat(region.scanKeys(createScan("07", "08", false).setMaxRowCount(1)))
+        .containsExactly(formatKey(7, 1));
+    assertThat(fixture.fileAccess.readCount).isEqualTo(2);
+  }
+
+  @Test
   void skipsFilesWhoseFiltersExcludeTheKeyOrSeries() {
     writeFiles(5, 10);
 
