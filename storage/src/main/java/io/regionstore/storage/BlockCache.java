@@ -47,8 +47,8 @@ final class BlockCache {
     }
     Cacheable block = BlockCodec.decodeBlock(hit.array(), hit.offset(), id.fileId());
     if (BlockCodec.getKind(hit.array(), hit.offset()) != BlockCodec.DATA_KIND
-        || (countsAsUse
-            && (hit.useCount() >= ADMISSION_USE_COUNT || decodedBlocks.hasFreeSpace(block)))) {
+        || decodedBlocks.hasFreeSpace(block)
+        || (countsAsUse && hit.useCount() >= ADMISSION_USE_COUNT)) {
       decodedBlocks.addBlock(id, block);
     }
     return block;

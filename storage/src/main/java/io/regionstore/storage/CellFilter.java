@@ -106,6 +106,14 @@ record CellFilter(
         && selection.getEndTimestampMicros() == 0;
   }
 
+  /** Returns whether a scan returns a bare, {@link PlainCells plain} and live row as stored. */
+  boolean returnsStoredRows() {
+    return program == null
+        && !selection.getIsKeysOnly()
+        && selectsEveryColumn()
+        && Generations.getCurrent(retention.schema()) == 0;
+  }
+
   boolean isBelowEndTimestamp(long timestampMicros) {
     return selection.getEndTimestampMicros() == 0
         || timestampMicros < selection.getEndTimestampMicros();

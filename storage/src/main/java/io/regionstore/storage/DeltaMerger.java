@@ -17,14 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class DeltaMerger implements ValueSink {
   private static final int NO_READER = -1;
 
-  /** Bounds the work that is lost on a row that turns out to need the full merge. */
-  private static final int MAX_VERBATIM_BYTES = 64 << 10;
-
   /** Newest first. Those from {@code readerCount} on are spare. */
   private DeltaReader[] readers = new DeltaReader[0];
 
   private final Column column = new Column();
-  private final MutationCursor inspectedCell = new MutationCursor();
+  private final PlainCells.Inspector inspector = new PlainCells.Inspector();
 
   @SuppressWarnings("UnnecessaryLambda") // A method reference would be allocated for each column.
   private final Predicate<MutationCursor> isThroughColumn = cell -> column.compareTo(cell) >= 0;
@@ -177,8 +174,18 @@ final class DeltaMerger implements ValueSink {
     writeMergedCells(output, filter);
   }
 
+  /** Returns what {@link #writeCells} writes. It uses the empty {@code buffer} only for a merge. */
+  Slice readCells(ByteWriter buffer, CellFilter filter) {
+    Generations.applyRetiredRules(this, filter);
+    if (needsNoMerge(filter)) {
+      return readers[0].getCells();
+    }
+    selectCells(buffer, filter);
+    return Slice.wrap(buffer);
+  }
+
   private void writeMergedCells(ByteWriter output, CellFilter filter) {
-    if (readerCount == 1 && isOutputVerbatim(readers[0].getCells(), filter)) {
+    if (needsNoMerge(filter)) {
       Slice cells = readers[0].getCells();
       output.writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
     } else {
@@ -186,24 +193,10 @@ final class DeltaMerger implements ValueSink {
     }
   }
 
-  /** Recognizes the usual row: live cells of one family, with one version of each column. */
-  private boolean isOutputVerbatim(Slice cells, CellFilter filter) {
-    inspectedCell.reset(cells.getArray(), cells.getOffset(), cells.getLength());
-    if (cells.getLength() > MAX_VERBATIM_BYTES
-        || !filter.selectsEveryColumn()
-        || !inspectedCell.advance()) {
-      return false;
-    }
-    long oldestTimestampMicros = inspectedCell.getTimestampMicros();
-    for (column.set(inspectedCell); inspectedCell.advance(); column.set(inspectedCell)) {
-      if (column.getFamilyId() != inspectedCell.getFamilyId()
-          || column.compareTo(inspectedCell) == 0) {
-        return false;
-      }
-      oldestTimestampMicros = Math.min(oldestTimestampMicros, inspectedCell.getTimestampMicros());
-    }
-    RetentionRule rule = filter.findRule(column.getFamilyId());
-    return rule != null && !filter.retention().isExpired(rule, 0, oldestTimestampMicros);
+  private boolean needsNoMerge(CellFilter filter) {
+    return readerCount == 1
+        && filter.selectsEveryColumn()
+        && inspector.inspectDelta(readers[0].getCells()).isSelectedBy(filter);
   }
 
   /** Returns whether {@code filter} selects a visible cell. It replaces {@link #writeCells}. */

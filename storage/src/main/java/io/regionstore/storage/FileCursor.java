@@ -73,6 +73,24 @@ final class FileCursor extends SourceCursor {
     sink.addOlderValue(value, block.findCellIndex(entryIndex));
   }
 
+  @Override
+  int copyPlainRows(PageRequest request, @Nullable Slice stopKey) {
+    SortedBlock rows = requireNonNull(block);
+    if (!rows.describeRows().isSelectedBy(request.filter())) {
+      return 0;
+    }
+    long fittingCount = request.maxBytes() * rows.getEntryCount() / rows.getContent().length;
+    int laterCount =
+        (int)
+            Math.min(
+                Math.min(request.maxRowCount() - 1, fittingCount), countLaterRows(rows, stopKey));
+    request.page().appendEntries(rows, entryIndex, entryIndex + direction * laterCount);
+    entryIndex += direction * laterCount;
+    returnedRowCount += laterCount;
+    rows.readKey(entryIndex, key);
+    return 1 + laterCount;
+  }
+
   /** Without a series index, the sizes of a partition's two filters give the rows per series. */
   @Override
   int estimateRemainingCount() {
@@ -116,7 +134,9 @@ final class FileCursor extends SourceCursor {
         switch (query.target()) {
           case ROW -> testFilter(summary, FileSummary.KEY_FILTER_HANDLE);
           case SERIES ->
-              hasSeriesFilter && query.seriesRowCount() == 0 ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE) : Step.ENTRY;
+              hasSeriesFilter && query.seriesRowCount() == 0
+                  ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE)
+                  : Step.ENTRY;
           case ROW_RANGE, RECEIPT -> Step.ENTRY;
         };
     if (step == Step.ENTRY) {
@@ -165,8 +185,7 @@ final class FileCursor extends SourceCursor {
     if (!mayHaveKeysInBounds(parent, blockIndex)) {
       return Step.END;
     }
-    int laterBlockCount =
-        Math.ceilDiv(Math.max(0, query.expectedRowCount() - returnedRowCount - 1), rowsPerBlock);
+    int laterBlockCount = Math.ceilDiv(Math.max(0, predictRowCount() - 1), rowsPerBlock);
     boolean countsAsUse =
         laterBlockCount <= MAX_READ_AHEAD_BLOCK_COUNT || endsWithinReadAhead(parent);
     block =
@@ -192,16 +211,35 @@ final class FileCursor extends SourceCursor {
               ? block.findEndIndex(query.bounds())
               : block.findCeilingIndex(query.bounds().start()) - 1;
     }
-    int likelyRowCount =
-        Math.min(query.expectedRowCount() - returnedRowCount, block.getEntryCount());
+    int likelyRowCount = Math.min(predictRowCount(), block.getEntryCount());
     if (query.target() == FileQuery.Target.SERIES && returnedRowCount == 0) {
       likelyRowCount = Math.min(likelyRowCount, estimateRemainingCount() + 1);
     }
-    if (likelyRowCount > 1) {
+    if (likelyRowCount > 1 && (query.isReverse() || !block.isKnownPlain())) {
       touchedSum +=
           block.touchEntries(entryIndex + direction, entryIndex + direction * likelyRowCount);
     }
     return Step.ENTRY;
+  }
+
+  /** A scan that has passed its expected rows is leaving rows out, and will go on doing so. */
+  private int predictRowCount() {
+    return Math.abs(query.expectedRowCount() - returnedRowCount);
+  }
+
+  /** Returns how many rows of the block follow the current one within the bounds. */
+  private int countLaterRows(SortedBlock rows, @Nullable Slice stopKey) {
+    if (!query.isReverse()) {
+      int endIndex = rows.findEndIndex(query.bounds());
+      return (stopKey == null ? endIndex : Math.min(endIndex, rows.findCeilingIndex(stopKey)))
+          - entryIndex
+          - 1;
+    }
+    int startIndex = rows.findCeilingIndex(query.bounds().start());
+    return entryIndex
+        - (stopKey == null
+            ? startIndex
+            : Math.max(startIndex, rows.findCeilingIndex(stopKey.createSuccessor())));
   }
 
   /** Returns how many blocks of the partition follow the current one within the bounds. */

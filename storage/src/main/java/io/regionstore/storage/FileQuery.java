@@ -8,7 +8,12 @@ package io.regionstore.storage;
  * @param seriesRowCount the file's rows in the series by its {@link SeriesIndex}, or 0 if unknown
  */
 record FileQuery(
-    Target target, KeyBounds bounds, boolean isReverse, byte[] filterKey, int expectedRowCount, int seriesRowCount) {
+    Target target,
+    KeyBounds bounds,
+    boolean isReverse,
+    byte[] filterKey,
+    int expectedRowCount,
+    int seriesRowCount) {
   enum Target {
     ROW_RANGE,
     SERIES,

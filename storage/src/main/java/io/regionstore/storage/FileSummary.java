@@ -1,10 +1,10 @@
 package io.regionstore.storage;
 
-import org.jspecify.annotations.Nullable;
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root of a store file, from which all its blocks are found.
@@ -15,8 +15,8 @@ import java.nio.ByteBuffer;
  * footer  = summaryBlockLength:4 formatVersion:4 magic:8
  * </pre>
  *
- * <p>The two numbers are varints. The first two indexes are each a varint length and the content of a {@link
- * SortedBlock} with one entry per partition.
+ * <p>The two numbers are varints. The first two indexes are each a varint length and the content of
+ * a {@link SortedBlock} with one entry per partition.
  *
  * @param receiptsOffset where the row section ends and the receipt section starts
  * @param seriesPrefixLength the length of the keys in the series filters, or 0 if there are none
@@ -53,7 +53,7 @@ record FileSummary(
         reader.readVarint(),
         readIndex(reader),
         readIndex(reader),
- reader.hasRemaining() ? SeriesIndex.decode(reader) : null);
+        reader.hasRemaining() ? SeriesIndex.decode(reader) : null);
   }
 
   byte[] encode() {
@@ -65,8 +65,8 @@ record FileSummary(
     output.writeField(rowIndex.getContent());
     output.writeField(receiptIndex.getContent());
     if (seriesIndex != null) {
- seriesIndex.encode(output);
-}
+      seriesIndex.encode(output);
+    }
     return output.toByteArray();
   }
 
@@ -100,7 +100,9 @@ record FileSummary(
 
   @Override
   public long getSizeBytes() {
-    return rowIndex.getSizeBytes() + receiptIndex.getSizeBytes() + (seriesIndex == null ? 0 : seriesIndex.slots().length);
+    return rowIndex.getSizeBytes()
+        + receiptIndex.getSizeBytes()
+        + (seriesIndex == null ? 0 : seriesIndex.slots().length);
   }
 
   private static SortedBlock readIndex(ByteReader reader) {

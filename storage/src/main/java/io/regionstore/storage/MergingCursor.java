@@ -77,6 +77,18 @@ final class MergingCursor extends SourceCursor {
     }
   }
 
+  /** See {@link SourceCursor#copyPlainRows}. */
+  int copyPlainRows(PageRequest request) {
+    if (inputCount - sortedCount > 1) {
+      return 0;
+    }
+    SourceCursor cursor = inputs[sortedCount].cursor;
+    int rowCount =
+        cursor.copyPlainRows(request, sortedCount > 0 ? inputs[sortedCount - 1].cursor.key : null);
+    key.set(cursor.key.getArray(), cursor.key.getOffset(), cursor.key.getLength());
+    return rowCount;
+  }
+
   @Override
   CompletableFuture<Void> refillInput() {
     return Futures.awaitAll(sources.stream().map(SourceCursor::refillInput).toList());

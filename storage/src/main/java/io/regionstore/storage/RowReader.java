@@ -6,6 +6,7 @@ import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.storage.SourceCursor.PageRequest;
 import io.regionstore.storage.SourceCursor.Step;
 
 /** Executes row reads and scan pages. It owns their buffers, and is confined to the event loop. */
@@ -23,14 +24,13 @@ final class RowReader {
   private static final int MAX_REPEATED_COST_BYTES = 48 << 10;
 
   private static final int MAX_PREFETCHED_ROW_COUNT = 1_000;
-  private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
   private final long pageBytes;
   private final DeltaMerger merger = new DeltaMerger();
   private final FilterProgramCache programs = new FilterProgramCache();
   private final Slice lastKey = new Slice();
-  private ByteWriter cells = new ByteWriter(0);
-  private ByteWriter page = new ByteWriter(0);
+  private final PageWriter page = new PageWriter();
+  private ByteWriter cellBuffer = new ByteWriter(0);
 
   RowReader(long pageBytes) {
     this.pageBytes = pageBytes;
@@ -64,12 +64,7 @@ final class RowReader {
       }
     }
     context.throwIfBlocked();
-    cells = resetBuffer(cells);
-    merger.writeCells(cells, filter);
-    if (filter.program() != null) {
-      filter.program().filterRow(keySlice, cells, filter.retention(), context);
-    }
-    return cells.toByteArray();
+    return selectCells(keySlice, filter, context).toByteArray();
   }
 
   ScanResponse scanPage(
@@ -78,7 +73,7 @@ final class RowReader {
         new KeyBounds(request.getStartKey().toByteArray(), request.getEndKey().toByteArray());
     KeyBounds scanBounds = requestBounds.intersect(sources.bounds());
     boolean isReverse = request.getIsReverse();
-    page = resetBuffer(page);
+    page.clear();
     byte[] resumeKey = isReverse ? sources.bounds().start() : sources.bounds().end();
     if (!scanBounds.isEmpty()) {
       int maxRowCount = request.getMaxRowCount() > 0 ? request.getMaxRowCount() : Integer.MAX_VALUE;
@@ -125,52 +120,66 @@ final class RowReader {
         context.clearPendingLoads();
         return false;
       }
-      lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());
       int previousPageLength = page.getLength();
-      rowCount += appendRow(rows, filter, context) ? 1 : 0;
+      int copiedCount = copyPlainRows(rows, filter, maxRowCount - rowCount, pageBytes - costBytes);
+      long examinationCostBytes = (long) ROW_COST_BYTES * copiedCount;
+      rowCount += copiedCount;
+      if (copiedCount == 0) {
+        rowCount += appendRow(rows, filter, context) ? 1 : 0;
+        examinationCostBytes = ROW_COST_BYTES + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR;
+      }
+      lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());
       costBytes +=
           context.takeFilterCostBytes()
-              + Math.max(
-                  page.getLength() - previousPageLength,
-                  ROW_COST_BYTES + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR);
+              + Math.max(page.getLength() - previousPageLength, examinationCostBytes);
     } while (rowCount < maxRowCount && costBytes < pageBytes);
     return false;
+  }
+
+  /** A single row takes the usual path, which inspects only that row and not its whole block. */
+  private int copyPlainRows(MergingCursor rows, CellFilter filter, int maxRowCount, long maxBytes) {
+    if (maxRowCount == 1 || !filter.returnsStoredRows()) {
+      return 0;
+    }
+    int affordableCount = (int) Math.min(maxRowCount, 1 + maxBytes / ROW_COST_BYTES);
+    return rows.copyPlainRows(new PageRequest(page, filter, affordableCount, maxBytes));
   }
 
   /** Appends the current row to the page, or returns false if it has no selected cell. */
   private boolean appendRow(MergingCursor rows, CellFilter filter, RequestContext context) {
     merger.clear();
     rows.emitValues(merger);
-    cells = resetBuffer(cells);
-    boolean isSelected;
-    if (filter.program() != null) {
-      merger.writeCells(cells, filter);
-      filter.program().filterRow(rows.key, cells, filter.retention(), context);
-      isSelected = cells.getLength() > 0;
-      if (filter.selection().getIsKeysOnly()) {
-        cells.truncate(0);
+    if (filter.selection().getIsKeysOnly()) {
+      boolean isSelected =
+          filter.program() == null
+              ? merger.hasSelectedCell(filter)
+              : selectCells(rows.key, filter, context).getLength() > 0;
+      if (isSelected) {
+        page.appendRow(rows.key, new Slice());
       }
-    } else if (filter.selection().getIsKeysOnly()) {
-      isSelected = merger.hasSelectedCell(filter);
-    } else {
-      merger.writeCells(cells, filter);
-      isSelected = cells.getLength() > 0;
+      return isSelected;
     }
-    if (isSelected) {
-      rows.key.writeField(page);
-      page.writeField(cells.getArray(), 0, cells.getLength());
+    Slice cells = selectCells(rows.key, filter, context);
+    if (cells.getLength() > 0) {
+      page.appendRow(rows.key, cells);
     }
-    return isSelected;
+    return cells.getLength() > 0;
+  }
+
+  /** Returns the selected cells of the merger's row. They are valid until the next call. */
+  private Slice selectCells(Slice key, CellFilter filter, RequestContext context) {
+    cellBuffer = PageWriter.resetBuffer(cellBuffer);
+    if (filter.program() == null) {
+      return merger.readCells(cellBuffer, filter);
+    }
+    merger.writeCells(cellBuffer, filter);
+    filter.program().filterRow(key, cellBuffer, filter.retention(), context);
+    return Slice.wrap(cellBuffer);
   }
 
   private void addFirstEntry(SourceCursor cursor) {
     if (cursor.advance() == Step.ENTRY) {
       cursor.emitValues(merger);
     }
-  }
-
-  private static ByteWriter resetBuffer(ByteWriter buffer) {
-    buffer.truncate(0);
-    return buffer.getArray().length > MAX_RETAINED_BUFFER_BYTES ? new ByteWriter(0) : buffer;
   }
 }

@@ -30,11 +30,14 @@ final class SortedBlock implements Cacheable {
   private final long[] keyHeads;
 
   private final int entryCount;
-  private final int prefixOffset;
-  private final int prefixLength;
+
+  /** A copy, which lies beside the heads in memory. */
+  private final byte[] prefix;
 
   /** A block ends once it is full, so only its last value can be much larger than a block. */
   private @Nullable CellIndex lastCellIndex;
+
+  private @Nullable PlainCells plainCells;
 
   private SortedBlock(byte[] content, int[] entryOffsets) {
     this.content = content;
@@ -42,8 +45,8 @@ final class SortedBlock implements Cacheable {
     entryCount = entryOffsets.length - 1;
     keyHeads = new long[entryCount];
     Slice key = hasEntry(0) ? getKey(0) : new Slice();
-    prefixOffset = key.getOffset();
-    prefixLength = hasEntry(0) ? key.getCommonPrefixLength(getKey(entryCount - 1)) : 0;
+    int prefixLength = hasEntry(0) ? key.getCommonPrefixLength(getKey(entryCount - 1)) : 0;
+    prefix = Arrays.copyOfRange(key.getArray(), key.getOffset(), key.getOffset() + prefixLength);
     for (int index = 0; index < entryCount; index++) {
       readKey(index, key);
       keyHeads[index] =
@@ -73,6 +76,11 @@ final class SortedBlock implements Cacheable {
 
   int getEntryCount() {
     return entryCount;
+  }
+
+  /** Returns the content's length if {@code index} is the entry count. */
+  int getEntryOffset(int index) {
+    return entryOffsets[index];
   }
 
   boolean hasEntry(int index) {
@@ -113,6 +121,27 @@ final class SortedBlock implements Cacheable {
     return lastCellIndex;
   }
 
+  /** Describes all rows of a data block. Call it on the event loop. */
+  PlainCells describeRows() {
+    if (plainCells == null) {
+      var inspector = new PlainCells.Inspector();
+      var delta = new Slice();
+      readValue(0, delta);
+      PlainCells description = inspector.inspectDelta(delta);
+      for (int index = 1; index < entryCount; index++) {
+        readValue(index, delta);
+        description = description.combineWith(inspector.inspectDelta(delta));
+      }
+      plainCells = description;
+    }
+    return plainCells;
+  }
+
+  /** Returns whether {@link #describeRows} has found that a scan need not parse the rows. */
+  boolean isKnownPlain() {
+    return plainCells != null && !plainCells.equals(PlainCells.NONE);
+  }
+
   /**
    * Loads the cache lines of the entries between two indexes, so that their misses overlap. The
    * caller stores the result, which keeps the compiler from removing the loads.
@@ -130,18 +159,23 @@ final class SortedBlock implements Cacheable {
 
   /** Returns the index of the first entry at or above {@code key}, or the entry count. */
   int findCeilingIndex(byte[] key) {
+    return findCeilingIndex(Slice.wrap(key));
+  }
+
+  int findCeilingIndex(Slice key) {
     int prefixOrder =
-        Arrays.compareUnsigned(
-            content,
-            prefixOffset,
-            prefixOffset + prefixLength,
-            key,
+        Bytes.compareRanges(
+            prefix,
             0,
-            Math.min(prefixLength, key.length));
+            prefix.length,
+            key.getArray(),
+            key.getOffset(),
+            Math.min(prefix.length, key.getLength()));
     if (prefixOrder != 0) {
       return prefixOrder > 0 ? 0 : entryCount;
     }
-    long head = Bytes.getPaddedLong(key, prefixLength, key.length);
+    long head =
+        Bytes.getPaddedLong(key.getArray(), key.getOffset() + prefix.length, key.getEndOffset());
     int low = 0;
     int high = getEntryCount();
     while (low < high) {

@@ -2,6 +2,7 @@ package io.regionstore.storage;
 
 import io.regionstore.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Iterates over the rows or receipts of one memtable or file, and never waits for I/O. */
 abstract class SourceCursor {
@@ -12,6 +13,9 @@ abstract class SourceCursor {
     /** Data is missing. The attempt is to be repeated when it has arrived. */
     BLOCKED
   }
+
+  /** What a page still has space for. {@code filter} {@link CellFilter#returnsStoredRows}. */
+  record PageRequest(PageWriter page, CellFilter filter, int maxRowCount, long maxBytes) {}
 
   /** The key of the current entry. */
   final Slice key = new Slice();
@@ -24,6 +28,17 @@ abstract class SourceCursor {
 
   /** Passes the values of the current entry to {@code sink}, newest first. */
   abstract void emitValues(ValueSink sink);
+
+  /**
+   * Appends the current row and following ones to a page, if they need no merge, and stays at the
+   * last of them. It replaces {@link #emitValues} unless it returns 0.
+   *
+   * @param stopKey a key after the current one, at which another source may have a row
+   * @return the number of rows
+   */
+  int copyPlainRows(PageRequest request, @Nullable Slice stopKey) {
+    return 0;
+  }
 
   /** Returns how many more entries are likely to follow, for deciding what to load ahead. */
   int estimateRemainingCount() {

@@ -148,7 +148,10 @@ record SourceSet(
           byte[] openingKey = orderingBounds.getFirstBound(query.isReverse());
           return new MergingCursor.Input(
               new FileCursor(
-                  sources.loader, file.storeFile(), query.narrowToFile(fileBounds, candidate.seriesRowCount()), context),
+                  sources.loader,
+                  file.storeFile(),
+                  query.narrowToFile(fileBounds, candidate.seriesRowCount()),
+                  context),
               file.age(),
               Arrays.equals(openingKey, query.bounds().getFirstBound(query.isReverse()))
                   ? null

@@ -32,6 +32,8 @@ final class StoreFile {
     if (summaryEntry == null || summaryEntry.isEvicted()) {
       summaryEntry = loader.findSummaryEntry(reference);
     }
-    return summaryEntry == null ? null : (FileSummary) summaryEntry.getBlock(/* countsAsUse= */ true);
+    return summaryEntry == null
+        ? null
+        : (FileSummary) summaryEntry.getBlock(/* countsAsUse= */ true);
   }
 }

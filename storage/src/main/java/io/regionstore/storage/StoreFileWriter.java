@@ -52,7 +52,7 @@ final class StoreFileWriter {
     keyFilter.addKey(key, key.getLength());
     if (seriesPrefixLength > 0 && key.getLength() >= seriesPrefixLength) {
       seriesFilter.addKey(key, seriesPrefixLength);
- seriesIndex.addKey(key);
+      seriesIndex.addKey(key);
     }
     statistics.addRow(key, delta);
     rows.addEntry(key, delta);
@@ -83,7 +83,7 @@ final class StoreFileWriter {
             rows.getEntriesPerBlock(),
             requireNonNull(rowIndex),
             receiptIndex,
- seriesIndex.buildIndex()));
+            seriesIndex.buildIndex()));
   }
 
   /** Returns the finished file's reference, without its file id, or nothing if it is empty. */

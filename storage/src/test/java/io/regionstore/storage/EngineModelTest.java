@@ -45,8 +45,18 @@ final class EngineModelTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("getSeeds")
   void answersAsTheModelDoes(long seed) {
+    runOperations(seed, /* writesPlainRows= */ false);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getSeeds")
+  void answersAsTheModelDoesIfMostRowsNeedNoMerge(long seed) {
+    runOperations(seed, /* writesPlainRows= */ true);
+  }
+
+  private void runOperations(long seed, boolean writesPlainRows) {
     random = new SplittableRandom(seed);
-    workload = new RandomWorkload(random);
+    workload = new RandomWorkload(random, writesPlainRows);
     model = new ModelTable(workload.schema);
     fixture =
         new EngineFixture(

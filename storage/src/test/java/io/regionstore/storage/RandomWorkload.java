@@ -46,12 +46,15 @@ final class RandomWorkload {
   final TableSchema schema;
 
   private final RandomGenerator random;
+  private final boolean writesPlainRows;
   private final int maxKeyLength;
   private final String keyPrefix;
   private final int maxValueLength;
 
-  RandomWorkload(RandomGenerator random) {
+  /** With {@code writesPlainRows}, most writes are one cell, so scans copy rows without a merge. */
+  RandomWorkload(RandomGenerator random, boolean writesPlainRows) {
     this.random = random;
+    this.writesPlainRows = writesPlainRows;
     maxKeyLength = random.nextInt(1, 6);
     keyPrefix = random.nextInt(4) == 0 ? "p".repeat(random.nextInt(30)) : "";
     maxValueLength = random.nextInt(4) == 0 ? 1500 : 12;
@@ -78,6 +81,9 @@ final class RandomWorkload {
   }
 
   List<Mutation> drawMutations(long nowMicros) {
+    if (writesPlainRows && random.nextInt(30) > 0) {
+      return List.of(new Cell(1, drawElement(QUALIFIERS), drawTimestamp(nowMicros), drawValue()));
+    }
     int count = random.nextInt(10) == 0 ? random.nextInt(30) : random.nextInt(1, 4);
     return Stream.generate(() -> drawMutation(nowMicros)).limit(count).toList();
   }
@@ -139,13 +145,12 @@ final class RandomWorkload {
               qualifier,
               timestampMicros,
               timestampMicros + random.nextInt(5) * TICK_MICROS);
-      default ->
-          new Cell(
-              familyId,
-              qualifier,
-              timestampMicros,
-              random.nextInt(1000) + "v".repeat(random.nextInt(maxValueLength)));
+      default -> new Cell(familyId, qualifier, timestampMicros, drawValue());
     };
+  }
+
+  private String drawValue() {
+    return random.nextInt(1000) + "v".repeat(random.nextInt(maxValueLength));
   }
 
   private long drawTimestamp(long nowMicros) {
