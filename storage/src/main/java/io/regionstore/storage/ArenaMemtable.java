@@ -116,8 +116,8 @@ final class ArenaMemtable implements Memtable {
   }
 
   /** Returns a cursor that reports the LSNs of its rows to {@code context}, if there is one. */
-  SourceCursor openRows(KeyBounds bounds, boolean isReverse, @Nullable RequestContext context) {
-    return new Cursor(bounds, isReverse, context);
+  SourceCursor openRows(SourceQuery query, @Nullable RequestContext context) {
+    return new Cursor(query, context);
   }
 
   SourceCursor openReceipts() {
@@ -272,23 +272,22 @@ final class ArenaMemtable implements Memtable {
 
   private final class Cursor extends SourceCursor {
     private final ArenaTree.Position position;
-    private final KeyBounds bounds;
-    private final boolean isReverse;
     private final @Nullable RequestContext context;
-    private int prefetchedCount = 1;
-
-    /** Grows with the scan, because most scans leave the memtable after a few rows. */
-    private int nextPrefetchCount = 2;
+    private int prefetchedCount;
+    private int nextPrefetchCount;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchSum;
 
-    Cursor(KeyBounds bounds, boolean isReverse, @Nullable RequestContext context) {
-      this.position = rows.openPosition(bounds, isReverse);
-      this.bounds = bounds;
-      this.isReverse = isReverse;
+    Cursor(SourceQuery query, @Nullable RequestContext context) {
+      this.position = rows.openPosition(query.bounds(), query.isReverse());
       this.context = context;
+      // A series' newest rows are here. Any other scan may take most of its rows from files.
+      this.nextPrefetchCount =
+          query.target() == SourceQuery.Target.SERIES
+              ? Math.min(query.expectedRowCount(), MAX_PREFETCH_COUNT)
+              : 1;
     }
 
     @Override
@@ -300,7 +299,7 @@ final class ArenaMemtable implements Memtable {
         prefetchEntries();
       }
       arena.readSlice(position.getKeyAddress(0), key);
-      return bounds.isPassed(key, isReverse) ? Step.END : Step.ENTRY;
+      return Step.ENTRY;
     }
 
     @Override

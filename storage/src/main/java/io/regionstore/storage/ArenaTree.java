@@ -160,18 +160,18 @@ final class ArenaTree {
   /** Returns a position just outside {@code bounds}, on the side where the scan starts. */
   Position openPosition(KeyBounds bounds, boolean isReverse) {
     if (isEmpty()) {
-      return new Position(NULL_ADDRESS, 0, isReverse);
+      return new Position(NULL_ADDRESS, 0, bounds, isReverse);
     }
     if (isReverse && !bounds.hasEnd()) {
       long node = root;
       for (int level = innerLevelCount; level > 0; level--) {
         node = nodes.getValue(node, nodes.getSlotCount(node) - 1);
       }
-      return new Position(node, nodes.getSlotCount(node), isReverse);
+      return new Position(node, nodes.getSlotCount(node), bounds, isReverse);
     }
     Slice key = Slice.wrap(isReverse ? bounds.end() : bounds.start());
     long leaf = findLeaf(key);
-    return new Position(leaf, findCeilingIndex(leaf, key) - (isReverse ? 0 : 1), isReverse);
+    return new Position(leaf, findCeilingIndex(leaf, key) - (isReverse ? 0 : 1), bounds, isReverse);
   }
 
   private void splitLeaf(long leaf, int splitIndex) {
@@ -252,35 +252,56 @@ final class ArenaTree {
 
   /** A slot of a leaf. It is valid until the tree changes. */
   final class Position {
+    private final KeyBounds bounds;
     private final boolean isReverse;
     private long leaf;
     private int index;
 
-    private Position(long leaf, int index, boolean isReverse) {
+    /** The first index of the leaf, in scan direction, that is beyond the bounds or the slots. */
+    private int stopIndex;
+
+    private Position(long leaf, int index, KeyBounds bounds, boolean isReverse) {
       this.leaf = leaf;
       this.index = index;
+      this.bounds = bounds;
       this.isReverse = isReverse;
+      this.stopIndex = leaf == NULL_ADDRESS ? 0 : findStopIndex();
     }
 
-    /** Moves to the next slot in scan direction, or returns false at the end of the tree. */
+    /** Moves to the next slot in scan direction, or returns false at the end of the bounds. */
     boolean advance() {
-      if (leaf == NULL_ADDRESS) {
-        return false;
-      }
       index += isReverse ? -1 : 1;
-      if (index < 0) {
-        leaf = nodes.getValue(leaf, LEFT_LINK_INDEX);
-        index = leaf == NULL_ADDRESS ? 0 : nodes.getSlotCount(leaf) - 1;
-      } else if (index == nodes.getSlotCount(leaf)) {
-        leaf = nodes.getNextLeaf(leaf);
-        index = 0;
+      while (leaf != NULL_ADDRESS && getRemainingSlotCount() <= 0) {
+        enterNextLeaf();
       }
       return leaf != NULL_ADDRESS;
     }
 
-    /** Returns the slots of this leaf from the current one on, in scan direction. */
+    /** Returns the slots of this leaf from the current one to the end of the bounds. */
     int getRemainingSlotCount() {
-      return isReverse ? index + 1 : nodes.getSlotCount(leaf) - index;
+      return isReverse ? index - stopIndex : stopIndex - index;
+    }
+
+    private void enterNextLeaf() {
+      if (stopIndex != (isReverse ? -1 : nodes.getSlotCount(leaf))) {
+        leaf = NULL_ADDRESS;
+        return;
+      }
+      leaf = isReverse ? nodes.getValue(leaf, LEFT_LINK_INDEX) : nodes.getNextLeaf(leaf);
+      if (leaf != NULL_ADDRESS) {
+        index = isReverse ? nodes.getSlotCount(leaf) - 1 : 0;
+        stopIndex = findStopIndex();
+      }
+    }
+
+    /** Compares the leaf's key heads, which is cheaper than reading each row's key. */
+    private int findStopIndex() {
+      if (isReverse) {
+        return findCeilingIndex(leaf, Slice.wrap(bounds.start())) - 1;
+      }
+      return bounds.hasEnd()
+          ? findCeilingIndex(leaf, Slice.wrap(bounds.end()))
+          : nodes.getSlotCount(leaf);
     }
 
     /** Returns the key address of the slot that is {@code distance} ahead in this leaf. */

@@ -11,7 +11,7 @@ final class FileCursor extends SourceCursor {
 
   private final BlockLoader loader;
   private final StoreFile file;
-  private final FileQuery query;
+  private final SourceQuery query;
   private final RequestContext context;
   private final int direction;
 
@@ -30,7 +30,7 @@ final class FileCursor extends SourceCursor {
   @SuppressWarnings("UnusedVariable")
   private int touchedSum;
 
-  FileCursor(BlockLoader loader, StoreFile file, FileQuery query, RequestContext context) {
+  FileCursor(BlockLoader loader, StoreFile file, SourceQuery query, RequestContext context) {
     this.loader = loader;
     this.file = file;
     this.query = query;
@@ -94,7 +94,7 @@ final class FileCursor extends SourceCursor {
   /** Without a series index, the sizes of a partition's two filters give the rows per series. */
   @Override
   int estimateRemainingCount() {
-    if (query.target() != FileQuery.Target.SERIES) {
+    if (query.target() != SourceQuery.Target.SERIES) {
       return Integer.MAX_VALUE;
     }
     if (query.seriesRowCount() > 0) {
@@ -141,7 +141,9 @@ final class FileCursor extends SourceCursor {
         };
     if (step == Step.ENTRY) {
       sectionIndex =
-          query.target() == FileQuery.Target.RECEIPT ? summary.receiptIndex() : summary.rowIndex();
+          query.target() == SourceQuery.Target.RECEIPT
+              ? summary.receiptIndex()
+              : summary.rowIndex();
       partitionIndex = findBoundaryChild(sectionIndex, query.isReverse());
       rowsPerBlock = summary.rowsPerBlock();
     }
@@ -212,7 +214,7 @@ final class FileCursor extends SourceCursor {
               : block.findCeilingIndex(query.bounds().start()) - 1;
     }
     int likelyRowCount = Math.min(predictRowCount(), block.getEntryCount());
-    if (query.target() == FileQuery.Target.SERIES && returnedRowCount == 0) {
+    if (query.target() == SourceQuery.Target.SERIES && returnedRowCount == 0) {
       likelyRowCount = Math.min(likelyRowCount, estimateRemainingCount() + 1);
     }
     if (likelyRowCount > 1 && (query.isReverse() || !block.isKnownPlain())) {

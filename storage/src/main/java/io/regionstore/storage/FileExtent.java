@@ -76,7 +76,7 @@ record FileExtent(
         new FileCursor(
             loader,
             new StoreFile(file),
-            FileQuery.forFirstRows(new KeyBounds(key.toByteArray(), Bytes.EMPTY)),
+            SourceQuery.forFirstRows(new KeyBounds(key.toByteArray(), Bytes.EMPTY)),
             context);
     return cursor.advance() == SourceCursor.Step.ENTRY ? cursor : null;
   }

@@ -48,8 +48,8 @@ final class FileOrder {
   }
 
   /** Returns the candidates, sorted by the bound at which the scan starts. It starts no load. */
-  List<Candidate> listCandidates(FileQuery query, BlockLoader loader) {
-    if (query.target() != FileQuery.Target.SERIES) {
+  List<Candidate> listCandidates(SourceQuery query, BlockLoader loader) {
+    if (query.target() != SourceQuery.Target.SERIES) {
       return query.isReverse() ? byEndKey : byStartKey;
     }
     byte[] prefix = query.filterKey();

@@ -82,7 +82,7 @@ final class FlushJob {
                 .map(
                     memtable ->
                         ((ArenaMemtable) memtable)
-                            .openRows(bounds.get(index), /* isReverse= */ false, null))
+                            .openRows(SourceQuery.forFirstRows(bounds.get(index)), null))
                 .toList(),
             () ->
                 newestFirst.stream()

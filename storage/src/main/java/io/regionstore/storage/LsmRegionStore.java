@@ -122,7 +122,7 @@ final class LsmRegionStore implements RegionStore {
             new FileCursor(
                 sources.loader(),
                 file.storeFile(),
-                FileQuery.forKey(FileQuery.Target.RECEIPT, receiptKey),
+                SourceQuery.forKey(SourceQuery.Target.RECEIPT, receiptKey),
                 context);
         if (cursor.advance() == SourceCursor.Step.ENTRY) {
           context.clearPendingLoads();

@@ -53,10 +53,10 @@ final class RowReader {
     if (!sources.bounds().contains(keySlice)) {
       return Bytes.EMPTY;
     }
-    FileQuery query = FileQuery.forKey(FileQuery.Target.ROW, key);
+    SourceQuery query = SourceQuery.forKey(SourceQuery.Target.ROW, key);
     merger.clear();
     for (ArenaMemtable memtable : sources.memtables()) {
-      addFirstEntry(memtable.openRows(query.bounds(), /* isReverse= */ false, context));
+      addFirstEntry(memtable.openRows(query, context));
     }
     for (SourceSet.BoundedFile file : sources.files()) {
       if (!merger.hasRowDelete() && file.bounds().contains(keySlice)) {

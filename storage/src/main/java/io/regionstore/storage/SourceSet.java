@@ -91,14 +91,14 @@ record SourceSet(
       int seriesPrefixLength,
       int expectedRowCount,
       RequestContext context) {
+    byte[] seriesPrefix = findSeriesPrefix(scanBounds, seriesPrefixLength);
+    SourceQuery.Target target =
+        seriesPrefix.length > 0 ? SourceQuery.Target.SERIES : SourceQuery.Target.ROW_RANGE;
+    var query = new SourceQuery(target, scanBounds, isReverse, seriesPrefix, expectedRowCount, 0);
     var cursors = new ArrayList<SourceCursor>(memtables.size());
     for (ArenaMemtable memtable : memtables) {
-      cursors.add(memtable.openRows(scanBounds, isReverse, context));
+      cursors.add(memtable.openRows(query, context));
     }
-    byte[] seriesPrefix = findSeriesPrefix(scanBounds, seriesPrefixLength);
-    FileQuery.Target target =
-        seriesPrefix.length > 0 ? FileQuery.Target.SERIES : FileQuery.Target.ROW_RANGE;
-    var query = new FileQuery(target, scanBounds, isReverse, seriesPrefix, expectedRowCount, 0);
     return new MergingCursor(cursors, new FileInputs(this, query, context), isReverse);
   }
 
@@ -125,12 +125,12 @@ record SourceSet(
   /** Creates the cursors of a scan's files, one at a time. */
   private static final class FileInputs implements MergingCursor.DeferredInputs {
     private final SourceSet sources;
-    private final FileQuery query;
+    private final SourceQuery query;
     private final RequestContext context;
     private final List<FileOrder.Candidate> candidates;
     private int nextIndex;
 
-    FileInputs(SourceSet sources, FileQuery query, RequestContext context) {
+    FileInputs(SourceSet sources, SourceQuery query, RequestContext context) {
       this.sources = sources;
       this.query = query;
       this.context = context;

@@ -141,7 +141,7 @@ final class MemtableTest {
   private int countDeltas() {
     var lengths = new ArrayList<Integer>();
     SourceCursor cursor =
-        ((ArenaMemtable) memtable).openRows(KeyBounds.ALL, /* isReverse= */ false, null);
+        ((ArenaMemtable) memtable).openRows(SourceQuery.forFirstRows(KeyBounds.ALL), null);
     assertThat(cursor.advance()).isEqualTo(SourceCursor.Step.ENTRY);
     cursor.emitValues((delta, _) -> lengths.add(delta.getLength()));
     return lengths.size();
