@@ -15,9 +15,13 @@ record PlainCells(int familyId, long oldestTimestampMicros) {
   /** Bounds the work that is lost on rows that turn out to need the merge. */
   static final int MAX_INSPECTED_BYTES = 64 << 10;
 
+  boolean isPlain() {
+    return familyId != NONE.familyId;
+  }
+
   /** Returns whether {@code filter}, which selects every column, outputs every cell. */
   boolean isSelectedBy(CellFilter filter) {
-    RetentionRule rule = equals(NONE) ? null : filter.findRule(familyId);
+    RetentionRule rule = isPlain() ? filter.findRule(familyId) : null;
     return rule != null && !filter.retention().isExpired(rule, 0, oldestTimestampMicros);
   }
 

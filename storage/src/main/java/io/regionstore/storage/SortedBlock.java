@@ -139,7 +139,7 @@ final class SortedBlock implements Cacheable {
 
   /** Returns whether {@link #describeRows} has found that a scan need not parse the rows. */
   boolean isKnownPlain() {
-    return plainCells != null && !plainCells.equals(PlainCells.NONE);
+    return plainCells != null && plainCells.isPlain();
   }
 
   /**
