@@ -13,6 +13,11 @@ public final class RangeIndex<T> {
   private final byte[][] startKeys;
   private final byte[][] endKeys;
 
+  /** The first 8 bytes of each bound, which decide most comparisons without a cache miss. */
+  private final long[] startHeads;
+
+  private final long[] endHeads;
+
   public RangeIndex(Collection<T> unsortedValues, Function<T, KeyRange> getRange) {
     values =
         unsortedValues.stream()
@@ -28,6 +33,11 @@ public final class RangeIndex<T> {
             .map(getRange)
             .map(range -> range.end().toByteArray())
             .toArray(byte[][]::new);
+    startHeads = Arrays.stream(startKeys).mapToLong(key -> readHead(key, 0, key.length)).toArray();
+    endHeads =
+        Arrays.stream(endKeys)
+            .mapToLong(key -> key.length == 0 ? -1 : readHead(key, 0, key.length))
+            .toArray();
   }
 
   /** Returns the values in key order. */
@@ -53,26 +63,41 @@ public final class RangeIndex<T> {
   /** A bound counts as reached if the key compares to it with at least {@code threshold}. */
   private @Nullable T search(byte[] array, int keyOffset, int keyLength, int threshold) {
     int keyEnd = keyOffset + keyLength;
+    long head = readHead(array, keyOffset, keyLength);
     int low = 0;
     int high = startKeys.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      byte[] startKey = startKeys[middle];
-      if (Arrays.compareUnsigned(array, keyOffset, keyEnd, startKey, 0, startKey.length)
-          >= threshold) {
+      int order =
+          head != startHeads[middle]
+              ? Long.compareUnsigned(head, startHeads[middle])
+              : compareKey(array, keyOffset, keyEnd, startKeys[middle]);
+      if (order >= threshold) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    if (low == 0) {
-      return null;
+    int index = low - 1;
+    boolean isInside =
+        index >= 0
+            && (head != endHeads[index]
+                ? Long.compareUnsigned(head, endHeads[index]) < 0
+                : endKeys[index].length == 0
+                    || compareKey(array, keyOffset, keyEnd, endKeys[index]) < threshold);
+    return isInside ? values.get(index) : null;
+  }
+
+  private static int compareKey(byte[] array, int keyOffset, int keyEnd, byte[] bound) {
+    return Arrays.compareUnsigned(array, keyOffset, keyEnd, bound, 0, bound.length);
+  }
+
+  /** Returns the first 8 bytes of a key, padded with zeros. */
+  private static long readHead(byte[] array, int keyOffset, int keyLength) {
+    long head = 0;
+    for (int index = 0; index < Long.BYTES; index++) {
+      head = head << Byte.SIZE | (index < keyLength ? array[keyOffset + index] & 0xFF : 0);
     }
-    byte[] endKey = endKeys[low - 1];
-    boolean isPastEnd =
-        endKey.length > 0
-            && Arrays.compareUnsigned(array, keyOffset, keyEnd, endKey, 0, endKey.length)
-                >= threshold;
-    return isPastEnd ? null : values.get(low - 1);
+    return head;
   }
 }
