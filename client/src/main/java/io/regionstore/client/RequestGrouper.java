@@ -7,7 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Collects the operations of one turn of the event loop into bounded requests, per server. */
+/**
+ * Collects the operations of one turn of the event loop into bounded requests, per server. Retries
+ * get requests of their own, which a server can leave unanswered while their region is opening.
+ */
 final class RequestGrouper<O extends Operation> {
   /** Sends one request for {@code operations}, which have about {@code sizeBytes} bytes. */
   interface RequestSender<O> {
@@ -29,7 +32,8 @@ final class RequestGrouper<O extends Operation> {
 
   private final EventLoop loop;
   private final RequestSender<O> sender;
-  private final Map<Address, Group> openGroups = new LinkedHashMap<>();
+  private final Map<Address, Group> firstAttemptGroups = new LinkedHashMap<>();
+  private final Map<Address, Group> retryGroups = new LinkedHashMap<>();
 
   RequestGrouper(EventLoop loop, RequestSender<O> sender) {
     this.loop = loop;
@@ -38,13 +42,19 @@ final class RequestGrouper<O extends Operation> {
 
   @SuppressWarnings("ReferenceEquality") // Each schema version has one instance.
   void add(Schema schema, Address server, O operation, int sizeBytes) {
+    Map<Address, Group> openGroups =
+        operation.retryCause == null ? firstAttemptGroups : retryGroups;
     Group group = openGroups.get(server);
     if (group == null
         || group.schema != schema
         || group.sizeBytes + sizeBytes > MAX_REQUEST_BYTES) {
       var newGroup = new Group(schema);
       openGroups.put(server, newGroup);
-      loop.execute(() -> sendGroup(server, newGroup));
+      loop.execute(
+          () -> {
+            openGroups.remove(server, newGroup);
+            sendGroup(server, newGroup);
+          });
       group = newGroup;
     }
     group.operations.add(operation);
@@ -52,7 +62,6 @@ final class RequestGrouper<O extends Operation> {
   }
 
   private void sendGroup(Address server, Group group) {
-    openGroups.remove(server, group);
     // An operation that has been reported as refused meanwhile must not be sent.
     group.operations.removeIf(operation -> operation.isFinished);
     if (!group.operations.isEmpty()) {

@@ -3,6 +3,7 @@ package io.regionstore.faulttest;
 import io.regionstore.client.Admin;
 import io.regionstore.client.ServerInfo;
 import io.regionstore.commandsupport.OutputArguments;
+import io.regionstore.faulttest.RecoveryLoad.Stall;
 import io.regionstore.faulttest.history.Distribution;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.ProcessStatus;
@@ -131,9 +132,11 @@ final class RecoveryCommand implements Callable<Integer> {
     long initialFailoverCount = trials.cluster.countFailovers();
     long[] stallsNanos = new long[trialCount];
     for (int index = 0; index < trialCount; index++) {
-      stallsNanos[index] = trials.measureStall(scenario);
+      Stall stall = trials.measureStall(scenario);
+      stallsNanos[index] = stall.duration().toNanos();
       output.printProgress(
-          "%s, trial %d: %d ms".formatted(scenario, index + 1, stallsNanos[index] / 1_000_000));
+          "%s, trial %d: %d ms, until %s"
+              .formatted(scenario, index + 1, stall.duration().toMillis(), stall.endTime()));
     }
     Distribution stalls = Distribution.summarizeNanos(Arrays.stream(stallsNanos));
     long rowCount = trials.load.getWrittenRowCount() - initialRowCount;
@@ -149,16 +152,16 @@ final class RecoveryCommand implements Callable<Integer> {
   private record Trials(
       FaultyCluster cluster, Admin admin, RecoveryLoad load, RandomGenerator random) {
     /** The fault stays in force until every range has served again without the target. */
-    long measureStall(Scenario scenario) throws IOException, InterruptedException {
+    Stall measureStall(Scenario scenario) throws IOException, InterruptedException {
       Thread.sleep(TRIAL_INTERVAL);
-      load.takeMaxStallNanos();
+      load.takeLongestStall();
       injectFault(scenario);
       Thread.sleep(MIN_FAULT_TIME);
       long nowNanos = System.nanoTime();
       FaultyCluster.waitUntil(TIMEOUT, "every range to serve", () -> load.isServingSince(nowNanos));
-      long stallNanos = load.takeMaxStallNanos();
+      Stall stall = load.takeLongestStall();
       cluster.undoFaults();
-      return stallNanos;
+      return stall;
     }
 
     private void injectFault(Scenario scenario) throws IOException, InterruptedException {

@@ -9,10 +9,14 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,8 +35,15 @@ final class RecoveryLoad {
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(1);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
 
+  /**
+   * The time for which a probe waited, and when that ended, for comparison with the servers' logs.
+   */
+  record Stall(Duration duration, Instant endTime) {
+    static final Stall NONE = new Stall(Duration.ZERO, Instant.EPOCH);
+  }
+
   private final AtomicLong writtenRowCount = new AtomicLong();
-  private final AtomicLong maxStallNanos = new AtomicLong();
+  private final AtomicReference<Stall> longestStall = new AtomicReference<>(Stall.NONE);
   private final List<AtomicLong> lastSuccessNanos = new ArrayList<>();
   private final AtomicLong splitCount = new AtomicLong();
   private final AsyncAdmin admin;
@@ -71,8 +82,8 @@ final class RecoveryLoad {
   }
 
   /** Returns the longest stall of a probe that has ended since the last call. */
-  long takeMaxStallNanos() {
-    return maxStallNanos.getAndSet(0);
+  Stall takeLongestStall() {
+    return longestStall.getAndSet(Stall.NONE);
   }
 
   /** Splits a region that holds a probe's row. The keys descend towards that row. */
@@ -87,8 +98,11 @@ final class RecoveryLoad {
         table.put(key, FAMILY, key, key).thenCompose(_ -> table.get(key)),
         _ -> {
           long nowNanos = System.nanoTime();
-          long stallNanos = nowNanos - successNanos.get() - PROBE_INTERVAL.toNanos();
-          maxStallNanos.accumulateAndGet(stallNanos, Math::max);
+          longestStall.accumulateAndGet(
+              new Stall(
+                  Duration.ofNanos(nowNanos - successNanos.get()).minus(PROBE_INTERVAL),
+                  Instant.ofEpochMilli(System.currentTimeMillis())),
+              BinaryOperator.maxBy(Comparator.comparing(Stall::duration)));
           successNanos.set(nowNanos);
           loop.schedule(PROBE_INTERVAL, () -> runProbe(loop, table, key, successNanos));
         },

@@ -30,6 +30,8 @@ final class HedgedReader {
   private final ServerDirectory directory;
   private final ReadClass smallReads = new ReadClass(FileMethods.READ_SMALL, Duration.ofMillis(4));
   private final ReadClass bulkReads = new ReadClass(FileMethods.READ_BULK, Duration.ofMillis(50));
+  private final ReadClass replayReads =
+      new ReadClass(FileMethods.READ_FOR_REPLAY, Duration.ofMillis(50));
 
   HedgedReader(ProcessContext context, ServerDirectory directory) {
     this.loop = context.environment().getEventLoop();
@@ -41,7 +43,8 @@ final class HedgedReader {
     // The sort is stable, so a file is usually read from one server and fills one page cache.
     var servers = new ArrayList<>(directory.getServers(file));
     servers.sort(Comparator.comparingInt(this::rankServer));
-    var read = new Read(range, servers);
+    ReadClass largeReads = file.getIsLogSegment() ? replayReads : bulkReads;
+    var read = new Read(range, range.isSmall() ? smallReads : largeReads, servers);
     read.callNextServer();
     return read.result;
   }
@@ -87,9 +90,9 @@ final class HedgedReader {
     private int calledCount;
     private EventLoop.ScheduledTask hedgeTimer = () -> {};
 
-    Read(RangeRequest range, List<RemoteServer> servers) {
+    Read(RangeRequest range, ReadClass readClass, List<RemoteServer> servers) {
       this.range = range;
-      this.readClass = range.isSmall() ? smallReads : bulkReads;
+      this.readClass = readClass;
       this.servers = servers;
     }
 

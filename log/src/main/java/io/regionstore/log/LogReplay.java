@@ -10,6 +10,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -23,11 +24,12 @@ import java.util.function.Consumer;
  * segment therefore contributes exactly the entries below the first LSN of its successor: any later
  * ones are repeats or were never acknowledged, and a missing one is corruption.
  *
- * <p>The event loop owns the queues. Decoders run on the background executor, one task at a time.
+ * <p>The event loop sends the reads. Decoders run on the recovery executor, in order, and each
+ * starts without a turn of the event loop, which is busiest during a recovery.
  */
 final class LogReplay {
-  private static final int CHUNK_BYTES = 4 << 20;
-  private static final int MAX_PREFETCHED_CHUNKS = 8;
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int MAX_PREFETCHED_CHUNKS = 16;
   private static final int MAX_READ_ATTEMPTS = 3;
   private static final long NO_END_LSN = Long.MAX_VALUE;
 
@@ -42,8 +44,8 @@ final class LogReplay {
   private final EntryConsumer consumer;
   private final Queue<Chunk> unreadChunks = new ArrayDeque<>();
 
-  /** Each element completes with the task that decodes its chunk. */
-  private final Queue<CompletableFuture<Runnable>> prefetchedChunks = new ArrayDeque<>();
+  /** One future for each chunk that is being read or decoded, in order. */
+  private final Deque<CompletableFuture<Void>> decodings = new ArrayDeque<>();
 
   LogReplay(
       Environment environment,
@@ -125,19 +127,20 @@ final class LogReplay {
     }
   }
 
+  /** A decoder follows only a successful one, so none is running once the result has failed. */
   private CompletableFuture<Void> decodeRemainingChunks() {
-    while (prefetchedChunks.size() < MAX_PREFETCHED_CHUNKS && !unreadChunks.isEmpty()) {
+    while (decodings.size() < MAX_PREFETCHED_CHUNKS && !unreadChunks.isEmpty()) {
       Chunk chunk = unreadChunks.remove();
-      prefetchedChunks.add(
-          readBytes(chunk.fileId(), chunk.offset(), chunk.length())
-              .thenApply(bytes -> () -> chunk.decoder().accept(bytes)));
+      CompletableFuture<byte[]> read = readBytes(chunk.fileId(), chunk.offset(), chunk.length());
+      decodings.add(
+          (decodings.isEmpty() ? read : decodings.getLast().thenCompose(_ -> read))
+              .thenAcceptAsync(chunk.decoder(), environment.getRecoveryExecutor()));
     }
-    if (prefetchedChunks.isEmpty()) {
+    if (decodings.isEmpty()) {
       return Futures.completedVoid();
     }
-    return prefetchedChunks
+    return decodings
         .remove()
-        .thenAcceptAsync(Runnable::run, environment.getBackgroundExecutor())
         .whenCompleteAsync((_, _) -> {}, environment.getEventLoop())
         .thenCompose(_ -> decodeRemainingChunks());
   }

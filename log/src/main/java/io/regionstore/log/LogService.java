@@ -23,8 +23,8 @@ public interface LogService {
 
   /**
    * Passes each retained entry after {@code fromLsn} of a fenced log to {@code consumer}, once and
-   * in order. The calls run on the background executor, one at a time. Fails if the log is absent
-   * or is not fenced, and never takes an error for the end of the log.
+   * in order. The calls run on the recovery executor, one at a time. Fails if the log is absent or
+   * is not fenced, and never takes an error for the end of the log.
    */
   CompletableFuture<Void> replayLog(long logId, long fromLsn, EntryConsumer consumer);
 

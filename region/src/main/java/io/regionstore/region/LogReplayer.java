@@ -1,10 +1,7 @@
 package io.regionstore.region;
 
 import io.regionstore.log.LogService;
-import io.regionstore.protocol.KeyRange;
-import io.regionstore.protocol.RangeIndex;
-import io.regionstore.protocol.RegionRecord;
-import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.Memtable;
@@ -32,8 +29,13 @@ final class LogReplayer {
     this.logService = logService;
   }
 
-  /** Gives each region its recovered memtable. Repeats after any failure while the host runs. */
-  CompletableFuture<Void> replayLogs(List<Region> regions) {
+  /**
+   * Gives each region its recovered memtable. Repeats after any failure while the host runs.
+   *
+   * @param claims completes when each region has this host's redo point or is no longer owned. The
+   *     replay runs meanwhile, since the earlier redo points do not depend on it
+   */
+  CompletableFuture<Void> replayLogs(List<Region> regions, CompletableFuture<?> claims) {
     return Futures.retry(
         host.environment(),
         failure -> {
@@ -41,15 +43,15 @@ final class LogReplayer {
               "Cannot replay the logs of {}: {}", regions, Futures.unwrap(failure).toString());
           return host.isRunning();
         },
-        () -> attemptReplay(regions.stream().filter(Region::isOwned).toList()));
+        () -> attemptReplay(regions.stream().filter(Region::isOwned).toList(), claims));
   }
 
-  private CompletableFuture<Void> attemptReplay(List<Region> regions) {
+  private CompletableFuture<Void> attemptReplay(List<Region> regions, CompletableFuture<?> claims) {
     regions.forEach(
         region -> host.timestamps().advanceTo(region.getRecord().getMaxTimestampMicros()));
     List<Recovery> recoveries =
         regions.stream()
-            .filter(region -> region.getRecord().getRedoPointsCount() > 1)
+            .filter(region -> !listEarlierRedoPoints(region).isEmpty())
             .map(this::startRecovery)
             .toList();
     CompletableFuture<Void> replay = replayFromPosition(recoveries, 0);
@@ -59,10 +61,17 @@ final class LogReplayer {
             _ ->
                 Futures.awaitAll(
                     recoveries.stream().map(recovery -> recovery.buffer.finish()).toList()))
-        .thenCompose(_ -> replay)
+        .thenCompose(_ -> CompletableFuture.allOf(replay, claims))
         .whenCompleteAsync(
             (_, failure) -> recoveries.forEach(recovery -> recovery.finish(failure == null)),
             host.environment().getEventLoop());
+  }
+
+  private static List<RedoPoint> listEarlierRedoPoints(Region region) {
+    List<RedoPoint> redoPoints = region.getRecord().getRedoPointsList();
+    return RecordTransitions.isOpenedByOwner(region.getRecord())
+        ? redoPoints.subList(0, redoPoints.size() - 1)
+        : redoPoints;
   }
 
   private Recovery startRecovery(Region region) {
@@ -70,103 +79,64 @@ final class LogReplayer {
     Memtable memtable = host.engine().createMemtable();
     return new Recovery(
         region,
-        region.getRecord(),
+        listEarlierRedoPoints(region),
         memtable,
-        new RecoveryBuffer(memtable, schema, host.environment().getBackgroundExecutor()));
+        new RecoveryBuffer(memtable, schema, host.environment().getRecoveryExecutor()));
   }
 
   /** Replays each region's redo point at {@code position}, reading each log once, then the next. */
   private CompletableFuture<Void> replayFromPosition(List<Recovery> recoveries, int position) {
     Map<Long, List<Recovery>> recoveriesByLogId =
         recoveries.stream()
-            .filter(recovery -> position < recovery.record.getRedoPointsCount() - 1)
+            .filter(recovery -> position < recovery.redoPoints.size())
             .collect(
-                Collectors.groupingBy(
-                    recovery -> recovery.record.getRedoPoints(position).getLogId()));
+                Collectors.groupingBy(recovery -> recovery.redoPoints.get(position).getLogId()));
     if (recoveriesByLogId.isEmpty()) {
       return Futures.completedVoid();
     }
     var replays = new ArrayList<CompletableFuture<Void>>();
     recoveriesByLogId.forEach(
         (logId, group) -> {
-          var router = new EntryRouter(group, position);
+          List<EntryRouter.Target> targets =
+              group.stream().map(recovery -> recovery.createTarget(position)).toList();
+          long fromLsn =
+              targets.stream().mapToLong(EntryRouter.Target::fromLsn).min().orElseThrow();
+          var router = new EntryRouter(targets);
           long startNanos = host.environment().getEventLoop().getMonotonicNanos();
           replays.add(
               logService
-                  .replayLog(logId, router.getLowestFromLsn(), router)
-                  .thenRun(() -> finishReplay(logId, router, startNanos)));
+                  .replayLog(logId, fromLsn, router)
+                  .thenRun(() -> finishReplay(logId, router, group.size(), startNanos)));
         });
     return Futures.awaitAll(replays).thenCompose(_ -> replayFromPosition(recoveries, position + 1));
   }
 
-  private void finishReplay(long logId, EntryRouter router, long startNanos) {
-    host.timestamps().advanceTo(router.maxTimestampMicros);
+  private void finishReplay(long logId, EntryRouter router, int regionCount, long startNanos) {
+    host.timestamps().advanceTo(router.getMaxTimestampMicros());
     LOGGER.info(
         "Replayed {} bytes of logId={} for {} regions in {} ms",
-        router.entryBytes,
+        router.getEntryBytes(),
         logId,
-        router.recoveries.size(),
+        regionCount,
         Duration.ofNanos(host.environment().getEventLoop().getMonotonicNanos() - startNanos)
             .toMillis());
   }
 
-  /** The replay reads only {@code record}, which is immutable, and never {@code region}. */
   private record Recovery(
-      Region region, RegionRecord record, Memtable memtable, RecoveryBuffer buffer) {
+      Region region, List<RedoPoint> redoPoints, Memtable memtable, RecoveryBuffer buffer) {
+    EntryRouter.Target createTarget(int position) {
+      return new EntryRouter.Target(
+          region.getTableId(), region.getRange(), redoPoints.get(position).getFromLsn(), buffer);
+    }
+
     /** Even an empty memtable is kept: its flush releases the earlier owners' logs. */
     void finish(boolean isComplete) {
       if (isComplete && region.isOwned()) {
-        long ownFromLsn = record.getRedoPointsList().getLast().getFromLsn();
+        long ownFromLsn = region.getRecord().getRedoPointsList().getLast().getFromLsn();
         region.addFrozenMemtable(memtable, Region.NO_LSN, ownFromLsn);
       } else {
         memtable.release();
       }
-    }
-  }
-
-  /** Adds one log's rows to the memtables of their regions, on a background thread. */
-  private static final class EntryRouter implements LogService.EntryConsumer {
-    private final List<Recovery> recoveries;
-    private final int position;
-    private final Map<Long, RangeIndex<Recovery>> rangesByTableId;
-    private final RowEntryCursor rows = new RowEntryCursor();
-    private long maxTimestampMicros;
-    private long entryBytes;
-
-    EntryRouter(List<Recovery> recoveries, int position) {
-      this.recoveries = recoveries;
-      this.position = position;
-      this.rangesByTableId =
-          recoveries.stream()
-              .collect(
-                  Collectors.groupingBy(
-                      recovery -> recovery.record.getTableId(),
-                      Collectors.collectingAndThen(
-                          Collectors.toList(),
-                          group ->
-                              new RangeIndex<>(group, recovery -> KeyRange.of(recovery.record)))));
-    }
-
-    long getLowestFromLsn() {
-      return recoveries.stream().mapToLong(this::getFromLsn).min().orElseThrow();
-    }
-
-    @Override
-    public void accept(long lsn, byte[] bytes, int offset, int length) {
-      entryBytes += length;
-      LogEntry.Header header = LogEntry.read(bytes, offset, length, rows);
-      maxTimestampMicros = Math.max(maxTimestampMicros, header.maxTimestampMicros());
-      RangeIndex<Recovery> ranges = rangesByTableId.get(header.tableId());
-      while (ranges != null && rows.advance()) {
-        Recovery recovery = ranges.find(bytes, rows.getKeyOffset(), rows.getKeyLength());
-        if (recovery != null && lsn > getFromLsn(recovery)) {
-          recovery.buffer.addEntry(rows);
-        }
-      }
-    }
-
-    private long getFromLsn(Recovery recovery) {
-      return recovery.record.getRedoPoints(position).getFromLsn();
     }
   }
 }

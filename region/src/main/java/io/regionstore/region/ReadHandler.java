@@ -1,7 +1,5 @@
 package io.regionstore.region;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
@@ -16,6 +14,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.BlockMissException;
 import io.regionstore.storage.ReadContext;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -45,7 +44,12 @@ final class ReadHandler {
   CompletableFuture<GetResponse> get(GetRequest request) {
     CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
     return router.runWithBlocks(
-        context -> holdResponse(readRows(request, context), barrier, context));
+        context -> {
+          GetResponse response = readRows(request, context);
+          return isOnlyOpening(response)
+              ? router.refuseRequest(response, response.getRefusalsList())
+              : holdResponse(response, barrier, context);
+        });
   }
 
   CompletableFuture<ScanResponse> scan(ScanRequest request) {
@@ -53,7 +57,9 @@ final class ReadHandler {
     return router.runWithBlocks(
         context -> {
           ScanResponse page = readPage(request, context);
-          return page.hasRefusal() ? completedFuture(page) : holdResponse(page, barrier, context);
+          return page.hasRefusal()
+              ? router.refuseRequest(page, List.of(page.getRefusal()))
+              : holdResponse(page, barrier, context);
         });
   }
 
@@ -135,6 +141,12 @@ final class ReadHandler {
               }
               return response;
             });
+  }
+
+  private static boolean isOnlyOpening(GetResponse response) {
+    return response.getRefusalsCount() == 1
+        && Refusals.isOpening(response.getRefusals(0))
+        && response.getRefusals(0).getRowIndexesCount() == response.getRowsCount();
   }
 
   private boolean isOverloaded() {

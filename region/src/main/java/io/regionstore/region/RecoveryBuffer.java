@@ -20,14 +20,14 @@ final class RecoveryBuffer {
 
   private final Memtable memtable;
   private final TableSchema schema;
-  private final Executor backgroundExecutor;
+  private final Executor executor;
   private ByteWriter batch = new ByteWriter(0);
   private CompletableFuture<Void> lastInsertion = Futures.completedVoid();
 
-  RecoveryBuffer(Memtable memtable, TableSchema schema, Executor backgroundExecutor) {
+  RecoveryBuffer(Memtable memtable, TableSchema schema, Executor executor) {
     this.memtable = memtable;
     this.schema = schema;
-    this.backgroundExecutor = backgroundExecutor;
+    this.executor = executor;
   }
 
   /** Copies the current entry of {@code entry}. */
@@ -39,7 +39,7 @@ final class RecoveryBuffer {
     batch.writeBytes(entry.getArray(), entry.getOffset(), entry.getLength());
   }
 
-  /** Completes, on a background thread, when the memtable has every entry. */
+  /** Completes, on a thread of the executor, when the memtable has every entry. */
   CompletableFuture<Void> finish() {
     submitBatch();
     return lastInsertion;
@@ -47,7 +47,7 @@ final class RecoveryBuffer {
 
   private void submitBatch() {
     ByteWriter entries = batch;
-    lastInsertion = lastInsertion.thenRunAsync(() -> insertEntries(entries), backgroundExecutor);
+    lastInsertion = lastInsertion.thenRunAsync(() -> insertEntries(entries), executor);
   }
 
   private void insertEntries(ByteWriter entries) {

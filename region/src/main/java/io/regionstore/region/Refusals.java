@@ -27,6 +27,9 @@ final class Refusals {
           .setRetryDelayMicros(OFFLINE_DELAY_MICROS)
           .build();
 
+  /** Needs no growing delay, because {@link HeldRefusals} paces its retries. */
+  static final Refusal OPENING = OFFLINE.toBuilder().setMessage("the region is opening").build();
+
   private final Map<Refusal, List<Integer>> rowIndexesByRefusal = new LinkedHashMap<>();
 
   void add(int rowIndex, Refusal refusal) {
@@ -44,7 +47,7 @@ final class Refusals {
   /**
    * Returns a refusal whose delay is an eighth to a quarter of {@code offlineDuration}. Every retry
    * carries its rows again, so at a fixed delay the backlog's traffic would grow without bound and
-   * slow the replay that it waits for. Delays are powers of two, so that equal refusals merge.
+   * slow the commit that it waits for. Delays are powers of two, so that equal refusals merge.
    */
   static Refusal createOffline(Duration offlineDuration) {
     if (offlineDuration.compareTo(SHORT_OFFLINE_DURATION) < 0) {
@@ -54,6 +57,10 @@ final class Refusals {
     return OFFLINE.toBuilder()
         .setRetryDelayMicros((int) Math.min(delayMicros, MAX_OFFLINE_DELAY_MICROS))
         .build();
+  }
+
+  static boolean isOpening(Refusal refusal) {
+    return refusal.getMessage().equals(OPENING.getMessage());
   }
 
   static Refusal createOverloaded(String cause) {

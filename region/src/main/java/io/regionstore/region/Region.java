@@ -131,6 +131,10 @@ final class Region {
     return state == State.ONLINE || state == State.ONLINE_IN_TRANSITION;
   }
 
+  boolean isOpening() {
+    return state == State.OFFLINE && reportedState == RegionState.OPENING;
+  }
+
   /** Returns whether this host can still commit changes to the region. */
   boolean isOwned() {
     return state != State.LOST && state != State.CLOSED;

@@ -64,7 +64,8 @@ public final class RegionHost {
             new RegionIndex(),
             new TimestampSource(cluster));
 
-    var router = new RequestRouter(host, process.address());
+    var heldRefusals = new HeldRefusals(process.environment().getEventLoop());
+    var router = new RequestRouter(host, process.address(), heldRefusals);
     var admission = new WriteAdmission(host);
     var applier = new RowApplier(host);
     readHandler = new ReadHandler(host, router);
@@ -76,7 +77,7 @@ public final class RegionHost {
     flusher = new Flusher(host, jobCommitter);
     compactor = new Compactor(host, jobCommitter);
     splitter = new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue);
-    opener = new RegionOpener(host, commitQueue, new LogReplayer(host, logService));
+    opener = new RegionOpener(host, commitQueue, new LogReplayer(host, logService), heldRefusals);
     releaser = new RegionReleaser(host, flusher, commitQueue, fileAccess);
 
     new FlushScheduler(host, flusher).start();

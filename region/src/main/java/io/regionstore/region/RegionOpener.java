@@ -30,14 +30,17 @@ final class RegionOpener {
   private final HostContext host;
   private final CommitQueue commitQueue;
   private final LogReplayer replayer;
+  private final HeldRefusals heldRefusals;
 
   /** One commit at a time, so that all servers together cannot stall the master's event loop. */
   private final SerialExecutor claimExecutor;
 
-  RegionOpener(HostContext host, CommitQueue commitQueue, LogReplayer replayer) {
+  RegionOpener(
+      HostContext host, CommitQueue commitQueue, LogReplayer replayer, HeldRefusals heldRefusals) {
     this.host = host;
     this.commitQueue = commitQueue;
     this.replayer = replayer;
+    this.heldRefusals = heldRefusals;
     claimExecutor = new SerialExecutor(host.environment().getEventLoop());
   }
 
@@ -61,6 +64,11 @@ final class RegionOpener {
             .add(region);
       }
     }
+    List<Region> unopenedRegions =
+        newRegionsByTableId.values().stream()
+            .flatMap(List::stream)
+            .filter(region -> !RecordTransitions.isOpenedByOwner(region.getRecord()))
+            .toList();
     List<CompletableFuture<List<Region>>> claims =
         newRegionsByTableId.values().stream()
             .flatMap(
@@ -69,9 +77,11 @@ final class RegionOpener {
             .toList();
     completions.add(
         job.endWith(
-            Futures.collectAll(claims)
-                .thenCompose(
-                    claimed -> recoverRegions(claimed.stream().flatMap(List::stream).toList()))));
+            replayer
+                .replayLogs(unopenedRegions, Futures.awaitEnd(Futures.awaitAll(claims)))
+                .thenCompose(_ -> Futures.collectAll(claims))
+                .thenAccept(
+                    claimed -> markOnline(claimed.stream().flatMap(List::stream).toList()))));
     return Futures.awaitAll(completions);
   }
 
@@ -169,15 +179,12 @@ final class RegionOpener {
     return completedFuture(Optional.empty());
   }
 
-  private CompletableFuture<Void> recoverRegions(List<Region> regions) {
-    return replayer
-        .replayLogs(regions)
-        .thenRun(
-            () -> {
-              if (!regions.isEmpty()) {
-                host.environment().reachFailpoint(Failpoint.OPEN_REPLAYED);
-              }
-              regions.forEach(Region::markOnline);
-            });
+  private void markOnline(List<Region> regions) {
+    if (!regions.isEmpty()) {
+      host.environment().reachFailpoint(Failpoint.OPEN_REPLAYED);
+      LOGGER.info("Opened {} regions", regions.size());
+      regions.forEach(Region::markOnline);
+      heldRefusals.releaseAll();
+    }
   }
 }

@@ -26,10 +26,17 @@ final class RequestRouter {
 
   private final HostContext host;
   private final String ownAddress;
+  private final HeldRefusals heldRefusals;
 
-  RequestRouter(HostContext host, Address ownAddress) {
+  RequestRouter(HostContext host, Address ownAddress, HeldRefusals heldRefusals) {
     this.host = host;
     this.ownAddress = ownAddress.toString();
+    this.heldRefusals = heldRefusals;
+  }
+
+  /** Returns {@code response}, whose {@code refusals} cover the whole request. */
+  <T> CompletableFuture<T> refuseRequest(T response, List<Refusal> refusals) {
+    return heldRefusals.respond(response, refusals);
   }
 
   /** Returns the routes of a request. They are valid until the event loop runs another task. */
@@ -128,6 +135,9 @@ final class RequestRouter {
         return tableRefusal;
       }
       Region region = findRegion(key, isReverse);
+      if (region != null && region.isOpening()) {
+        return Refusals.OPENING;
+      }
       if (region != null && region.isOwned()) {
         return Refusals.createOffline(
             region.recordRefusal(host.environment().getEventLoop().getMonotonicNanos()));

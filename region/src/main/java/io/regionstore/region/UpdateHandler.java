@@ -12,6 +12,7 @@ import io.regionstore.protocol.UpdateResponse;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -49,7 +50,8 @@ final class UpdateHandler {
         router.getRoutes(request.getTableId(), request.getSchemaVersion());
     Region region = routes.findServingRegion(key, false);
     if (region == null) {
-      return completedFuture(response.setRefusal(routes.createRefusal(key, false)).build());
+      response.setRefusal(routes.createRefusal(key, false));
+      return router.refuseRequest(response.build(), List.of(response.getRefusal()));
     }
     Refusal refusal = admission.checkHost();
     if (refusal == null) {

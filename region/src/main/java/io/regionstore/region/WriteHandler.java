@@ -1,7 +1,5 @@
 package io.regionstore.region;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RowEntryCursor;
@@ -63,7 +61,7 @@ final class WriteHandler {
                   .setClusterTimeMicros(host.cluster().getClusterTimeMicros())
                   .build();
           return appliedRows.isEmpty()
-              ? completedFuture(response)
+              ? router.refuseRequest(response, response.getRefusalsList())
               : applier.respondWhenDurable(response);
         });
   }

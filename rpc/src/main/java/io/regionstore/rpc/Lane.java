@@ -6,6 +6,8 @@ public enum Lane {
   CONTROL,
   /** Reads, writes and log appends. */
   DATA,
-  /** Flush, compaction, replay and repair transfers. */
-  BULK
+  /** Flush, compaction and repair transfers. */
+  BULK,
+  /** Reads of a log that offline ranges wait for. They get a larger share of the event loop. */
+  REPLAY
 }

@@ -22,12 +22,18 @@ final class NettyEnvironment implements Environment, EventLoop {
 
   private final EventExecutor loop;
   private final Executor backgroundExecutor;
+  private final Executor recoveryExecutor;
   private final Executor diskExecutor;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
-  NettyEnvironment(EventExecutor loop, Executor backgroundExecutor, Executor diskExecutor) {
+  NettyEnvironment(
+      EventExecutor loop,
+      Executor backgroundExecutor,
+      Executor recoveryExecutor,
+      Executor diskExecutor) {
     this.loop = loop;
     this.backgroundExecutor = backgroundExecutor;
+    this.recoveryExecutor = recoveryExecutor;
     this.diskExecutor = diskExecutor;
   }
 
@@ -39,6 +45,11 @@ final class NettyEnvironment implements Environment, EventLoop {
   @Override
   public Executor getBackgroundExecutor() {
     return backgroundExecutor;
+  }
+
+  @Override
+  public Executor getRecoveryExecutor() {
+    return recoveryExecutor;
   }
 
   @Override

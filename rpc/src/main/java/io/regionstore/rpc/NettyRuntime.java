@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyRuntime implements AutoCloseable {
   private static final int MAX_CONNECTIONS_PER_DIRECTION = 1 << 16;
+
+  /** One thread decodes a log, and keeps two others inserting its rows. */
+  private static final int RECOVERY_THREAD_COUNT = 3;
+
   private static final int RESOLVER_THREAD_COUNT = 2;
   private static final long THREAD_IDLE_TIMEOUT_SECONDS = 60;
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
@@ -59,6 +63,7 @@ public final class NettyRuntime implements AutoCloseable {
             loop,
             createPool(
                 threadNamePrefix + "-background", backgroundThreadCount, Thread.MIN_PRIORITY),
+            createPool(threadNamePrefix + "-recovery", RECOVERY_THREAD_COUNT, Thread.NORM_PRIORITY),
             createPool(threadNamePrefix + "-disk", diskThreadCount, Thread.NORM_PRIORITY));
     resolverExecutor =
         createPool(threadNamePrefix + "-resolver", RESOLVER_THREAD_COUNT, Thread.NORM_PRIORITY);

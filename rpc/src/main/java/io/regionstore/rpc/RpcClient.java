@@ -92,7 +92,7 @@ final class RpcClient {
     if (connections.size() >= maxConnectionCount) {
       evictConnection();
     }
-    Channel channel = sockets.openChannel();
+    Channel channel = sockets.openChannel(route.lane());
     var connection = new ClientConnection(channel, this, route, tls, clock.getNanos());
     connection.installHandlers(tls == null ? null : tls.createHandler(channel));
     connectionsByRoute.put(route, connection);

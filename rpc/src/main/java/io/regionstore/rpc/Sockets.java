@@ -38,6 +38,9 @@ final class Sockets {
   /** Bounds the time for which one busy connection delays the others. */
   private static final int MAX_READS_PER_TURN = 2;
 
+  /** On a busy loop, a replay would otherwise take one long turn for each 512 KiB of the log. */
+  private static final int MAX_REPLAY_READS_PER_TURN = 32;
+
   private final boolean usesEpoll = Epoll.isAvailable();
   private final EventLoop loop;
 
@@ -62,9 +65,9 @@ final class Sockets {
 
   /** Returns an unconnected channel that is registered with the loop. Called on the loop. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, so connect fails.
-  Channel openChannel() {
+  Channel openChannel(Lane lane) {
     Channel channel = usesEpoll ? new EpollSocketChannel() : new NioSocketChannel();
-    configureChannel(channel);
+    configureChannel(channel, lane == Lane.REPLAY ? MAX_REPLAY_READS_PER_TURN : MAX_READS_PER_TURN);
     loop.register(channel);
     return channel;
   }
@@ -79,14 +82,14 @@ final class Sockets {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                configureChannel(channel);
+                configureChannel(channel, MAX_READS_PER_TURN);
                 acceptor.accept(channel);
               }
             })
         .bind(address);
   }
 
-  private static void configureChannel(Channel channel) {
+  private static void configureChannel(Channel channel, int maxReadsPerTurn) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel
@@ -95,6 +98,6 @@ final class Sockets {
         .setWriteBufferWaterMark(WATER_MARK)
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, FIRST_READ_BYTES, MAX_READ_BYTES)
-                .maxMessagesPerRead(MAX_READS_PER_TURN));
+                .maxMessagesPerRead(maxReadsPerTurn));
   }
 }

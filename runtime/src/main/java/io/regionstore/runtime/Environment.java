@@ -13,6 +13,12 @@ public interface Environment {
   /** Returns a bounded pool for CPU-bound tasks. Such a task never waits for another. */
   Executor getBackgroundExecutor();
 
+  /**
+   * As {@link #getBackgroundExecutor}, for tasks that an offline range waits for. They neither
+   * queue behind flushes and compactions nor share their low thread priority.
+   */
+  Executor getRecoveryExecutor();
+
   /** Returns a bounded pool for blocking {@link Disk} calls. Tasks may run in any order. */
   Executor getDiskExecutor();
 

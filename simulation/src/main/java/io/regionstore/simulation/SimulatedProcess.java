@@ -201,6 +201,11 @@ public final class SimulatedProcess {
     }
 
     @Override
+    public Executor getRecoveryExecutor() {
+      return getBackgroundExecutor();
+    }
+
+    @Override
     public Executor getDiskExecutor() {
       return task -> runOnPool(diskLatencyNanos, task);
     }

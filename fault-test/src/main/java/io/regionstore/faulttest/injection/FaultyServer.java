@@ -82,6 +82,11 @@ public final class FaultyServer implements ProcessHooks {
       }
 
       @Override
+      public Executor getRecoveryExecutor() {
+        return environment.getRecoveryExecutor();
+      }
+
+      @Override
       public Executor getDiskExecutor() {
         return environment.getDiskExecutor();
       }

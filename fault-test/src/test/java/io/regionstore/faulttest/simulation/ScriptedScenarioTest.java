@@ -15,6 +15,7 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -73,8 +74,39 @@ class ScriptedScenarioTest {
 
     script.put("row", "after the crash");
 
-    // A backoff of at most 32 ms would send about 100.
-    assertThat(writes.getMatchCount()).isBetween(15, 45);
+    // The server holds each refusal for 500 ms. A backoff of at most 32 ms would send about 100.
+    assertThat(writes.getMatchCount()).isBetween(4, 8);
+  }
+
+  @Test
+  void aHeldRefusalEndsWithTheReplayAndDelaysNoOtherRegion() {
+    var script = new ScriptedCluster(seed, defineTable(), NO_AUTOMATIC_FLUSH);
+    script.splitAt("m");
+    Node failing = script.findOwner("a");
+    Node survivor = script.findOtherServer(failing);
+    script.moveRegion("z", survivor);
+    script.cluster.getNodes(Node.Role.REGION_SERVER).stream()
+        .filter(node -> !node.equals(failing) && !node.equals(survivor))
+        .forEach(node -> node.getProcess().kill());
+    script.put("a", new Random(seed).ints(30_000).boxed().toList().toString());
+    var network = script.simulation.getNetwork();
+    network.setLatency(Duration.ofNanos(100_000));
+    network.delayMessages(
+        message -> message.isReply() && message.method().name().equals("ReadBulkRange"),
+        Duration.ofMillis(1200));
+    CompletableFuture<Void> replayed =
+        script.runAtFailpoint(survivor, Failpoint.OPEN_REPLAYED, () -> {});
+    failing.getProcess().kill();
+    CompletableFuture<Void> heldWrite = script.table.put("a", FAMILY, "q", "after the crash");
+
+    while (!replayed.isDone()) {
+      CompletableFuture<Void> otherWrite = script.table.put("z", FAMILY, "q", "unaffected");
+      script.simulation.runFor(Duration.ofMillis(50));
+      assertThat(otherWrite).isCompleted();
+    }
+    script.simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(heldWrite).isCompleted();
   }
 
   /** HBASE-5665. */

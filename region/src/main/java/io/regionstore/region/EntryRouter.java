@@ -1,0 +1,52 @@
+package io.regionstore.region;
+
+import io.regionstore.log.LogService;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RangeIndex;
+import io.regionstore.protocol.RowEntryCursor;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Passes one log's rows to the buffers of their regions. One thread at a time calls it. */
+final class EntryRouter implements LogService.EntryConsumer {
+  /** A region that needs the rows of its range whose LSN is above {@code fromLsn}. */
+  record Target(long tableId, KeyRange range, long fromLsn, RecoveryBuffer buffer) {}
+
+  private final Map<Long, RangeIndex<Target>> rangesByTableId;
+  private final RowEntryCursor rows = new RowEntryCursor();
+  private long maxTimestampMicros;
+  private long entryBytes;
+
+  EntryRouter(List<Target> targets) {
+    rangesByTableId =
+        targets.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Target::tableId,
+                    Collectors.collectingAndThen(
+                        Collectors.toList(), group -> new RangeIndex<>(group, Target::range))));
+  }
+
+  long getMaxTimestampMicros() {
+    return maxTimestampMicros;
+  }
+
+  long getEntryBytes() {
+    return entryBytes;
+  }
+
+  @Override
+  public void accept(long lsn, byte[] bytes, int offset, int length) {
+    entryBytes += length;
+    LogEntry.Header header = LogEntry.read(bytes, offset, length, rows);
+    maxTimestampMicros = Math.max(maxTimestampMicros, header.maxTimestampMicros());
+    RangeIndex<Target> ranges = rangesByTableId.get(header.tableId());
+    while (ranges != null && rows.advance()) {
+      Target target = ranges.find(bytes, rows.getKeyOffset(), rows.getKeyLength());
+      if (target != null && lsn > target.fromLsn) {
+        target.buffer.addEntry(rows);
+      }
+    }
+  }
+}
