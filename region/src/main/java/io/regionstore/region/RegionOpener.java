@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
@@ -25,7 +26,7 @@ final class RegionOpener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegionOpener.class);
 
   private static final int MAX_CLAIMS_PER_COMMIT = 256;
-  private static final int PREFETCHED_FILE_COUNT = 4;
+  private static final int PREFETCHED_FILE_COUNT = 32;
 
   private final HostContext host;
   private final CommitQueue commitQueue;
@@ -85,12 +86,15 @@ final class RegionOpener {
     return Futures.awaitAll(completions);
   }
 
-  /** The requests that waited for a move search the newest files for receipts and recent rows. */
+  /** Warms the cache for a moved region, newest file first. A failure ends that and is ignored. */
   private void prefetchIfMoved(RegionRecord record) {
-    if (record.getRedoPointsCount() == 0) {
-      record.getFilesList().reversed().stream()
-          .limit(PREFETCHED_FILE_COUNT)
-          .forEach(host.engine()::prefetchSummary);
+    if (record.getRedoPointsCount() > 0) {
+      return;
+    }
+    CompletableFuture<?> prefetch = Futures.completedVoid();
+    for (FileReference file :
+        record.getFilesList().reversed().stream().limit(PREFETCHED_FILE_COUNT).toList()) {
+      prefetch = prefetch.thenCompose(_ -> host.engine().prefetchFile(file));
     }
   }
 

@@ -77,8 +77,8 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   @Override
-  public void prefetchSummary(FileReference file) {
-    loader.findSummary(file, new RequestContext());
+  public CompletableFuture<?> prefetchFile(FileReference file) {
+    return FilePrefetcher.prefetchFile(loader, file);
   }
 
   @Override
@@ -154,6 +154,7 @@ public final class LsmStorageEngine implements StorageEngine {
             .reduce(0, Math::max);
     return Futures.collectAll(
             files.stream().map(file -> FileExtent.locateRows(loader, file)).toList())
+        .thenCompose(extents -> awaitReceiptPermit(extents, policy).thenApply(_ -> extents))
         .thenCompose(
             extents -> {
               var input =
@@ -208,6 +209,20 @@ public final class LsmStorageEngine implements StorageEngine {
             .min()
             .orElse(1);
     return new SplitKeyFinder(sources, ratio).findSplitKey();
+  }
+
+  /** A partial reference reads all receipts of its file, which can far exceed its output. */
+  private CompletableFuture<Void> awaitReceiptPermit(
+      List<FileExtent> extents, CompactionPolicy policy) {
+    long receiptBytes =
+        extents.stream()
+            .filter(extent -> extent.file().getIsPartial() && policy.hasLiveReceipts(extent.file()))
+            .mapToLong(
+                extent -> extent.summary().summaryOffset() - extent.summary().receiptsOffset())
+            .sum();
+    return receiptBytes == 0
+        ? Futures.completedVoid()
+        : compactionPacer.getThrottle().awaitPermit(Math.clamp(receiptBytes, 0, Integer.MAX_VALUE));
   }
 
   private CompletableFuture<FileReference> narrowReference(FileReference file, KeyRange range) {

@@ -22,8 +22,8 @@ public interface StorageEngine {
 
   ReadContext createReadContext();
 
-  /** Starts to load what every read of {@code file} needs first. A failure is ignored. */
-  void prefetchSummary(FileReference file);
+  /** Loads a few blocks of {@code file} into the cache, so that its first read waits less. */
+  CompletableFuture<?> prefetchFile(FileReference file);
 
   /**
    * Returns a view of the given sources, each list oldest first, without I/O. Only the last

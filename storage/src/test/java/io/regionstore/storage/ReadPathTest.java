@@ -69,6 +69,17 @@ final class ReadPathTest {
   }
 
   @Test
+  void readsPrefetchedSmallFilesWithoutIo() {
+    writeFiles(3, 2);
+    fixture.restartEngine();
+    region.files.forEach(file -> fixture.await(fixture.engine.prefetchFile(file)));
+    fixture.fileAccess.readCount = 0;
+
+    assertThat(scanLatestKeys(1, 6)).hasSize(6);
+    assertThat(fixture.fileAccess.readCount).isZero();
+  }
+
+  @Test
   void loadsTheFilesThatASeriesScanWillReachInParallel() {
     writeFiles(8, 10);
     dropCachedDataBlocks();
