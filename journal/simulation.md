@@ -23,12 +23,7 @@ After its faults, every run must settle within 30 s, and its file catalog must b
 the metadata mentions. Then all machines lose power, the table is read from the disks alone, and the
 history checker judges every operation.
 
-To replay a failure:
-
-    mvn verify -pl fault-test -am -Dtest='ClusterSimulationTest#METHOD' \
-        -Dsimulation.seed=SEED -Dsimulation.log=true
-
-`-Dsimulation.scale=N` multiplies the number of seeds, and `-Dsimulation.first-seed` moves them.
+[Testing](../docs/testing.md#simulation) tells how to replay a failure.
 
 ## Bugs found
 

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Between runs a test may call the code of any process directly, as if on its event loop.
  */
 public final class Simulation {
+  private static final int MIN_PURGED_EVENT_COUNT = 256;
+
   private final long seed;
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -32,6 +34,7 @@ public final class Simulation {
   private long nowNanos;
   private long nextSequence;
   private long traceHash;
+  private int eventCountAtNextPurge = MIN_PURGED_EVENT_COUNT;
 
   public Simulation(long seed) {
     this.seed = seed;
@@ -126,6 +129,9 @@ public final class Simulation {
   EventLoop.ScheduledTask scheduleNanos(long delayNanos, Runnable task) {
     var event = new Event(nowNanos + Math.max(0, delayNanos), nextSequence++, task);
     events.add(event);
+    if (events.size() >= eventCountAtNextPurge) {
+      purgeCancelledEvents();
+    }
     return event;
   }
 
@@ -147,6 +153,12 @@ public final class Simulation {
   void reportFailpoint(SimulatedProcess process, Failpoint failpoint) {
     addToTrace(failpoint.name().hashCode());
     failpointListener.accept(process, failpoint);
+  }
+
+  /** Most events are the timeouts of finished calls, which would make the queue deep. */
+  private void purgeCancelledEvents() {
+    events.removeIf(event -> event.task == null);
+    eventCountAtNextPurge = MIN_PURGED_EVENT_COUNT + 2 * events.size();
   }
 
   private boolean runEvents(BooleanSupplier condition, Duration timeout) {

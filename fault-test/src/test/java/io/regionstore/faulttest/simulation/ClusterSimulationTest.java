@@ -16,7 +16,10 @@ import org.junit.jupiter.api.Test;
 
 /** The whole cluster under simulated faults. {@link SeedRunner} tells how to replay a failure. */
 class ClusterSimulationTest {
-  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  /** The runs that the four {@code keepsInvariants} tests share. A matrix always runs whole. */
+  private static final int RUN_COUNT =
+      Integer.getInteger("simulation.run-count", 10 * Runtime.getRuntime().availableProcessors());
+
   static final List<Case> RANDOM_CASES = List.of(new Case("random", Scenarios::runRandomFaults));
 
   static List<Case> listFailpointCases(Action... actions) {
@@ -71,24 +74,24 @@ class ClusterSimulationTest {
 
   @Test
   void keepsInvariantsUnderRandomFaults() {
-    SeedRunner.runCases(RANDOM_CASES, 4 * CORE_COUNT);
+    SeedRunner.runCases(RANDOM_CASES, getRunShare(40));
   }
 
   @Test
   void keepsInvariantsWhenProcessStopsAtAnyFailpoint() {
     List<Case> cases = listFailpointCases(Action.KILL, Action.PAUSE);
-    SeedRunner.runCases(cases, cases.size());
+    SeedRunner.runCases(cases, Math.max(cases.size(), getRunShare(20)));
   }
 
   @Test
   void keepsInvariantsWhenSecondProcessFails() {
-    SeedRunner.runCases(listFailpointCases(Action.KILL_TWICE, Action.STOP_MASTER), 3 * CORE_COUNT);
+    SeedRunner.runCases(listFailpointCases(Action.KILL_TWICE, Action.STOP_MASTER), getRunShare(30));
   }
 
   @Test
   void keepsInvariantsWhenCommitIsLostOrDelayed() {
     List<Case> cases = listCommitCases();
-    SeedRunner.runCases(cases, cases.size());
+    SeedRunner.runCases(cases, Math.max(cases.size(), getRunShare(10)));
   }
 
   @Test
@@ -118,5 +121,9 @@ class ClusterSimulationTest {
   @Test
   void replaysSeedExactly() {
     assertThat(SeedRunner.runSeed(RANDOM_CASES, 1)).isEqualTo(SeedRunner.runSeed(RANDOM_CASES, 1));
+  }
+
+  private static int getRunShare(int percent) {
+    return Math.ceilDiv(RUN_COUNT * percent, 100);
   }
 }

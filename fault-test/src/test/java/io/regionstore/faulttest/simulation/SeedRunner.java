@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -35,22 +36,26 @@ final class SeedRunner {
   static void runCases(List<Case> cases, int seedCount) {
     Queue<ClusterRun.Result> results = new ConcurrentLinkedQueue<>();
     Map<Long, Throwable> failures = Collections.synchronizedMap(new TreeMap<>());
-    selectSeeds(seedCount)
-        .parallel()
-        .forEach(
-            seed -> {
-              try {
-                results.add(runSeed(cases, seed));
-              } catch (AssertionError | RuntimeException failure) {
-                failures.put(seed, failure);
-              }
-            });
+    try (var executor = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      selectSeeds(seedCount)
+          .forEach(
+              seed ->
+                  executor.execute(
+                      () -> {
+                        try {
+                          results.add(runSeed(cases, seed));
+                        } catch (Throwable failure) {
+                          failures.put(seed, failure);
+                        }
+                      }));
+    }
     System.out.printf(
-        "%d runs passed with %d faults, %d splits and %d operations%n",
+        "%d runs passed with %d faults, %d splits and %d operations, and the trace hash %016x%n",
         results.size(),
         results.stream().mapToLong(ClusterRun.Result::faultCount).sum(),
         results.stream().mapToLong(ClusterRun.Result::splitCount).sum(),
-        results.stream().mapToLong(ClusterRun.Result::operationCount).sum());
+        results.stream().mapToLong(ClusterRun.Result::operationCount).sum(),
+        results.stream().mapToLong(ClusterRun.Result::traceHash).sum());
     if (!failures.isEmpty()) {
       throw new AssertionError(
           describeFailures(cases, failures), failures.values().iterator().next());

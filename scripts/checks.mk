@@ -1,0 +1,68 @@
+# The checks of scripts/run-tests, as jobs that run in parallel. See docs/testing.md.
+#
+# Maven starts a module only after the static checks and tests of its dependencies, which serializes
+# the slowest ones. So one quick build comes first, and each module's tests then get their own Maven.
+
+SHELL := bash
+.SILENT:
+
+SIMULATION_RUN_COUNT ?= $(shell echo $$((64 * $(CORE_COUNT))))
+
+# The slowest modules start first. The job `build` runs the tests of runtime.
+SLOW_MODULES := cli fault-test coordination gateway-test storage file-service workload master
+MODULES := $(SLOW_MODULES) \
+  $(filter-out $(SLOW_MODULES) runtime,$(patsubst %/src/test,%,$(wildcard */src/test)))
+MAVEN := scripts/maven --quiet
+
+ifdef CI
+CI_JOBS := install-tools test-tarball test-alerts
+MODULES += compare/hbase-driver
+MAVEN += --activate-profiles compare
+endif
+
+MODULE_JOBS := $(addprefix test-,$(MODULES))
+
+# $(call run_tests,MODULE,PATTERN) changes no compiled class. The phase `compile` does nothing, but
+# lets Maven resolve the other modules from their class directories.
+run_tests = $(MAVEN) -Dquick -Dmaven.main.skip -Dmaven.resources.skip -Dprotobuf.skip \
+  --projects $1 --also-make -Dtest='$2' compile surefire:test
+get_test_pattern = io/regionstore/$(notdir $(wildcard $1/src/test/java/io/regionstore/*))/**/*Test
+comma := ,
+report_time = && echo "$@ passed in $$SECONDS s"
+
+.PHONY: all build check-code simulate-cluster $(MODULE_JOBS) $(CI_JOBS)
+all: build check-code $(CI_JOBS) simulate-cluster $(MODULE_JOBS)
+
+# Running a few tests downloads the test engine once, before the jobs that share it start.
+build:
+	$(MAVEN) -Dquick --threads 1C -Dtest='$(call get_test_pattern,runtime)' verify $(report_time)
+
+# The formatter check, Error Prone and NullAway.
+check-code:
+	$(MAVEN) --threads 1C --fail-at-end -Doutput.directory=target/checked test-compile $(report_time)
+
+$(MODULE_JOBS): test-%: build
+	$(call run_tests,$*,$(call get_test_pattern,$*)$(comma)!ClusterSimulationTest) $(report_time)
+
+# This job saturates all cores, so it yields to the tests that run in real time. Stack traces take
+# a tenth of its time, and the replay of a failed seed has them.
+simulate-cluster: build
+	nice -n 19 $(call run_tests,fault-test,ClusterSimulationTest) \
+	  -Dsimulation.run-count=$(SIMULATION_RUN_COUNT) \
+	  -DtempDir=surefire-simulation -Djqwik.database=target/simulation.jqwik \
+	  -Dtest.heap-size=$$((1024 + 128 * $(CORE_COUNT)))m \
+	  -Dtest.jvm-options='-XX:+UseParallelGC -XX:-StackTraceInThrowable' $(report_time)
+
+ifdef CI
+test-gateway-test test-operations: install-tools
+
+install-tools:
+	.ci/install-tools $(report_time)
+
+# The other tests run from class directories, so this covers the jar and the scripts around it.
+test-tarball:
+	scripts/test-tarball $(report_time)
+
+test-alerts: install-tools
+	PATH="$$PWD/.build/tools:$$PATH" scripts/test-alerts $(report_time)
+endif
