@@ -6,7 +6,6 @@ import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
-import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedDisk;
@@ -129,9 +128,7 @@ final class SimulatedFileCluster {
 
   /** Returns the failure of {@code future}, which must fail. */
   StoreException awaitFailure(CompletableFuture<?> future) {
-    Throwable failure = await(future.handle((value, thrown) -> thrown));
-    assertThat(failure).as("the failure of the call").isNotNull();
-    return (StoreException) Futures.unwrap(failure);
+    return simulation.awaitFailure(future, TIMEOUT);
   }
 
   /** Returns the simulated time that {@code action} takes. */

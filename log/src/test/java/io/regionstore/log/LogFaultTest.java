@@ -5,16 +5,13 @@ import static io.regionstore.log.LogFixture.listRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.fileservice.FileService;
-import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,8 +84,7 @@ class LogFaultTest {
     }
 
     private void crashFirstRecovery() {
-      SimulatedProcess process =
-          simulation.startProcess("first", new Address("first", 1), new Settings(Map.of()));
+      SimulatedProcess process = simulation.startProcess("first");
       simulation.getCoordination().setFailureProbability(0);
       simulation.setFailpointListener(
           (_, reached) -> {

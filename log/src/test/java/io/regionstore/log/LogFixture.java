@@ -1,15 +1,12 @@
 package io.regionstore.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
-import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
@@ -39,8 +36,8 @@ final class LogFixture {
   LogFixture(long seed, String segmentSize) {
     simulation = new Simulation(seed);
     Settings settings = new Settings(Map.of()).withValue(LogSettings.SEGMENT_SIZE, segmentSize);
-    writer = simulation.startProcess("writer", new Address("writer", 1), settings);
-    recoverer = simulation.startProcess("recoverer", new Address("recoverer", 1), settings);
+    writer = simulation.startProcess("writer", settings);
+    recoverer = simulation.startProcess("recoverer", settings);
     writerService = createService(writer);
     recoveryService = createService(recoverer);
   }
@@ -96,9 +93,7 @@ final class LogFixture {
   }
 
   void assertFailsWith(CompletableFuture<?> future, ErrorCode expectedCode) {
-    assertThatThrownBy(() -> await(future))
-        .isInstanceOfSatisfying(
-            StoreException.class, failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+    assertThat(simulation.awaitFailure(future, TIMEOUT).getCode()).isEqualTo(expectedCode);
   }
 
   static List<Long> listRange(long firstLsn, long lastLsn) {

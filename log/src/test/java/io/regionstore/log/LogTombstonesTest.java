@@ -2,13 +2,10 @@ package io.regionstore.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,11 +16,7 @@ class LogTombstonesTest {
   void recordsConcurrentDeletionsExactlyAndInFewRecords() {
     var simulation = new Simulation(1);
     var tombstones =
-        new LogTombstones(
-            simulation
-                .startProcess("master", new Address("master", 1), new Settings(Map.of()))
-                .getContext()
-                .coordinationStore());
+        new LogTombstones(simulation.startProcess("master").getContext().coordinationStore());
     List<Long> logIds =
         LongStream.of(0, 1L << 48)
             .flatMap(baseId -> LongStream.range(baseId, baseId + 1000))

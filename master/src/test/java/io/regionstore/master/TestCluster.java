@@ -72,7 +72,7 @@ final class TestCluster {
   TestCluster(long seed, int regionServerCount, Map<String, String> settingValues) {
     simulation = new Simulation(seed);
     settings = new Settings(settingValues);
-    client = simulation.startProcess("client", getAddress("client"), settings).getContext();
+    client = simulation.startProcess("client", settings).getContext();
     fileService = new FileServiceClient(client);
     List.of("files-0", "files-1", "files-2", "master-0", "master-1").forEach(this::start);
     IntStream.range(0, regionServerCount).forEach(index -> start("server-" + index));
@@ -80,12 +80,12 @@ final class TestCluster {
   }
 
   static Address getAddress(String name) {
-    return new Address(name, 7000);
+    return Simulation.getDefaultAddress(name);
   }
 
   /** Starts the process whose role its name gives. */
   void start(String name) {
-    SimulatedProcess process = simulation.startProcess(name, getAddress(name), settings);
+    SimulatedProcess process = simulation.startProcess(name, settings);
     ProcessContext context = process.getContext();
     Service service =
         switch (name.substring(0, name.indexOf('-'))) {

@@ -15,13 +15,11 @@ import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.WriteRequest;
-import io.regionstore.rpc.Address;
 import io.regionstore.rpc.CallGuard;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
@@ -46,8 +44,7 @@ class AccessControlTest {
   private static final Map<Long, String> TABLE_NAMES_BY_ID = Map.of(1L, "first", 2L, "second");
 
   private final Simulation simulation = new Simulation(1);
-  private final SimulatedProcess process =
-      simulation.startProcess("server", new Address("server", 1), new Settings(Map.of()));
+  private final SimulatedProcess process = simulation.startProcess("server");
   private final ProcessContext context = process.getContext();
   private final PolicyStore store = new PolicyStore(context.coordinationStore());
   private AccessControl accessControl;

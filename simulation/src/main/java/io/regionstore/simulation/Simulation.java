@@ -3,8 +3,11 @@ package io.regionstore.simulation;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Between runs a test may call the code of any process directly, as if on its event loop.
  */
 public final class Simulation {
+  private static final int DEFAULT_PORT = 7000;
   private static final int MIN_PURGED_EVENT_COUNT = 256;
 
   private final long seed;
@@ -39,6 +43,21 @@ public final class Simulation {
   public Simulation(long seed) {
     this.seed = seed;
     this.random = new SplittableRandom(seed);
+  }
+
+  /** Returns the address of a process that was started by {@code name} alone. */
+  public static Address getDefaultAddress(String name) {
+    return new Address(name, DEFAULT_PORT);
+  }
+
+  /** Starts a process with the default address and settings. */
+  public SimulatedProcess startProcess(String name) {
+    return startProcess(name, new Settings(Map.of()));
+  }
+
+  /** Starts a process with the default address. */
+  public SimulatedProcess startProcess(String name, Settings settings) {
+    return startProcess(name, getDefaultAddress(name), settings);
   }
 
   /** Starts a process that listens at {@code address}, which no live process may be using. */
@@ -117,6 +136,15 @@ public final class Simulation {
       }
       throw createFailure("the future failed", exception.getCause());
     }
+  }
+
+  /** Runs until {@code future} fails, which it must, and returns its operating error. */
+  public StoreException awaitFailure(CompletableFuture<?> future, Duration timeout) {
+    Throwable cause = await(future.handle((_, thrown) -> thrown), timeout);
+    if (cause != null && Futures.unwrap(cause) instanceof StoreException exception) {
+      return exception;
+    }
+    throw createFailure("expected a StoreException, but the future is " + future, cause);
   }
 
   /** Makes the run throw {@link AssertionError} after the present event. */

@@ -6,19 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Int32Value;
 import io.regionstore.coordination.CoordinationStore;
-import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.Settings;
-import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedCoordination.UnknownOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,16 +38,12 @@ class SimulationTest {
 
   private void startProcesses(long seed) {
     simulation = new Simulation(seed);
-    client = startProcess("client");
+    client = simulation.startProcess("client");
     server = startServer();
   }
 
-  private SimulatedProcess startProcess(String name) {
-    return simulation.startProcess(name, new Address(name, 1), new Settings(Map.of()));
-  }
-
   private SimulatedProcess startServer() {
-    SimulatedProcess process = startProcess("server");
+    SimulatedProcess process = simulation.startProcess("server");
     process
         .getContext()
         .transport()
@@ -74,9 +66,7 @@ class SimulationTest {
   }
 
   private void assertFailsWith(CompletableFuture<?> future, ErrorCode expectedCode) {
-    assertThatThrownBy(() -> simulation.await(future, RUN_TIMEOUT))
-        .isInstanceOfSatisfying(
-            StoreException.class, failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+    assertThat(simulation.awaitFailure(future, RUN_TIMEOUT).getCode()).isEqualTo(expectedCode);
   }
 
   private long runCallsAndGetTraceHash(long seed) {

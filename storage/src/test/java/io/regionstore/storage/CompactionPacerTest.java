@@ -2,12 +2,9 @@ package io.regionstore.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.regionstore.rpc.Address;
 import io.regionstore.runtime.EventLoop;
-import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** All times are simulated. */
@@ -18,11 +15,7 @@ class CompactionPacerTest {
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop =
-      simulation
-          .startProcess("server", new Address("server", 7000), new Settings(Map.of()))
-          .getContext()
-          .environment()
-          .getEventLoop();
+      simulation.startProcess("server").getContext().environment().getEventLoop();
   private final CompactionPacer pacer = new CompactionPacer(loop, BYTES_PER_SECOND);
 
   @Test

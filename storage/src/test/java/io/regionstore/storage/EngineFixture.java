@@ -2,7 +2,6 @@ package io.regionstore.storage;
 
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
-import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Settings;
@@ -31,11 +30,7 @@ final class EngineFixture {
     this.schema = schema;
     simulation = new Simulation(seed);
     settings = new Settings(settingValues);
-    environment =
-        simulation
-            .startProcess("server", new Address("server", 1), settings)
-            .getContext()
-            .environment();
+    environment = simulation.startProcess("server", settings).getContext().environment();
     EventLoop loop = environment.getEventLoop();
     fileAccess =
         new MemoryFileAccess(

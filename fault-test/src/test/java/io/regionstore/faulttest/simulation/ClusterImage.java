@@ -2,9 +2,7 @@ package io.regionstore.faulttest.simulation;
 
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Disk.DiskFile;
-import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.SimulatedCoordination;
 import io.regionstore.simulation.Simulation;
 import java.io.IOException;
@@ -95,10 +93,7 @@ record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
   }
 
   private void restoreRecords(Simulation simulation) {
-    ProcessContext loader =
-        simulation
-            .startProcess("loader", new Address("loader", 7000), new Settings(Map.of()))
-            .getContext();
+    ProcessContext loader = simulation.startProcess("loader").getContext();
     contentsByName.forEach(
         (name, value) -> {
           Matcher matcher = RECORD_NAME.matcher(name);

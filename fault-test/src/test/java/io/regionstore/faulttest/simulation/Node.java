@@ -48,7 +48,7 @@ final class Node {
   }
 
   Address getAddress() {
-    return new Address(name, 7000);
+    return Simulation.getDefaultAddress(name);
   }
 
   SimulatedProcess getProcess() {
@@ -64,7 +64,7 @@ final class Node {
     if (process != null && process.isAlive()) {
       return;
     }
-    process = simulation.startProcess(name, getAddress(), settings);
+    process = simulation.startProcess(name, settings);
     process.setClockOffset(clockOffset);
     ProcessContext context = process.getContext();
     Service newService =

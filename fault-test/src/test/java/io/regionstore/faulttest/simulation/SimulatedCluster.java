@@ -84,7 +84,7 @@ final class SimulatedCluster {
 
   /** Starts a process with no server role. */
   SimulatedProcess startClientProcess(String name) {
-    return simulation.startProcess(name, new Address(name, 7000), settings);
+    return simulation.startProcess(name, settings);
   }
 
   RegionStoreClient createClient(SimulatedProcess process) {
