@@ -29,6 +29,9 @@ final class SplitMonitor {
   /** Bounds the load that the listings put on the master at 10,000 regions a second. */
   private static final long POLL_NANOS_PER_REGION = TimeUnit.MICROSECONDS.toNanos(100);
 
+  /** Every listing makes all servers report, and a run without splits needs few. */
+  private static final int POLL_SLOWDOWN_WITHOUT_SPLITS = 100;
+
   private static final long SETTLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final double NEAR_LIMIT_FRACTION = 0.95;
   private static final double MIN_PROBED_FRACTION = 0.5;
@@ -118,8 +121,7 @@ final class SplitMonitor {
         }
         sendRequests();
         runningProbes.removeIf(probe -> probe.isDone() && !probe.isCompletedExceptionally());
-        Schedule.sleepUntil(
-            nowNanos + Math.max(MIN_POLL_INTERVAL_NANOS, POLL_NANOS_PER_REGION * regions.size()));
+        Schedule.sleepUntil(nowNanos + getPollIntervalNanos(schedule.endNanos() - nowNanos));
       }
     } finally {
       for (Watch watch : List.copyOf(watchesByRegionId.values())) {
@@ -132,6 +134,15 @@ final class SplitMonitor {
       }
     }
     runningProbes.forEach(CompletableFuture::join);
+  }
+
+  private long getPollIntervalNanos(long remainingNanos) {
+    long intervalNanos = POLL_NANOS_PER_REGION * regions.size();
+    return Math.max(
+        MIN_POLL_INTERVAL_NANOS,
+        options.disablesSplits
+            ? Math.min(POLL_SLOWDOWN_WITHOUT_SPLITS * intervalNanos, remainingNanos)
+            : intervalNanos);
   }
 
   /** Accounts for the splits since the last poll. Returns false if the store did not answer. */
