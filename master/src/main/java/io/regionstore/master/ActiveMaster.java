@@ -70,6 +70,7 @@ final class ActiveMaster {
     splitResolver.start();
     new OrphanSweeper(term, stores, fileService, logService).start();
     repairer.start();
+    term.runInBackground(tableAdmin.finishDrops(), "finishing a drop");
     term.addCleanup(repairer::close);
   }
 

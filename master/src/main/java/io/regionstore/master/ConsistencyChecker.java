@@ -118,8 +118,9 @@ final class ConsistencyChecker {
             "TILING: the regions of table '" + schema.getName() + "' have a gap or an overlap");
       }
     }
-    regionsByTableId
-        .keySet()
+    // The regions of a large dropped table are removed in several commits.
+    regionsByTableId.keySet().stream()
+        .filter(id -> id > state.getCounters().getLastTableId())
         .forEach(id -> violations.add("TILING: regions belong to the absent tableId=" + id));
     return violations;
   }

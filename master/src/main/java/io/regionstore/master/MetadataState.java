@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -32,6 +33,7 @@ final class MetadataState {
   private final long minServerId;
   private final Map<String, MetadataRow> rowsByKey = new LinkedHashMap<>();
   private final Map<String, TableRecord> tablesByName = new TreeMap<>();
+  private final Set<Long> tableIds = new HashSet<>();
   private final Map<Long, ServerRecord> serversById = new TreeMap<>();
   private final Map<Long, RegionRecord> regionsById = new HashMap<>();
   private final Map<Long, NavigableMap<ByteString, RegionRecord>> regionsByTableId =
@@ -129,6 +131,15 @@ final class MetadataState {
     return tablesByName.get(name);
   }
 
+  boolean hasTable(long tableId) {
+    return tableIds.contains(tableId);
+  }
+
+  /** Returns a dropped table whose region records have not all been removed yet. */
+  Optional<Long> findPartlyRemovedTableId() {
+    return regionsByTableId.keySet().stream().filter(tableId -> !hasTable(tableId)).findFirst();
+  }
+
   /** Returns the table, or throws {@code NOT_FOUND}. */
   TableRecord getTable(String name) {
     TableRecord table = findTable(name);
@@ -224,7 +235,10 @@ final class MetadataState {
   private void addToIndexes(MetadataRow row) {
     switch (row.getContentCase()) {
       case COUNTERS -> counters = row.getCounters();
-      case TABLE -> tablesByName.put(row.getTable().getSchema().getName(), row.getTable());
+      case TABLE -> {
+        tablesByName.put(row.getTable().getSchema().getName(), row.getTable());
+        tableIds.add(row.getTable().getSchema().getTableId());
+      }
       case SERVER -> serversById.put(row.getServer().getServerId(), row.getServer());
       case GARBAGE_FILE_ID -> garbageFileIds.add(row.getGarbageFileId());
       case GARBAGE_LOG_ID -> garbageLogIds.add(row.getGarbageLogId());
@@ -252,7 +266,10 @@ final class MetadataState {
 
   private void removeFromIndexes(MetadataRow row) {
     switch (row.getContentCase()) {
-      case TABLE -> tablesByName.remove(row.getTable().getSchema().getName());
+      case TABLE -> {
+        tablesByName.remove(row.getTable().getSchema().getName());
+        tableIds.remove(row.getTable().getSchema().getTableId());
+      }
       case SERVER -> serversById.remove(row.getServer().getServerId());
       case GARBAGE_FILE_ID -> garbageFileIds.remove(row.getGarbageFileId());
       case GARBAGE_LOG_ID -> garbageLogIds.remove(row.getGarbageLogId());

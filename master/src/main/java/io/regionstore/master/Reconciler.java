@@ -78,6 +78,9 @@ final class Reconciler {
   CompletableFuture<Void> openRegions(Collection<RegionRecord> records) {
     var requestsByOwnerId = new TreeMap<Long, OpenRegionsRequest.Builder>();
     for (RegionRecord record : records) {
+      if (!state.hasTable(record.getTableId())) {
+        continue; // The table has been dropped, and its owners may have truncated their logs.
+      }
       requestsByOwnerId
           .computeIfAbsent(
               record.getOwnerId(), id -> OpenRegionsRequest.newBuilder().setServerId(id))

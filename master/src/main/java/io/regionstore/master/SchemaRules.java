@@ -33,7 +33,7 @@ final class SchemaRules {
   /** Holds over 5,000 changes to one family's simple rule, or one to the longest rule of all. */
   private static final int MAX_RETIRED_RULES_BYTES = 256 << 10;
 
-  /** A master serves 60,000 regions, but cannot load 400,000 in time. See docs/scaling.md. */
+  /** A table is created in one turn of the master's event loop, which must stay short. */
   private static final int MAX_SPLIT_KEY_COUNT = 50_000;
 
   /**

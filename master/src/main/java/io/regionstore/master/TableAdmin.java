@@ -5,11 +5,13 @@ import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableList;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.RecordTransitions;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,9 @@ final class TableAdmin {
   private static final int REGION_COUNTER_BITS = 24;
 
   private static final int RETAINED_ALTER_REQUEST_IDS = 64;
+
+  /** The regions and file references that one transaction of a drop removes. */
+  private static final int MAX_REMOVAL_COUNT = 5_000;
 
   private final MetadataStore store;
   private final MetadataState state;
@@ -48,7 +53,20 @@ final class TableAdmin {
   CompletableFuture<Empty> dropTable(DropTableRequest request) {
     return store
         .update(edit -> removeTable(request.getTableId(), request.getTableName(), edit))
+        .thenCompose(_ -> finishDrops())
         .thenCompose(_ -> awaitVisible(Empty.getDefaultInstance()));
+  }
+
+  /** Removes the remaining regions of dropped tables, which may be from an earlier term. */
+  CompletableFuture<Void> finishDrops() {
+    return state
+        .findPartlyRemovedTableId()
+        .map(
+            tableId ->
+                store
+                    .update(edit -> removeSomeRegions(tableId, edit))
+                    .thenCompose(_ -> finishDrops()))
+        .orElseGet(Futures::completedVoid);
   }
 
   CompletableFuture<TableList> listTables() {
@@ -144,6 +162,18 @@ final class TableAdmin {
     state.getTables().stream()
         .filter(table -> table.getSchema().getTableId() == tableId)
         .forEach(table -> edit.removeRow(MetadataRows.of(table)));
-    state.getTableRegions(tableId).forEach(record -> edit.removeRow(MetadataRows.of(record)));
+    removeSomeRegions(tableId, edit);
+  }
+
+  /** A transaction on all regions of a large table would stall the loop and overflow a write. */
+  private void removeSomeRegions(long tableId, MetadataEdit edit) {
+    int removalCount = 0;
+    for (RegionRecord record : state.getTableRegions(tableId)) {
+      if (removalCount >= MAX_REMOVAL_COUNT) {
+        return;
+      }
+      edit.removeRow(MetadataRows.of(record));
+      removalCount += 1 + record.getFilesCount();
+    }
   }
 }

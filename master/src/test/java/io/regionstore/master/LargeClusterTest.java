@@ -6,6 +6,8 @@ import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.DropTableRequest;
+import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.MoveRegionRequest;
@@ -33,6 +35,30 @@ class LargeClusterTest {
     List<RegionSummary> expectedRegions = cluster.listRegions();
     cluster.getActiveMaster().kill();
     assertThat(cluster.listRegions()).isEqualTo(expectedRegions);
+  }
+
+  @Test
+  void finishesDropOfLargeTableAfterFailover() {
+    var cluster = new TestCluster(1, 2, Map.of());
+    long tableId = cluster.createTable(16_000).getTableId();
+    CompletableFuture<Empty> drop =
+        cluster.sendToMaster(
+            AdminMethods.DROP_TABLE,
+            DropTableRequest.newBuilder().setTableId(tableId).build(),
+            TestCluster.TIMEOUT);
+    var locate = LocateRequest.newBuilder().setTableName(TestCluster.TABLE_NAME).build();
+    while (cluster.await(
+        cluster
+            .sendToMaster(DataMethods.LOCATE, locate, TestCluster.TIMEOUT)
+            .handle((_, failure) -> failure == null))) {
+      cluster.simulation.runFor(Duration.ofNanos(100_000));
+    }
+    assertThat(drop).isNotDone();
+
+    cluster.getActiveMaster().kill();
+
+    cluster.waitUntil(() -> cluster.getStatus().getRegionCount() == 0);
+    assertThat(cluster.check().getViolationsList()).isEmpty();
   }
 
   @Test
