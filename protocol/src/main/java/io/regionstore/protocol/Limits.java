@@ -13,6 +13,9 @@ public final class Limits {
   /** The packed mutations of one row in one request. */
   public static final int MAX_MUTATION_BYTES = 32 << 20;
 
+  /** The cells of one row. A server may be configured with a lower limit. */
+  public static final int MAX_ROW_BYTES = 64 << 20;
+
   /** The selected cells of one row in one response. */
   public static final int MAX_ROW_READ_BYTES = 128 << 20;
 

@@ -33,7 +33,7 @@ public final class PackedMutations {
 
   public static final int GENERATION_BYTES = 1 + 2 * Integer.BYTES;
 
-  static final int DELETE_ROW_TAG = 1;
+  public static final int DELETE_ROW_TAG = 1;
   static final int DELETE_FAMILY_TAG = 2;
   static final int DELETE_COLUMN_TAG = 3;
   static final int SET_CELL_TAG = 4;

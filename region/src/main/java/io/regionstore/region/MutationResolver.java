@@ -76,6 +76,16 @@ final class MutationResolver {
       seekEntry(output, entryOffset);
       replaceMutations(output, prependGeneration(schema.getRetiredRulesCount()));
     }
+    if (region.getStore().mayExceedRowLimit(output.getLength() - entryOffset)) {
+      seekEntry(output, entryOffset);
+      ByteWriter wholeRow =
+          region
+              .getStore()
+              .limitRowSize(copy, schema, host.cluster().getClusterTimeMicros(), context);
+      if (wholeRow != null) {
+        replaceMutations(output, wholeRow);
+      }
+    }
   }
 
   /** Positions {@link #copy} on the last entry of {@code output}. */
@@ -178,10 +188,7 @@ final class MutationResolver {
         rewritten.writeBytes(newCells, mutations.getOffset(), mutations.getLength());
       }
     }
-    Limits.checkLength(
-        "column that a delete of some versions leaves",
-        rewritten.getLength(),
-        2 * Limits.MAX_MUTATION_BYTES);
+
     return rewritten;
   }
 

@@ -91,7 +91,7 @@ final class ReadHandler {
         } catch (BlockMissException miss) {
           loads.add(miss.awaitBlocks());
         } catch (StoreException exception) {
-          refusals.add(index, Refusals.createInvalid(exception));
+          refusals.add(index, Refusals.createFromFailure(exception));
         }
       }
       if (request.getSelection().getIsKeysOnly() && !cells.isEmpty()) {

@@ -1,7 +1,6 @@
 package io.regionstore.region;
 
 import io.regionstore.protocol.Refusal;
-import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +33,11 @@ final class Refusals {
 
   void add(int rowIndex, Refusal refusal) {
     rowIndexesByRefusal.computeIfAbsent(refusal, _ -> new ArrayList<>()).add(rowIndex);
+  }
+
+  boolean hasInvalidRow() {
+    return rowIndexesByRefusal.keySet().stream()
+        .anyMatch(refusal -> refusal.getReason() == Refusal.Reason.INVALID);
   }
 
   List<Refusal> toList() {
@@ -74,10 +78,12 @@ final class Refusals {
   }
 
   /** Returns the refusal of a row that caused {@code exception}, or throws it if it did not. */
-  static Refusal createInvalid(StoreException exception) {
-    if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
-      throw exception;
-    }
-    return create(Refusal.Reason.INVALID, String.valueOf(exception.getMessage()));
+  static Refusal createFromFailure(StoreException exception) {
+    String message = String.valueOf(exception.getMessage());
+    return switch (exception.getCode()) {
+      case INVALID_ARGUMENT -> create(Refusal.Reason.INVALID, message);
+      case UNAVAILABLE -> createOverloaded(message);
+      default -> throw exception;
+    };
   }
 }

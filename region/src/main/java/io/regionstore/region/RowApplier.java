@@ -4,6 +4,7 @@ import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import java.util.concurrent.CompletableFuture;
@@ -84,5 +85,11 @@ final class RowApplier {
               }
               return response;
             });
+  }
+
+  /** Returns {@code response}, whose error may depend on a row's content, as a read would. */
+  <T> CompletableFuture<T> respondAsRead(T response) {
+    return Futures.awaitEnd(host.log().awaitReadBarrier())
+        .thenCompose(_ -> respondWhenDurable(response));
   }
 }

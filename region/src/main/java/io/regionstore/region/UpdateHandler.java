@@ -9,7 +9,6 @@ import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.UpdateResponse;
-import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import java.util.List;
@@ -72,10 +71,8 @@ final class UpdateHandler {
       return applier.respondWhenDurable(
           response.setResult(UnsafeByteOperations.unsafeWrap(result)).build());
     } catch (StoreException exception) {
-      // The error may depend on the row's content, so it is answered like a read.
-      UpdateResponse invalid = response.setRefusal(Refusals.createInvalid(exception)).build();
-      return Futures.awaitEnd(host.log().awaitReadBarrier())
-          .thenCompose(_ -> applier.respondWhenDurable(invalid));
+      return applier.respondAsRead(
+          response.setRefusal(Refusals.createFromFailure(exception)).build());
     }
   }
 

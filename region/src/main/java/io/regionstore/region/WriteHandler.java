@@ -22,8 +22,9 @@ final class WriteHandler {
   private static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_MUTATION_BYTES;
 
   /**
-   * A delete of some versions logs the cells that remain, up to 64 MiB for one row. A batch takes
-   * no further row once it exceeds its request by this much, so that the log can replay its entry.
+   * A delete of some versions, or a write to a row near its size limit, logs the cells that remain:
+   * about 64 MiB at most. A batch takes no further row once it exceeds its request by this much, so
+   * that the log can replay its entry.
    */
   private static final int MAX_EXPANSION_BYTES = 16 << 20;
 
@@ -60,6 +61,9 @@ final class WriteHandler {
                   .addAllRefusals(refusals.toList())
                   .setClusterTimeMicros(host.cluster().getClusterTimeMicros())
                   .build();
+          if (refusals.hasInvalidRow()) {
+            return applier.respondAsRead(response);
+          }
           return appliedRows.isEmpty()
               ? router.refuseRequest(response, response.getRefusalsList())
               : applier.respondWhenDurable(response);
@@ -106,7 +110,7 @@ final class WriteHandler {
       } catch (BlockMissException miss) {
         loadsByKey.put(wrapKey(), miss.awaitBlocks());
       } catch (StoreException exception) {
-        refusals.add(index, Refusals.createInvalid(exception));
+        refusals.add(index, Refusals.createFromFailure(exception));
       }
     }
     if (!loadsByKey.isEmpty()) {

@@ -31,6 +31,9 @@ final class ArenaMemtable implements Memtable {
   private static final int PREFETCH_BYTES = 512;
   private static final int CACHE_LINE_BYTES = 64;
 
+  /** A smaller delta is added to a row without measuring the row's chain. */
+  private static final int MAX_UNMEASURED_BYTES = 4 << 10;
+
   /** Bounds the time that one write spends on merging. */
   private static final int MAX_MERGE_BYTES = 1 << 20;
 
@@ -47,6 +50,7 @@ final class ArenaMemtable implements Memtable {
   private final Map<Long, CellIndex> cellIndexes = new HashMap<>();
 
   private long tableId;
+  private long maxChainBytes;
   private int minGeneration = Integer.MAX_VALUE;
   private long maxOperationTimeNanos = Long.MIN_VALUE;
 
@@ -104,6 +108,11 @@ final class ArenaMemtable implements Memtable {
   /** Returns the earliest of the {@link Generations} in which its rows were written. */
   int getMinGeneration() {
     return minGeneration;
+  }
+
+  /** Returns an upper bound on the bytes of the deltas of any one row. */
+  long getMaxRowBytes() {
+    return maxChainBytes + MAX_UNMERGED_COUNT * MAX_UNMEASURED_BYTES;
   }
 
   long getTableId() {
@@ -200,6 +209,9 @@ final class ArenaMemtable implements Memtable {
 
   private void addDelta(Slice key, Slice delta, long lsn, TableSchema schema) {
     long newestRecord = rows.prepareUpdate(key);
+    if (delta.getLength() > MAX_UNMEASURED_BYTES) {
+      measureChain(delta, newestRecord);
+    }
     if (newestRecord == NULL_ADDRESS) {
       rows.commitUpdate(
           key,
@@ -236,8 +248,17 @@ final class ArenaMemtable implements Memtable {
 
     Slice mergedDelta = merger.mergeToDelta(CellFilter.forVersionLimits(schema));
     int addedWeight = mergedDelta.getLength() - (inputBytes - delta.getLength());
+    measureChain(mergedDelta, keptRecord);
     rows.commitUpdate(key, createRecord(arena, keptRecord, lsn, 0, mergedDelta), addedWeight);
     freeRecords(newestRecord, keptRecord);
+  }
+
+  private void measureChain(Slice newestDelta, long olderRecord) {
+    long chainBytes = newestDelta.getLength();
+    for (long record = olderRecord; record != NULL_ADDRESS; record = arena.getLong(record)) {
+      chainBytes += arena.getInt(record + HEADER_BYTES);
+    }
+    maxChainBytes = Math.max(maxChainBytes, chainBytes);
   }
 
   private void freeRecords(long newestRecord, long keptRecord) {

@@ -11,17 +11,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockCache {
   private static final int DECODED_SHARE_DIVISOR = 3;
+  private static final long LARGE_VALUE_BUDGET_BYTES = 32 << 20;
 
   /** The uses after which a data block evicts others from the decoded tier. */
   private static final int ADMISSION_USE_COUNT = 4;
 
   private final DecodedBlockCache decodedBlocks;
   private final CompressedBlockCache compressedBlocks;
+  private final MemoryBudget largeValueBudget = new MemoryBudget(LARGE_VALUE_BUDGET_BYTES);
 
   BlockCache(long capacityBytes) {
     long decodedBytes = capacityBytes / DECODED_SHARE_DIVISOR;
     decodedBlocks = new DecodedBlockCache(decodedBytes);
     compressedBlocks = new CompressedBlockCache(capacityBytes - decodedBytes);
+  }
+
+  /** Returns the bound on the large values that loads and jobs hold outside this cache. */
+  MemoryBudget getLargeValueBudget() {
+    return largeValueBudget;
   }
 
   boolean containsBlock(BlockId id) {
@@ -46,7 +53,8 @@ final class BlockCache {
       return null;
     }
     Cacheable block = BlockCodec.decodeBlock(hit.array(), hit.offset(), id.fileId());
-    if (BlockCodec.getKind(hit.array(), hit.offset()) != BlockCodec.DATA_KIND
+    byte kind = BlockCodec.getKind(hit.array(), hit.offset());
+    if ((kind != BlockCodec.DATA_KIND && kind != BlockCodec.VALUE_KIND)
         || decodedBlocks.hasFreeSpace(block)
         || (countsAsUse && hit.useCount() >= ADMISSION_USE_COUNT)) {
       decodedBlocks.addBlock(id, block);

@@ -26,6 +26,16 @@ final class BlockCodec {
   static final byte FILTER_KIND = 3;
   static final byte SUMMARY_KIND = 4;
 
+  /** Holds one {@link ExternalValue}. */
+  static final byte VALUE_KIND = 5;
+
+  /**
+   * Precedes a value block and holds its 4-byte length, so that a compaction can skip it unread.
+   */
+  static final byte SKIP_KIND = 6;
+
+  static final int SKIP_BLOCK_BYTES = HEADER_BYTES + Integer.BYTES;
+
   private static final int KIND_OFFSET = 4;
   private static final int PAYLOAD_LENGTH_OFFSET = 5;
   private static final int CONTENT_LENGTH_OFFSET = 9;
@@ -47,7 +57,7 @@ final class BlockCodec {
       byte kind, byte[] content, int contentLength, long fileOffset, byte[] target, int offset) {
     int payloadOffset = offset + HEADER_BYTES;
     int payloadLength =
-        kind == FILTER_KIND
+        kind == FILTER_KIND || kind == SKIP_KIND
             ? contentLength
             : Lz4Blocks.compress(
                 content, 0, contentLength, target, payloadOffset, LZ4_ACCELERATION);
@@ -115,6 +125,7 @@ final class BlockCodec {
     return switch (kind) {
       case DATA_KIND, INDEX_KIND -> SortedBlock.decode(content);
       case FILTER_KIND -> new BloomFilter(content);
+      case VALUE_KIND -> new ExternalValue.Content(Slice.wrap(content), new CellIndex());
       case SUMMARY_KIND -> FileSummary.decode(content);
       default -> throw createCorruptionException(fileId, "a block has unknown kind " + kind);
     };

@@ -55,6 +55,50 @@ final class BlockLoader {
     return block;
   }
 
+  /**
+   * Returns the contents of one row's or receipt's values, or throws {@link BlockMissException}.
+   */
+  List<ExternalValue.Content> getExternalValues(
+      List<ExternalValue> values, RequestContext context) {
+    context.admitExternalValues(
+        values.stream()
+            .filter(
+                value ->
+                    cache.findDecodedBlock(
+                            value.fileId(), value.handle().offset(), /* countsAsUse= */ false)
+                        == null)
+            .toList());
+    var contents = new ArrayList<ExternalValue.Content>();
+    for (ExternalValue value : values) {
+      Cacheable content =
+          findInMemory(value.fileId(), value.handle().offset(), /* countsAsUse= */ true, context);
+      if (content != null) {
+        contents.add((ExternalValue.Content) content);
+      } else if (!joinLoad(value.getBlockId(), context)) {
+        startLoad(
+            List.of(value.getBlockId()),
+            () ->
+                cache.getLargeValueBudget().runTask(value.length(), () -> readExternalValue(value)),
+            context);
+      }
+    }
+    context.throwIfBlocked();
+    return contents;
+  }
+
+  private CompletableFuture<List<LoadedBlock>> readExternalValue(ExternalValue value) {
+    return fileAccess
+        .read(value.fileId(), value.handle().offset(), value.handle().length())
+        .thenApply(
+            block -> {
+              ExternalValue.Content content = value.decodeContent(block);
+              if (!cache.addCompressedBlock(value.fileId(), value.handle(), block, 0)) {
+                cache.addDecodedBlock(value.getBlockId(), content);
+              }
+              return List.of(new LoadedBlock(value.getBlockId(), content));
+            });
+  }
+
   /** Looks up a data block without starting a load. */
   @Nullable SortedBlock findDataBlock(
       long fileId, BlockHandle handle, boolean countsAsUse, RequestContext context) {
@@ -113,12 +157,14 @@ final class BlockLoader {
       long fileId, SortedBlock partition, int firstIndex, int lastIndex) {
     int direction = Integer.signum(lastIndex - firstIndex);
     var handles = new ArrayList<>(List.of(partition.getHandle(firstIndex, 0)));
-    long totalBytes = handles.getFirst().length();
+
     for (int index = firstIndex + direction; index != lastIndex + direction; index += direction) {
       BlockHandle handle = partition.getHandle(index, 0);
       var id = new BlockId(fileId, handle.offset());
-      totalBytes += handle.length();
-      if (totalBytes > MAX_READ_AHEAD_BYTES || runningLoads.containsKey(id)) {
+      // The distance includes the external values between the blocks.
+      if (Math.abs(handle.offset() - handles.getFirst().offset()) + handle.length()
+              > MAX_READ_AHEAD_BYTES
+          || runningLoads.containsKey(id)) {
         break;
       }
       handles.add(handle);

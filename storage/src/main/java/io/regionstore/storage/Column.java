@@ -34,6 +34,10 @@ final class Column {
         mutation.getArray(), mutation.getQualifierOffset(), mutation.getQualifierLength());
   }
 
+  void clear() {
+    qualifier.set(Bytes.EMPTY, 0, 0);
+  }
+
   int getFamilyId() {
     return familyId;
   }

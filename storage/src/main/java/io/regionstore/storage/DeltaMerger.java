@@ -21,7 +21,7 @@ final class DeltaMerger implements ValueSink {
   private DeltaReader[] readers = new DeltaReader[0];
 
   private final Column column = new Column();
-  private final PlainCells.Inspector inspector = new PlainCells.Inspector();
+  private PlainCells.Inspector inspector = new PlainCells.Inspector();
 
   @SuppressWarnings("UnnecessaryLambda") // A method reference would be allocated for each column.
   private final Predicate<MutationCursor> isThroughColumn = cell -> column.compareTo(cell) >= 0;
@@ -32,12 +32,14 @@ final class DeltaMerger implements ValueSink {
   private boolean recordsTrimDeletes;
   private int readerCount;
   private int maxGeneration;
+  private boolean lacksExternalValue;
   private long inputBytes;
 
   /** Starts the next row. */
   void clear() {
     readerCount = 0;
     maxGeneration = 0;
+    lacksExternalValue = false;
     inputBytes = 0;
   }
 
@@ -69,8 +71,28 @@ final class DeltaMerger implements ValueSink {
     inputBytes += delta.getLength();
   }
 
-  /** Returns whether the row was deleted, so that older deltas have no effect. */
-  boolean hasRowDelete() {
+  @Override
+  public void addExternalValue(ExternalValue value) {
+    lacksExternalValue |= !hasRowDelete();
+  }
+
+  /**
+   * Returns whether the row must be added again, through {@link StoredValues}, before any merge.
+   */
+  boolean lacksExternalValue() {
+    return lacksExternalValue;
+  }
+
+  /** Ends the row, and drops the references to its deltas, which may be large. */
+  void releaseDeltas() {
+    clear();
+    readers = new DeltaReader[0];
+    inspector = new PlainCells.Inspector();
+    column.clear();
+  }
+
+  @Override
+  public boolean hasRowDelete() {
     return readerCount > 0 && readers[readerCount - 1].hasRowDelete();
   }
 
@@ -110,7 +132,7 @@ final class DeltaMerger implements ValueSink {
 
   /** Appends the stored form of the row, for a source that has older ones. */
   void writeDelta(ByteWriter output, CellFilter filter) {
-    if (maxGeneration == 0 && Generations.getCurrent(filter.retention().schema()) == 0) {
+    if (getLatestGeneration(filter) == 0) {
       writeSingleGeneration(output, filter);
     } else {
       Generations.writeEachGeneration(this, output, filter);
@@ -119,12 +141,13 @@ final class DeltaMerger implements ValueSink {
 
   /** Appends the stored form of the row, for the oldest source, which needs no deletes. */
   void writeOldestDelta(ByteWriter output, CellFilter filter) {
-    int generation = Math.max(maxGeneration, Generations.getCurrent(filter.retention().schema()));
-    if (generation == 0) {
-      writeCells(output, filter);
-    } else {
-      Generations.writeGeneration(output, generation, () -> writeCells(output, filter));
-    }
+    Generations.writeWholeRow(
+        output, getLatestGeneration(filter), () -> writeCells(output, filter));
+  }
+
+  /** The row may have been written under a later schema than that of {@code filter}. */
+  int getLatestGeneration(CellFilter filter) {
+    return Math.max(maxGeneration, Generations.getCurrent(filter.retention().schema()));
   }
 
   /**
@@ -150,6 +173,12 @@ final class DeltaMerger implements ValueSink {
     }
   }
 
+  private void checkComplete() {
+    if (lacksExternalValue) {
+      throw new IllegalStateException("an external value of the row has not been loaded");
+    }
+  }
+
   /** Writes the union of the deletes. */
   private void writeDeletes(ByteWriter output) {
     if (hasRowDelete()) {
@@ -170,12 +199,14 @@ final class DeltaMerger implements ValueSink {
 
   /** Writes the visible cells that {@code filter} selects. */
   void writeCells(ByteWriter output, CellFilter filter) {
+    checkComplete();
     Generations.applyRetiredRules(this, filter);
     writeMergedCells(output, filter);
   }
 
   /** Returns what {@link #writeCells} writes. It uses the empty {@code buffer} only for a merge. */
   Slice readCells(ByteWriter buffer, CellFilter filter) {
+    checkComplete();
     Generations.applyRetiredRules(this, filter);
     if (needsNoMerge(filter)) {
       return readers[0].getCells();
@@ -201,6 +232,7 @@ final class DeltaMerger implements ValueSink {
 
   /** Returns whether {@code filter} selects a visible cell. It replaces {@link #writeCells}. */
   boolean hasSelectedCell(CellFilter filter) {
+    checkComplete();
     Generations.applyRetiredRules(this, filter);
     return selectCells(null, filter);
   }

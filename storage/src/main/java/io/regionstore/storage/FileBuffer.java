@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The bytes of a store file that have been encoded and not yet appended. */
 final class FileBuffer {
+  static final int MAX_RETAINED_BYTES = 4 << 20;
+
   private byte[] array = Bytes.EMPTY;
   private int pendingLength;
   private long fileSizeBytes;
@@ -27,10 +29,36 @@ final class FileBuffer {
                 kind, content, contentLength, fileSizeBytes, array, pendingLength));
     pendingLength += handle.length();
     fileSizeBytes += handle.length();
-    if (kind == BlockCodec.DATA_KIND) {
+    if (kind == BlockCodec.DATA_KIND || kind == BlockCodec.VALUE_KIND) {
       pendingDataBlocks.add(handle);
     }
     return handle;
+  }
+
+  /** Writes a skip block and the value block of {@code value}, and returns the latter. */
+  BlockHandle writeValue(Slice value) {
+    int skipIndex = pendingLength;
+    long skipOffset = fileSizeBytes;
+    reserve(BlockCodec.SKIP_BLOCK_BYTES);
+    pendingLength += BlockCodec.SKIP_BLOCK_BYTES;
+    fileSizeBytes += BlockCodec.SKIP_BLOCK_BYTES;
+    BlockHandle handle =
+        writeBlock(
+            BlockCodec.VALUE_KIND,
+            value.getOffset() == 0 ? value.getArray() : value.toByteArray(),
+            value.getLength());
+    byte[] length = new byte[Integer.BYTES];
+    Bytes.setInt(length, 0, handle.length());
+    BlockCodec.encodeBlock(
+        BlockCodec.SKIP_KIND, length, length.length, skipOffset, array, skipIndex);
+    return handle;
+  }
+
+  /** Frees the memory that a large value has taken. Nothing is pending, or being appended. */
+  void releaseLargeArray() {
+    if (array.length > MAX_RETAINED_BYTES) {
+      array = Bytes.EMPTY;
+    }
   }
 
   BlockHandle writeIndex(byte[] content) {

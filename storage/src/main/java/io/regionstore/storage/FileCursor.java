@@ -2,6 +2,7 @@ package io.regionstore.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one section of a store file through the block cache, in either direction. */
@@ -70,7 +71,11 @@ final class FileCursor extends SourceCursor {
   @Override
   void emitValues(ValueSink sink) {
     requireNonNull(block).readValue(entryIndex, value);
-    sink.addOlderValue(value, block.findCellIndex(entryIndex));
+    if (ExternalValue.isPointer(value)) {
+      sink.addExternalValue(ExternalValue.decodePointer(file.getFileId(), value));
+    } else {
+      sink.addOlderValue(value, block.findCellIndex(entryIndex));
+    }
   }
 
   @Override
@@ -109,8 +114,16 @@ final class FileCursor extends SourceCursor {
     return Math.max(0, rowsPerSeries - returnedRowCount);
   }
 
+  /** Returns the current value, or throws {@link BlockMissException}. */
   byte[] copyValue() {
     requireNonNull(block).readValue(entryIndex, value);
+    if (ExternalValue.isPointer(value)) {
+      return loader
+          .getExternalValues(List.of(ExternalValue.decodePointer(file.getFileId(), value)), context)
+          .getFirst()
+          .value()
+          .toByteArray();
+    }
     return value.toByteArray();
   }
 

@@ -23,6 +23,7 @@ final class FileStatistics {
   private final MutationCursor mutation = new MutationCursor();
   private final Slice suffix = new Slice();
   private int minGeneration = Integer.MAX_VALUE;
+  private int maxRowBytes;
 
   FileStatistics(int seriesPrefixLength) {
     this.seriesPrefixLength = seriesPrefixLength;
@@ -30,6 +31,7 @@ final class FileStatistics {
 
   void addRow(Slice key, Slice delta) {
     rowKeys.addValue(key);
+    maxRowBytes = Math.max(maxRowBytes, delta.getLength());
     minGeneration = Math.min(minGeneration, Generations.getEarliest(delta));
     if (seriesPrefixLength > 0 && key.getLength() >= seriesPrefixLength) {
       suffix.set(
@@ -46,6 +48,8 @@ final class FileStatistics {
         reference.setHasDeletes(true);
       }
     }
+    // The delta may be large, and the job may run for long.
+    mutation.reset(Bytes.EMPTY, 0, 0);
   }
 
   /** Adds a receipt. Receipts arrive by ascending operation time. */
@@ -62,6 +66,7 @@ final class FileStatistics {
   FileReference buildReference(long startOffset, long fileSizeBytes) {
     reference
         .setMinGeneration(minGeneration)
+        .setMaxRowBytes(maxRowBytes)
         .setStartOffset(startOffset)
         .setFileSizeBytes(fileSizeBytes)
         .setSizeEstimateBytes(fileSizeBytes)

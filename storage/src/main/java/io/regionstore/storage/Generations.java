@@ -29,8 +29,25 @@ final class Generations {
   }
 
   static boolean hasHeader(Slice storedRow) {
-    return storedRow.getLength() > 0
-        && storedRow.getArray()[storedRow.getOffset()] == PackedMutations.GENERATION_TAG;
+    return startsWith(storedRow, PackedMutations.GENERATION_TAG);
+  }
+
+  private static boolean startsWith(Slice mutations, int tag) {
+    return mutations.getLength() > 0 && mutations.getArray()[mutations.getOffset()] == tag;
+  }
+
+  /** Returns whether {@code storedRow} masks all older sources. */
+  static boolean hasRowDelete(Slice storedRow) {
+    if (!hasHeader(storedRow)) {
+      return startsWith(storedRow, PackedMutations.DELETE_ROW_TAG);
+    }
+    var delta = new Slice();
+    for (int offset = storedRow.getOffset();
+        offset < storedRow.getEndOffset();
+        offset = delta.getEndOffset()) {
+      readGeneration(storedRow.getArray(), offset, delta);
+    }
+    return startsWith(delta, PackedMutations.DELETE_ROW_TAG);
   }
 
   static int getEarliest(Slice storedRow) {
@@ -56,8 +73,17 @@ final class Generations {
     return Bytes.getInt(array, offset + 1);
   }
 
+  /** Appends the stored form of a row whose only delta {@code deltaWriter} appends. */
+  static void writeWholeRow(ByteWriter output, int generation, Runnable deltaWriter) {
+    if (generation == 0) {
+      deltaWriter.run();
+    } else {
+      writeGeneration(output, generation, deltaWriter);
+    }
+  }
+
   /** Appends a header and the delta that {@code deltaWriter} appends, unless that is empty. */
-  static void writeGeneration(ByteWriter output, int generation, Runnable deltaWriter) {
+  private static void writeGeneration(ByteWriter output, int generation, Runnable deltaWriter) {
     int offset = output.getLength();
     PackedMutations.writeGeneration(output, generation, 0);
     deltaWriter.run();

@@ -15,11 +15,18 @@ import org.jspecify.annotations.Nullable;
 final class LsmRegionStore implements RegionStore {
   private final SourceSet sources;
   private final RowReader rowReader;
+  private final RowSizeLimit rowSizeLimit;
 
   /** The newest operation time in any file. A newer operation needs no lookup there. */
   private final long maxFileOperationTimeNanos;
 
-  LsmRegionStore(SourceSet sources, RowReader rowReader) {
+  /** An upper bound on what the files together hold of any one row. */
+  private final long maxFileRowBytes;
+
+  LsmRegionStore(SourceSet sources, RowReader rowReader, RowSizeLimit rowSizeLimit) {
+    this.rowSizeLimit = rowSizeLimit;
+    this.maxFileRowBytes =
+        sources.files().stream().mapToLong(file -> file.reference().getMaxRowBytes()).sum();
     this.sources = sources;
     this.rowReader = rowReader;
     this.maxFileOperationTimeNanos =
@@ -60,6 +67,27 @@ final class LsmRegionStore implements RegionStore {
     }
     return sources.memtables().getFirst().addEntry(entry, lsn, schema)
         || !hasReceipt(entry, context);
+  }
+
+  @Override
+  public boolean mayExceedRowLimit(int length) {
+    long maxRowBytes = maxFileRowBytes + length;
+    for (int index = 0; index < sources.memtables().size(); index++) {
+      maxRowBytes += sources.memtables().get(index).getMaxRowBytes();
+    }
+    return rowSizeLimit.isExceededBy(maxRowBytes);
+  }
+
+  @Override
+  public @Nullable ByteWriter limitRowSize(
+      RowEntryCursor entry, TableSchema schema, long nowMicros, ReadContext context) {
+    // A duplicate changes nothing, and must succeed as its original did.
+    if (entry.getMutationsLength() == 0
+        || (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID && hasReceipt(entry, context))) {
+      return null;
+    }
+    return rowSizeLimit.limitRowSize(
+        entry, sources, CellFilter.forRewrite(schema, nowMicros), (RequestContext) context);
   }
 
   @Override

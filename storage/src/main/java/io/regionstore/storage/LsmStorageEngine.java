@@ -33,6 +33,7 @@ public final class LsmStorageEngine implements StorageEngine {
   private final CompactionPacer compactionPacer;
   private final BlockLoader loader;
   private final RowReader rowReader;
+  private final RowSizeLimit rowSizeLimit;
   private final Duration receiptRetention;
   private final long maxCachedOutputBytes;
 
@@ -57,6 +58,8 @@ public final class LsmStorageEngine implements StorageEngine {
             /* cachesDataBlocks= */ false);
     loader = new BlockLoader(fileAccess, cache);
     rowReader = new RowReader(settings.get(StorageSettings.SCAN_PAGE_SIZE));
+    rowSizeLimit =
+        new RowSizeLimit(environment.getEventLoop(), settings.get(StorageSettings.MAX_ROW_SIZE));
     receiptRetention = settings.get(StorageSettings.RECEIPT_RETENTION);
     maxCachedOutputBytes = settings.get(StorageSettings.BLOCK_CACHE_SIZE) / 4;
   }
@@ -84,7 +87,8 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public RegionStore openStore(
       KeyRange range, List<Memtable> memtables, List<FileReference> files) {
-    return new LsmRegionStore(SourceSet.of(loader, range, memtables, files), rowReader);
+    return new LsmRegionStore(
+        SourceSet.of(loader, range, memtables, files), rowReader, rowSizeLimit);
   }
 
   @Override

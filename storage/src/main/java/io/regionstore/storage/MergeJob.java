@@ -2,6 +2,7 @@ package io.regionstore.storage;
 
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.PackedMutations;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One flush or compaction: merges sources into store files.
@@ -66,10 +68,10 @@ final class MergeJob {
   private final Input input;
   private final MergingCursor rows;
   private final DeltaMerger merger = new DeltaMerger();
-  private final ByteWriter deltaBuffer = new ByteWriter(0);
+  private ByteWriter deltaBuffer = new ByteWriter(0);
   private final Slice value = new Slice();
-  private final ValueSink valueCapture =
-      (result, _) -> value.set(result.getArray(), result.getOffset(), result.getLength());
+  private final ValueCapture receiptResult = new ValueCapture();
+  private final int maxInlineBytes;
   private final List<PhysicalFile> createdFiles = new ArrayList<>();
   private final List<FileReference> finishedFiles = new ArrayList<>();
   private long discardedOperationTimeNanos;
@@ -78,6 +80,7 @@ final class MergeJob {
   MergeJob(Resources resources, Input input, long discardedOperationTimeNanos) {
     this.resources = resources;
     this.input = input;
+    this.maxInlineBytes = ExternalValue.getMaxInlineBytes(resources.blockBytes());
     this.rows = new MergingCursor(input.rows(), /* isReverse= */ false);
     this.discardedOperationTimeNanos = discardedOperationTimeNanos;
   }
@@ -132,6 +135,9 @@ final class MergeJob {
     private KeyBounds bounds;
     private boolean isFull;
 
+    /** The entry at which the last step stopped. */
+    private @Nullable LargeEntry largeEntry;
+
     OutputFile(PhysicalFile file, KeyBounds bounds, long maxSizeBytes) {
       this.file = file;
       this.writer =
@@ -163,22 +169,29 @@ final class MergeJob {
               isDone ->
                   isDone
                       ? Futures.completedVoid()
-                      : file.appendPendingBytes(MIN_APPEND_BYTES)
-                          .thenCompose(_ -> runSteps(source, step)));
+                      : appendOutput().thenCompose(_ -> runSteps(source, step)));
+    }
+
+    private CompletableFuture<Void> appendOutput() {
+      LargeEntry entry = largeEntry;
+      largeEntry = null;
+      return entry == null
+          ? file.appendPendingBytes(MIN_APPEND_BYTES)
+          : entry.copyTo(file, resources);
     }
 
     private boolean copyRows() {
       for (long cost = 0;
-          cost < STEP_INPUT_BYTES;
+          cost < STEP_INPUT_BYTES && largeEntry == null;
           cost += ENTRY_COST_BYTES + merger.getInputBytes()) {
-        Step step = rows.advance();
+        Step step = isFull ? Step.END : rows.advance();
         if (step == Step.BLOCKED) {
           return false;
         }
         if (step == Step.ENTRY) {
           copyRow();
         }
-        if (step == Step.END || isFull) {
+        if (step == Step.END) {
           writer.finishRows();
           return true;
         }
@@ -189,6 +202,30 @@ final class MergeJob {
     private void copyRow() {
       merger.clear();
       rows.emitValues(merger);
+      if (merger.lacksExternalValue() || merger.getInputBytes() > maxInlineBytes) {
+        StoredValues values = StoredValues.forRow();
+        rows.emitValues(values);
+        largeEntry = new LargeEntry(values, contents -> writeLargeRow(values, contents));
+      } else {
+        writeRow();
+      }
+    }
+
+    private void writeLargeRow(StoredValues values, List<ExternalValue.Content> contents) {
+      merger.clear();
+      values.emitValues(contents, merger);
+      deltaBuffer.truncate(0);
+      deltaBuffer.reserve(
+          Math.toIntExact(values.getSizeBytes()) + PackedMutations.GENERATION_BYTES);
+      writeRow();
+      merger.releaseDeltas();
+      if (deltaBuffer.getArray().length > FileBuffer.MAX_RETAINED_BYTES) {
+        deltaBuffer = new ByteWriter(0);
+        value.set(Bytes.EMPTY, 0, 0);
+      }
+    }
+
+    private void writeRow() {
       deltaBuffer.truncate(0);
       if (input.keepsDeletes()) {
         merger.writeDelta(deltaBuffer, input.filter());
@@ -207,7 +244,9 @@ final class MergeJob {
     }
 
     private boolean copyReceipts(SourceCursor receipts) {
-      for (long cost = 0; cost < STEP_INPUT_BYTES; cost += ENTRY_COST_BYTES + value.getLength()) {
+      for (long cost = 0;
+          cost < STEP_INPUT_BYTES && largeEntry == null;
+          cost += ENTRY_COST_BYTES + receiptResult.value.getLength()) {
         Step step = receipts.advance();
         if (step == Step.BLOCKED) {
           return false;
@@ -216,21 +255,36 @@ final class MergeJob {
           writer.finishFile();
           return true;
         }
-        receipts.emitValues(valueCapture);
+
         if (bounds.contains(ReceiptKeys.getRowKey(receipts.key))) {
-          copyReceipt(receipts.key);
+          copyReceipt(receipts);
         }
       }
       return false;
     }
 
-    private void copyReceipt(Slice receiptKey) {
+    private void copyReceipt(SourceCursor receipts) {
+      Slice receiptKey = receipts.key;
       long operationTimeNanos = ReceiptKeys.getOperationTimeNanos(receiptKey);
       if (operationTimeNanos < input.minOperationTimeNanos()) {
         discardedOperationTimeNanos = Math.max(discardedOperationTimeNanos, operationTimeNanos);
-      } else {
-        writer.addReceipt(receiptKey, value);
+        return;
       }
+      receipts.emitValues(receiptResult);
+      if (!receiptResult.isExternal && receiptResult.value.getLength() <= maxInlineBytes) {
+        writer.addReceipt(receiptKey, receiptResult.value);
+        return;
+      }
+      StoredValues values = StoredValues.forReceipt();
+      receipts.emitValues(values);
+      largeEntry =
+          new LargeEntry(
+              values,
+              contents -> {
+                var result = new ValueCapture();
+                values.emitValues(contents, result);
+                writer.addReceipt(receiptKey, result.value);
+              });
     }
   }
 }

@@ -42,6 +42,7 @@ record PlainCells(int familyId, long oldestTimestampMicros) {
       // A delta's deletes precede its cells.
       if (delta.getLength() > MAX_INSPECTED_BYTES
           || Generations.hasHeader(delta)
+          || ExternalValue.isPointer(delta)
           || !cell.advance()
           || cell.getType() != MutationType.SET_CELL) {
         return NONE;

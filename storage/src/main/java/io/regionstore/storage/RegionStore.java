@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
@@ -26,6 +27,19 @@ public interface RegionStore {
    * @return false if the entry is a duplicate
    */
   boolean applyOnce(RowEntryCursor entry, long lsn, TableSchema schema, ReadContext context);
+
+  /** Returns false if no row passes its size limit by {@code length} more bytes. It does no I/O. */
+  boolean mayExceedRowLimit(int length);
+
+  /**
+   * Enforces {@link StorageSettings#MAX_ROW_SIZE} before the current entry of {@code entry} is
+   * applied. Throws {@code INVALID_ARGUMENT} if the entry would grow its row past that size, and
+   * {@code UNAVAILABLE} if the check must be repeated later.
+   *
+   * @return the mutations to apply instead, or null to apply the entry as it is
+   */
+  @Nullable ByteWriter limitRowSize(
+      RowEntryCursor entry, TableSchema schema, long nowMicros, ReadContext context);
 
   /**
    * Returns the selected packed cells of a row. The result is empty if there are none. The

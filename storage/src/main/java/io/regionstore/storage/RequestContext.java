@@ -2,16 +2,23 @@ package io.regionstore.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's {@link ReadContext}. It is confined to the event loop. */
 final class RequestContext implements ReadContext {
+  /** A request that holds more bytes of external values loads those of no further row. */
+  private static final long MAX_EXTERNAL_BYTES = 8 << 20;
+
+  private List<ExternalValue> externalValues = List.of();
   private long newestLsn;
   private long filterCostBytes;
   private @Nullable Map<BlockId, LoadedBlock> loadedBlocks;
@@ -48,6 +55,18 @@ final class RequestContext implements ReadContext {
       loadedBlocks = new HashMap<>();
     }
     loadedBlocks.putIfAbsent(block.getId(), block);
+  }
+
+  /** Lets the request load the values of one row, or throws {@code UNAVAILABLE}. */
+  void admitExternalValues(List<ExternalValue> values) {
+    if (externalValues.containsAll(values)) {
+      return;
+    }
+    if (externalValues.stream().mapToLong(ExternalValue::length).sum() > MAX_EXTERNAL_BYTES) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE, "the request has loaded too many large rows to load another");
+    }
+    externalValues = Stream.concat(externalValues.stream(), values.stream()).distinct().toList();
   }
 
   void addPendingLoad(CompletableFuture<List<LoadedBlock>> load) {

@@ -3,6 +3,7 @@ package io.regionstore.storage;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
@@ -24,6 +25,7 @@ final class RowReader {
   private static final int MAX_REPEATED_COST_BYTES = 48 << 10;
 
   private static final int MAX_PREFETCHED_ROW_COUNT = 1_000;
+  private static final int LARGE_ROW_BYTES = 1 << 20;
 
   private final long pageBytes;
   private final DeltaMerger merger = new DeltaMerger();
@@ -53,18 +55,16 @@ final class RowReader {
     if (!sources.bounds().contains(keySlice)) {
       return Bytes.EMPTY;
     }
-    SourceQuery query = SourceQuery.forKey(SourceQuery.Target.ROW, key);
     merger.clear();
-    for (ArenaMemtable memtable : sources.memtables()) {
-      addFirstEntry(memtable.openRows(query, context));
+    sources.emitRow(key, merger, context);
+    if (merger.lacksExternalValue()) {
+      StoredValues values = StoredValues.forRow();
+      sources.emitRow(key, values, context);
+      values.loadInto(merger, sources.loader(), context);
     }
-    for (SourceSet.BoundedFile file : sources.files()) {
-      if (!merger.hasRowDelete() && file.bounds().contains(keySlice)) {
-        addFirstEntry(new FileCursor(sources.loader(), file.storeFile(), query, context));
-      }
-    }
-    context.throwIfBlocked();
-    return selectCells(keySlice, filter, context).toByteArray();
+    byte[] row = selectCells(keySlice, filter, context).toByteArray();
+    releaseLargeRow();
+    return row;
   }
 
   ScanResponse scanPage(
@@ -84,7 +84,7 @@ final class RowReader {
               filter.retention().schema().getSeriesPrefixLength(),
               maxRowCount,
               context);
-      if (!fillPage(rows, maxRowCount, filter, context)) {
+      if (!fillPage(rows, sources.loader(), maxRowCount, filter, context)) {
         resumeKey = isReverse ? lastKey.toByteArray() : lastKey.createSuccessor();
       }
     }
@@ -94,6 +94,7 @@ final class RowReader {
                 ? new KeyBounds(Bytes.EMPTY, resumeKey)
                 : new KeyBounds(resumeKey, Bytes.EMPTY));
     ScanResponse.Builder response = ScanResponse.newBuilder().setRows(page.toByteString());
+    releaseLargeRow();
     if (resumeKey.length > 0 && !remainingBounds.isEmpty()) {
       response.setResumeKey(
           ByteString.copyFrom(isReverse ? remainingBounds.end() : remainingBounds.start()));
@@ -103,7 +104,11 @@ final class RowReader {
 
   /** Returns true if it reached the end of {@code rows}. Otherwise the page ends at lastKey. */
   private boolean fillPage(
-      MergingCursor rows, int maxRowCount, CellFilter filter, RequestContext context) {
+      MergingCursor rows,
+      BlockLoader loader,
+      int maxRowCount,
+      CellFilter filter,
+      RequestContext context) {
     int rowCount = 0;
     long costBytes = 0;
     do {
@@ -125,7 +130,7 @@ final class RowReader {
       long examinationCostBytes = (long) ROW_COST_BYTES * copiedCount;
       rowCount += copiedCount;
       if (copiedCount == 0) {
-        rowCount += appendRow(rows, filter, context) ? 1 : 0;
+        rowCount += appendRow(rows, loader, filter, context) ? 1 : 0;
         examinationCostBytes = ROW_COST_BYTES + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR;
       }
       lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());
@@ -146,9 +151,15 @@ final class RowReader {
   }
 
   /** Appends the current row to the page, or returns false if it has no selected cell. */
-  private boolean appendRow(MergingCursor rows, CellFilter filter, RequestContext context) {
+  private boolean appendRow(
+      MergingCursor rows, BlockLoader loader, CellFilter filter, RequestContext context) {
     merger.clear();
     rows.emitValues(merger);
+    if (merger.lacksExternalValue()) {
+      StoredValues values = StoredValues.forRow();
+      rows.emitValues(values);
+      values.loadInto(merger, loader, context);
+    }
     if (filter.selection().getIsKeysOnly()) {
       boolean isSelected =
           filter.program() == null
@@ -169,6 +180,10 @@ final class RowReader {
   /** Returns the selected cells of the merger's row. They are valid until the next call. */
   private Slice selectCells(Slice key, CellFilter filter, RequestContext context) {
     cellBuffer = PageWriter.resetBuffer(cellBuffer);
+    if (merger.getInputBytes() > LARGE_ROW_BYTES && filter.selectsEveryColumn()) {
+      // Growing the buffer step by step would take up to three times the row's size.
+      cellBuffer.reserve((int) Math.min(merger.getInputBytes(), Limits.MAX_ROW_BYTES));
+    }
     if (filter.program() == null) {
       return merger.readCells(cellBuffer, filter);
     }
@@ -177,9 +192,12 @@ final class RowReader {
     return Slice.wrap(cellBuffer);
   }
 
-  private void addFirstEntry(SourceCursor cursor) {
-    if (cursor.advance() == Step.ENTRY) {
-      cursor.emitValues(merger);
+  /** Keeps no large row in memory between requests. */
+  private void releaseLargeRow() {
+    if (merger.getInputBytes() > LARGE_ROW_BYTES) {
+      merger.releaseDeltas();
+      cellBuffer = PageWriter.resetBuffer(cellBuffer);
+      page.clear();
     }
   }
 }

@@ -23,17 +23,39 @@ final class SectionWriter {
     this.filters = filters;
   }
 
+  /** Returns whether {@code value} must be added with {@link #addExternalEntry}. */
+  boolean isExternal(Slice value) {
+    return value.getLength() > ExternalValue.getMaxInlineBytes(blockBytes)
+        || ExternalValue.isPointer(value);
+  }
+
+  /** The pointer ends its data block, so that block offsets still tell the size of a key range. */
+  void addExternalEntry(Slice key, Slice value, boolean hasRowDelete) {
+    appendEntry(
+        key,
+        ExternalValue.encodePointer(buffer.writeValue(value), value.getLength(), hasRowDelete));
+    finishFullBlock();
+  }
+
   void addEntry(Slice key, Slice value) {
+    appendEntry(key, value);
+    if (dataBlock.getLength() >= blockBytes) {
+      finishFullBlock();
+    }
+  }
+
+  private void appendEntry(Slice key, Slice value) {
     key.writeField(dataBlock);
     int keyOffset = dataBlock.getLength() - key.getLength();
     value.writeField(dataBlock);
     lastKey.set(dataBlock.getArray(), keyOffset, key.getLength());
     entryCount++;
-    if (dataBlock.getLength() >= blockBytes) {
-      finishDataBlock();
-      if (partitionIndex.getLength() >= blockBytes) {
-        finishPartition();
-      }
+  }
+
+  private void finishFullBlock() {
+    finishDataBlock();
+    if (partitionIndex.getLength() >= blockBytes) {
+      finishPartition();
     }
   }
 

@@ -91,6 +91,13 @@ final class Slice {
     return mismatchIndex < 0 ? length : mismatchIndex;
   }
 
+  /** Returns a view of the same bytes that does not move with this one. */
+  Slice copyView() {
+    var view = new Slice();
+    view.set(array, offset, length);
+    return view;
+  }
+
   byte[] toByteArray() {
     return Arrays.copyOfRange(array, offset, offset + length);
   }

@@ -102,6 +102,27 @@ record SourceSet(
     return new MergingCursor(cursors, new FileInputs(this, query, context), isReverse);
   }
 
+  /** Passes the values of one row to {@code sink}, or throws {@link BlockMissException}. */
+  void emitRow(byte[] key, ValueSink sink, RequestContext context) {
+    Slice keySlice = Slice.wrap(key);
+    SourceQuery query = SourceQuery.forKey(SourceQuery.Target.ROW, key);
+    for (ArenaMemtable memtable : memtables) {
+      emitFirstEntry(memtable.openRows(query, context), sink);
+    }
+    for (BoundedFile file : files) {
+      if (!sink.hasRowDelete() && file.bounds().contains(keySlice)) {
+        emitFirstEntry(new FileCursor(loader, file.storeFile(), query, context), sink);
+      }
+    }
+    context.throwIfBlocked();
+  }
+
+  private static void emitFirstEntry(SourceCursor cursor, ValueSink sink) {
+    if (cursor.advance() == SourceCursor.Step.ENTRY) {
+      cursor.emitValues(sink);
+    }
+  }
+
   /** Returns the prefix of {@code length} bytes that all keys in the bounds have, or no bytes. */
   static byte[] findSeriesPrefix(KeyBounds scanBounds, int length) {
     if (length <= 0 || scanBounds.start().length < length) {

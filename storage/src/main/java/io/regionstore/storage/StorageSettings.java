@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import io.regionstore.protocol.Limits;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Units;
 import java.time.Duration;
@@ -34,6 +35,13 @@ public final class StorageSettings {
           "48MiB",
           "The most bytes a second that a server's compactions write, plus 16 times what its flushes do. They start at an eighth of that, and reach it after 30 s with a backlog.");
 
+  public static final Setting<Long> MAX_ROW_SIZE =
+      new Setting<>(
+          "storage.max-row-size",
+          "64MiB",
+          "The size of a row's cells above which a write to the row is refused. Deletes still work. It is at most 64MiB, and a small heap needs less.",
+          StorageSettings::parseMaxRowSize);
+
   public static final Setting<Long> SCAN_PAGE_SIZE =
       Setting.ofSize(
           "storage.scan-page-size",
@@ -54,10 +62,20 @@ public final class StorageSettings {
           BLOCK_SIZE,
           MAX_FILE_SIZE,
           COMPACTION_RATE,
+          MAX_ROW_SIZE,
           SCAN_PAGE_SIZE,
           RECEIPT_RETENTION);
 
   private StorageSettings() {}
+
+  private static long parseMaxRowSize(String text) {
+    long sizeBytes = Units.parseSize(text);
+    if (sizeBytes > Limits.MAX_ROW_BYTES) {
+      throw new IllegalArgumentException(
+          "expected at most %d bytes, got '%s'".formatted(Limits.MAX_ROW_BYTES, text));
+    }
+    return sizeBytes;
+  }
 
   private static Duration parseReceiptRetention(String text) {
     Duration retention = Units.parseDuration(text);

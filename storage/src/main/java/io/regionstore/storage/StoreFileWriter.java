@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * file             = rowPartition* receiptPartition* summaryBlock footer
  * rowPartition     = dataBlock+ indexBlock keyFilterBlock seriesFilterBlock?
  * receiptPartition = dataBlock+ indexBlock
+ * dataBlock        = (skipBlock valueBlock)? entriesBlock
  * </pre>
  *
  * <p>A row entry maps a row key to its {@link Canonicalizer delta}, and a receipt entry maps a
  * {@link ReceiptKeys receipt key} to the result. See {@link BlockCodec}, {@link SortedBlock},
- * {@link BloomFilter} and {@link FileSummary} for the parts. Fixed-width integers are big-endian.
+ * {@link ExternalValue}, {@link BloomFilter} and {@link FileSummary} for the parts. Fixed-width
+ * integers are big-endian.
  */
 final class StoreFileWriter {
   private final int seriesPrefixLength;
@@ -55,7 +57,11 @@ final class StoreFileWriter {
       seriesIndex.addKey(key);
     }
     statistics.addRow(key, delta);
-    rows.addEntry(key, delta);
+    if (rows.isExternal(delta)) {
+      rows.addExternalEntry(key, delta, Generations.hasRowDelete(delta));
+    } else {
+      rows.addEntry(key, delta);
+    }
   }
 
   /** Ends the row section. Receipts follow. */
@@ -66,7 +72,11 @@ final class StoreFileWriter {
 
   void addReceipt(Slice receiptKey, Slice result) {
     statistics.addReceipt(receiptKey);
-    receipts.addEntry(receiptKey, result);
+    if (receipts.isExternal(result)) {
+      receipts.addExternalEntry(receiptKey, result, /* hasRowDelete= */ false);
+    } else {
+      receipts.addEntry(receiptKey, result);
+    }
   }
 
   void finishFile() {

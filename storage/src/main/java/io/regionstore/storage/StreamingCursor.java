@@ -16,6 +16,9 @@ final class StreamingCursor extends SourceCursor {
 
   private static final int MAX_READ_BYTES = 4 << 20;
 
+  /** One external value is often followed by another. */
+  private static final int READ_BYTES_AFTER_VALUE = 32 << 10;
+
   private final FileAccess fileAccess;
   private final long fileId;
   private final long endOffset;
@@ -23,6 +26,7 @@ final class StreamingCursor extends SourceCursor {
   private final ByteReader entries = new ByteReader();
   private byte[] content = Bytes.EMPTY;
   private boolean hasReachedStart;
+  private boolean followsValue;
 
   /** Holds the next block at {@code inputPosition}, which is at {@code blockOffset} in the file. */
   private byte[] input = Bytes.EMPTY;
@@ -64,7 +68,11 @@ final class StreamingCursor extends SourceCursor {
 
   @Override
   void emitValues(ValueSink sink) {
-    sink.addOlderValue(value, null);
+    if (ExternalValue.isPointer(value)) {
+      sink.addExternalValue(ExternalValue.decodePointer(fileId, value));
+    } else {
+      sink.addOlderValue(value, null);
+    }
   }
 
   @Override
@@ -82,16 +90,21 @@ final class StreamingCursor extends SourceCursor {
             ? bytes
             : Bytes.concatenate(Arrays.copyOfRange(input, inputPosition, input.length), bytes);
     inputPosition = 0;
-    prefetch = blockOffset + input.length < endOffset ? readFurtherInput() : null;
+    prefetch = !followsValue && blockOffset + input.length < endOffset ? readFurtherInput() : null;
+    followsValue = false;
   }
 
   private CompletableFuture<byte[]> readFurtherInput() {
     long offset = blockOffset + getAvailableBytes();
-    int length = Math.clamp(requiredBytes - getAvailableBytes(), READ_BYTES, MAX_READ_BYTES);
+    int length =
+        Math.clamp(
+            requiredBytes - getAvailableBytes(),
+            followsValue ? READ_BYTES_AFTER_VALUE : READ_BYTES,
+            MAX_READ_BYTES);
     return fileAccess.read(fileId, offset, (int) Math.min(length, endOffset - offset));
   }
 
-  /** Returns false if the input lacks part of the block. Index and filter blocks are skipped. */
+  /** Returns false if the input lacks part of the block. Only data blocks are decoded. */
   private boolean decodeNextBlock() {
     long length =
         getAvailableBytes() < BlockCodec.HEADER_BYTES
@@ -117,10 +130,23 @@ final class StreamingCursor extends SourceCursor {
       BlockCodec.extractContent(input, inputPosition, fileId, content);
       entries.reset(content, 0, contentLength);
     }
-    inputPosition += requiredBytes;
-    blockOffset += requiredBytes;
+    skipBytes(
+        BlockCodec.getKind(input, inputPosition) == BlockCodec.SKIP_KIND
+            ? requiredBytes + Bytes.getInt(input, inputPosition + BlockCodec.HEADER_BYTES)
+            : requiredBytes);
     requiredBytes = BlockCodec.HEADER_BYTES;
     return true;
+  }
+
+  private void skipBytes(int count) {
+    blockOffset += count;
+    if (count <= getAvailableBytes()) {
+      inputPosition += count;
+    } else {
+      inputPosition = input.length;
+      prefetch = null;
+      followsValue = true;
+    }
   }
 
   private int getAvailableBytes() {

@@ -10,4 +10,10 @@ interface ValueSink {
    * @param cellIndex present if the value is a large delta that a read may seek in
    */
   void addOlderValue(Slice value, @Nullable CellIndex cellIndex);
+
+  /** Adds a value that is not in memory. */
+  void addExternalValue(ExternalValue value);
+
+  /** Returns whether the row was deleted, so that older values have no effect. */
+  boolean hasRowDelete();
 }

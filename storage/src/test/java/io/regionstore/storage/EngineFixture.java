@@ -60,6 +60,11 @@ final class EngineFixture {
         inputs, schema, nowMicros, Throttle.createUnlimited(environment.getEventLoop()));
   }
 
+  /** Waits out the pause that follows a write to a row near its size limit. */
+  void runForOneSecond() {
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
   <T> T await(CompletableFuture<T> future) {
     return simulation.await(future, Duration.ofHours(1));
   }

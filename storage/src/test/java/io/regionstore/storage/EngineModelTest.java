@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestData.DeleteColumn;
@@ -37,6 +39,7 @@ final class EngineModelTest {
   private RandomWorkload workload;
   private EngineFixture fixture;
   private ModelTable model;
+  private int maxRowBytes;
 
   static LongStream getSeeds() {
     return LongStream.range(0, Long.getLong("storage.seeds", 120));
@@ -58,15 +61,22 @@ final class EngineModelTest {
     random = new SplittableRandom(seed);
     workload = new RandomWorkload(random, writesPlainRows);
     model = new ModelTable(workload.schema);
+    maxRowBytes = seed % 3 == 0 ? 400 : Limits.MAX_ROW_BYTES;
     fixture =
         new EngineFixture(
             seed,
             workload.schema,
             Map.of(
-                "storage.block-size", workload.drawElement(List.of("1B", "100B", "500B", "8KiB")),
-                "storage.block-cache-size", workload.drawElement(List.of("1B", "4KiB", "1MiB")),
-                "storage.max-file-size", workload.drawElement(List.of("4KiB", "16KiB", "1GiB")),
-                "storage.scan-page-size", workload.drawElement(List.of("1B", "1KiB", "256KiB"))));
+                "storage.block-size",
+                workload.drawElement(List.of("1B", "100B", "500B", "8KiB")),
+                "storage.block-cache-size",
+                workload.drawElement(List.of("1B", "4KiB", "1MiB")),
+                "storage.max-row-size",
+                maxRowBytes + "B",
+                "storage.max-file-size",
+                workload.drawElement(List.of("4KiB", "16KiB", "1GiB")),
+                "storage.scan-page-size",
+                workload.drawElement(List.of("1B", "1KiB", "256KiB"))));
     regions.add(new TestRegion(fixture, KeyRange.ALL));
     boolean changesRules = seed % 2 == 1;
     boolean injectsFailures = random.nextInt(3) == 0;
@@ -144,10 +154,24 @@ final class EngineModelTest {
     long timeNanos =
         (fixture.nowMicros - random.nextInt(3) * RandomWorkload.TICK_MICROS) * 1000
             + operations.size();
-    var operation = new Operation(key, random.nextInt(3), timeNanos, "r".repeat(random.nextInt(3)));
+    var operation =
+        new Operation(key, random.nextInt(3), timeNanos, "r".repeat(random.nextInt(3) * 40));
+    fixture.runForOneSecond();
 
-    assertThat(region.applyEntry(createEntry(operation, resolveDeletes(mutations, resultingCells))))
-        .isTrue();
+    try {
+      assertThat(
+              region.applyEntry(createEntry(operation, resolveDeletes(mutations, resultingCells))))
+          .isTrue();
+    } catch (StoreException failure) {
+      if (failure.getCode() != ErrorCode.INVALID_ARGUMENT) {
+        throw failure;
+      }
+      assertThat(
+              TestData.packMutations(resultingCells).getLength() + PackedMutations.GENERATION_BYTES)
+          .isGreaterThanOrEqualTo(maxRowBytes);
+      return;
+    }
+    assertThat(TestData.packMutations(resultingCells).getLength()).isLessThanOrEqualTo(maxRowBytes);
 
     model.applyMutations(key, mutations, fixture.nowMicros);
     assertThat(resultingCells)

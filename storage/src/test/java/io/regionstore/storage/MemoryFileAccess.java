@@ -24,6 +24,7 @@ final class MemoryFileAccess implements FileAccess {
 
   BooleanSupplier shouldFail = () -> false;
   int readCount;
+  long readBytes;
   int maxConcurrentReadCount;
 
   private final Executor completionExecutor;
@@ -39,6 +40,7 @@ final class MemoryFileAccess implements FileAccess {
     byte[] content = files.get(fileId);
     Objects.checkFromIndexSize(offset, length, content.length);
     readCount++;
+    readBytes += length;
     maxConcurrentReadCount = Math.max(maxConcurrentReadCount, ++runningReadCount);
     return completeLater(() -> Arrays.copyOfRange(content, (int) offset, (int) offset + length))
         .whenComplete((_, _) -> runningReadCount--);

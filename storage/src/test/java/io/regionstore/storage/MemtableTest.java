@@ -139,11 +139,11 @@ final class MemtableTest {
   }
 
   private int countDeltas() {
-    var lengths = new ArrayList<Integer>();
+    var merger = new DeltaMerger();
     SourceCursor cursor =
         ((ArenaMemtable) memtable).openRows(SourceQuery.forFirstRows(KeyBounds.ALL), null);
     assertThat(cursor.advance()).isEqualTo(SourceCursor.Step.ENTRY);
-    cursor.emitValues((delta, _) -> lengths.add(delta.getLength()));
-    return lengths.size();
+    cursor.emitValues(merger);
+    return merger.getDeltaCount();
   }
 }

@@ -223,7 +223,15 @@ final class ReadPathTest {
   void refusesARowAboveTheReadLimitAndReturnsPartOfIt() {
     String value = "v".repeat(15 << 20);
     for (int timestamp = 1; timestamp <= 9; timestamp++) {
-      region.writeRow("key", new Cell(1, "q", timestamp, value));
+      // This bypasses the row size limit, which earlier releases did not have.
+      var entry =
+          TestData.createEntry(
+              "key",
+              RowEntryCursor.NO_CLIENT_ID,
+              0,
+              "",
+              List.of(new Cell(1, "q", timestamp, value)));
+      fixture.runRead(context -> region.openStore().applyOnce(entry, 1, fixture.schema, context));
     }
 
     assertThatThrownBy(() -> region.readRow("key"))

@@ -1,9 +1,11 @@
 package io.regionstore.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
@@ -40,7 +42,25 @@ final class TestRegion {
   }
 
   boolean applyEntry(RowEntryCursor entry) {
-    return fixture.runRead(context -> openStore().applyOnce(entry, 1, fixture.schema, context));
+    return fixture.runRead(
+        context -> openStore().applyOnce(limitRowSize(entry, context), 1, fixture.schema, context));
+  }
+
+  private RowEntryCursor limitRowSize(RowEntryCursor entry, ReadContext context) {
+    RegionStore store = openStore();
+    ByteWriter wholeRow =
+        store.mayExceedRowLimit(entry.getLength())
+            ? store.limitRowSize(entry, fixture.schema, fixture.nowMicros, context)
+            : null;
+    return wholeRow == null
+        ? entry
+        : TestData.createEntry(
+            new String(entry.copyKey(), ISO_8859_1),
+            entry.getClientId(),
+            entry.getOperationTimeNanos(),
+            new String(
+                entry.getArray(), entry.getResultOffset(), entry.getResultLength(), ISO_8859_1),
+            wholeRow);
   }
 
   void writeRow(String key, Mutation... mutations) {
