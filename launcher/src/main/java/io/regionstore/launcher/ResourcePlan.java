@@ -24,7 +24,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
 
   private static final long MIN_REGION_MEMORY_BYTES = 48 * MIB;
   private static final long MASTER_REGION_MEMORY_BYTES = 96 * MIB;
-  private static final long REGION_BASE_HEAP_BYTES = 224 * MIB;
+  static final long REGION_BASE_HEAP_BYTES = 224 * MIB;
   private static final long FILE_SERVER_USUAL_HEAP_BYTES = 176 * MIB;
   private static final long OTHER_HEAP_BYTES = 768 * MIB;
 

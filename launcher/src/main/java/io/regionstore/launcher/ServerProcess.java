@@ -161,14 +161,17 @@ public final class ServerProcess {
   }
 
   private static void checkHeapSize(ServerConfiguration configuration) {
-    long requiredBytes = ResourcePlan.getRegionMemoryBytes(configuration.settings());
+    long requiredBytes =
+        ResourcePlan.getRegionMemoryBytes(configuration.settings())
+            + ResourcePlan.REGION_BASE_HEAP_BYTES;
     long heapBytes = Runtime.getRuntime().maxMemory();
-    if (configuration.role() == Role.REGION_SERVER && requiredBytes >= heapBytes) {
+    if (configuration.role() == Role.REGION_SERVER && requiredBytes > heapBytes) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
-          ("region.memtable-memory and storage.block-cache-size add up to %d MiB, but the maximum"
-                  + " heap size is %d MiB: lower them, or raise -Xmx")
-              .formatted(requiredBytes >> 20, heapBytes >> 20));
+          ("region.memtable-memory, storage.block-cache-size and %d MiB for requests and jobs add up to %d MiB, but the maximum"
+                  + " heap size is %d MiB: lower the settings, or raise -Xmx")
+              .formatted(
+                  ResourcePlan.REGION_BASE_HEAP_BYTES >> 20, requiredBytes >> 20, heapBytes >> 20));
     }
   }
 
