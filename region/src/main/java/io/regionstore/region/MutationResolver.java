@@ -28,6 +28,12 @@ import java.util.Set;
  * replay of the log has the same effect.
  */
 final class MutationResolver {
+  /** The year 2001 in seconds. */
+  private static final long MIN_MISSCALED_TIMESTAMP = 1_000_000_000L;
+
+  /** The year 2286 in milliseconds. */
+  private static final long MAX_MISSCALED_TIMESTAMP = 10_000_000_000_000L;
+
   private final HostContext host;
   private final MutationCursor mutations = new MutationCursor();
   private final RowEntryCursor copy = new RowEntryCursor();
@@ -140,12 +146,26 @@ final class MutationResolver {
             "table '%s' has millisecond granularity, and timestamp=%d is not a multiple of 1000"
                 .formatted(schema.getName(), timestampMicros));
       }
+      if (timestampMicros >= MIN_MISSCALED_TIMESTAMP && timestampMicros < MAX_MISSCALED_TIMESTAMP) {
+        checkUnitOfTimestamp(schema, timestampMicros);
+      }
     } else if (type == MutationType.DELETE_COLUMN
         && (timestampMicros < 0 || timestampMicros > mutations.getEndTimestampMicros())) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
           "the time range [%d, %d) of a delete is invalid"
               .formatted(timestampMicros, mutations.getEndTimestampMicros()));
+    }
+  }
+
+  /** A time in seconds or milliseconds lies in 1970, so an age limit would drop the cell unseen. */
+  private void checkUnitOfTimestamp(TableSchema schema, long timestampMicros) {
+    if (RowMerger.isExpired(
+        mutations.getFamilyId(), timestampMicros, schema, host.cluster().getClusterTimeMicros())) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "timestamp=%d lies in 1970, beyond the age limit of family '%s': timestamps are in microseconds, not in seconds or milliseconds"
+              .formatted(timestampMicros, getFamily(schema, mutations.getFamilyId()).getName()));
     }
   }
 

@@ -42,6 +42,12 @@ public final class RowMerger {
     return applyBatch(cells, batch, filter);
   }
 
+  /** Returns whether the newest version of a column has expired, if it has the given timestamp. */
+  public static boolean isExpired(
+      int familyId, long timestampMicros, TableSchema schema, long nowMicros) {
+    return new Retention(schema, nowMicros).isFamilyExpired(familyId, timestampMicros);
+  }
+
   private static byte[] applyBatch(byte[] cells, Slice mutations, CellFilter filter) {
     var merger = new DeltaMerger();
     merger.addOlderValue(new Canonicalizer().canonicalize(mutations), null);

@@ -3,6 +3,7 @@ package io.regionstore.faulttest.simulation;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.Cell;
 import io.regionstore.client.Retention;
@@ -13,6 +14,7 @@ import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,19 @@ class RetentionChangeTest {
     assertThat(script.scanKeys(Scan.ALL)).isEmpty();
     assertThat(script.scanKeys(Scan.ALL.withSelection(Selection.STORED_KEYS)))
         .containsExactly("expired");
+  }
+
+  @Test
+  void refusesATimestampInMillisecondsThatWouldExpireAtOnce() {
+    long timestampMillis = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+    createTable(Retention.keepFor(MAX_AGE));
+
+    assertThatThrownBy(() -> putVersion(timestampMillis, "refused"))
+        .hasMessageContaining("timestamps are in microseconds");
+
+    setRetention(Retention.KEEP_ALL);
+    putVersion(timestampMillis, "kept");
+    assertThat(readVersions()).containsExactly("kept");
   }
 
   private void createTable(Retention retention) {
