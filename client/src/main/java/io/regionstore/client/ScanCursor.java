@@ -161,7 +161,7 @@ final class ScanCursor {
       if (response.hasRefusal()) {
         router.retryPolicy.handleRefusal(call, response.getRefusal());
       } else if (call.holds(this)) {
-        List<Row> rows = decodeRows(schema, response.getRows().toByteArray());
+        List<Row> rows = decodeRows(schema, BackingArray.getOrCopy(response.getRows()));
         router.finish(this);
         pageSchema = schema;
         advance(rows.size(), response.getResumeKey());

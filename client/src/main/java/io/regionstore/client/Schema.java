@@ -103,6 +103,6 @@ final class Schema {
   }
 
   Row decodeRow(byte[] key, ByteString packedCells) {
-    return new Row(key, packedCells.toByteArray(), 0, packedCells.size(), this);
+    return new Row(key, BackingArray.getOrCopy(packedCells), 0, packedCells.size(), this);
   }
 }
