@@ -2,6 +2,7 @@ package io.regionstore.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.regionstore.protocol.PackedMutations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,12 +71,19 @@ final class FileCursor extends SourceCursor {
 
   @Override
   void emitValues(ValueSink sink) {
-    requireNonNull(block).readValue(entryIndex, value);
+    readValue();
     if (ExternalValue.isPointer(value)) {
       sink.addExternalValue(ExternalValue.decodePointer(file.getFileId(), value));
     } else {
-      sink.addOlderValue(value, block.findCellIndex(entryIndex));
+      sink.addOlderValue(value, requireNonNull(block).findCellIndex(entryIndex));
     }
+  }
+
+  @Override
+  boolean isDeletedRow() {
+    readValue();
+    return value.getLength() == 1
+        && value.getArray()[value.getOffset()] == PackedMutations.DELETE_ROW_TAG;
   }
 
   @Override
@@ -116,7 +124,7 @@ final class FileCursor extends SourceCursor {
 
   /** Returns the current value, or throws {@link BlockMissException}. */
   byte[] copyValue() {
-    requireNonNull(block).readValue(entryIndex, value);
+    readValue();
     if (ExternalValue.isPointer(value)) {
       return loader
           .getExternalValues(List.of(ExternalValue.decodePointer(file.getFileId(), value)), context)
@@ -135,6 +143,10 @@ final class FileCursor extends SourceCursor {
   long estimateFileOffset() {
     BlockHandle handle = getBlockHandle();
     return handle.offset() + (long) handle.length() * key.getOffset() / key.getArray().length;
+  }
+
+  private void readValue() {
+    value.readField(key.getArray(), key.getEndOffset());
   }
 
   private Step enterSection() {

@@ -77,6 +77,11 @@ final class MergingCursor extends SourceCursor {
     }
   }
 
+  @Override
+  boolean isDeletedRow() {
+    return inputs[inputCount - 1].cursor.isDeletedRow();
+  }
+
   /** See {@link SourceCursor#copyPlainRows}. */
   int copyPlainRows(PageRequest request) {
     if (inputCount - sortedCount > 1) {

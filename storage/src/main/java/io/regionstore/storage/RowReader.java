@@ -125,18 +125,23 @@ final class RowReader {
         context.clearPendingLoads();
         return false;
       }
-      int previousPageLength = page.getLength();
-      int copiedCount = copyPlainRows(rows, filter, maxRowCount - rowCount, pageBytes - costBytes);
-      long examinationCostBytes = (long) ROW_COST_BYTES * copiedCount;
-      rowCount += copiedCount;
-      if (copiedCount == 0) {
-        rowCount += appendRow(rows, loader, filter, context) ? 1 : 0;
-        examinationCostBytes = ROW_COST_BYTES + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR;
+      if (rows.isDeletedRow()) {
+        costBytes += ROW_COST_BYTES;
+      } else {
+        int previousPageLength = page.getLength();
+        int copiedCount =
+            copyPlainRows(rows, filter, maxRowCount - rowCount, pageBytes - costBytes);
+        long examinationCostBytes = (long) ROW_COST_BYTES * copiedCount;
+        rowCount += copiedCount;
+        if (copiedCount == 0) {
+          rowCount += appendRow(rows, loader, filter, context) ? 1 : 0;
+          examinationCostBytes = ROW_COST_BYTES + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR;
+        }
+        costBytes +=
+            context.takeFilterCostBytes()
+                + Math.max(page.getLength() - previousPageLength, examinationCostBytes);
       }
       lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());
-      costBytes +=
-          context.takeFilterCostBytes()
-              + Math.max(page.getLength() - previousPageLength, examinationCostBytes);
     } while (rowCount < maxRowCount && costBytes < pageBytes);
     return false;
   }

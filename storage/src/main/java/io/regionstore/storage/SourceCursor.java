@@ -40,6 +40,11 @@ abstract class SourceCursor {
     return 0;
   }
 
+  /** Returns true only if the current row is deleted, so that a read needs none of its values. */
+  boolean isDeletedRow() {
+    return false;
+  }
+
   /** Returns how many more entries are likely to follow, for deciding what to load ahead. */
   int estimateRemainingCount() {
     return 0;
