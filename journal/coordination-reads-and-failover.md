@@ -36,6 +36,12 @@ waits for the 1 s timeout. None of the 40,719 reads in the two runs was stale.
 One restarted follower logged a digest mismatch. The transaction log showed that its digest was that
 of the state two transactions later: it was replaying over a fuzzy snapshot, which is harmless.
 
+It recurred in most fault runs. A snapshot file ends with the zxid up to which it is fuzzy, and ZooKeeper
+compares no digest before that. A snapshot that a leader sends (`ZKDatabase.serializeSnapshot`) lacks that
+mark, and our first precaution below makes such snapshots the usual way to catch up. `SnapshotAwareTreeTest`
+reproduces the mismatch on ZooKeeper's own class. Our tree now starts comparing at the first match, so a
+logged mismatch means a real divergence.
+
 Reading the synchronization code and its bug reports did find three risks. None was reproduced here.
 
 | risk | precaution |
@@ -43,6 +49,15 @@ Reading the synchronization code and its bug reports did find three risks. None 
 | A leader serves a follower from log files that have a gap (ZOOKEEPER-2846) | A follower beyond the in-memory log gets a snapshot |
 | An interrupted truncation leaves memory ahead of the disk (ZOOKEEPER-5094) | The member reloads from disk |
 | The snapshot after a truncation is the only copy of some transactions, and is not synced | Every snapshot is synced |
+
+A comparison with `QuorumPeerMain.runFromConfig`, field by field, found two differing defaults: multi-address
+mode, which we now turn off, and the upgrade of local sessions, which are off. The constructor calls
+`initialize()`. Two more gaps turned up, neither of them reproduced:
+
+| gap | precaution |
+| --- | --- |
+| The epoch files are renamed, and a log file is created, with no sync of the directory | It is synced |
+| An exception from `makeFollower` ends the main thread. `QuorumPeerMain` then exits, but we would have stayed up without a vote | The member is restarted |
 
 With these precautions, the same trials gave 1.30, 0.66 and 0.65 s for a killed leader and 1.98, 1.93 and
 1.87 s for a paused one, and no stale read in 16,498.

@@ -31,8 +31,21 @@ on, and B was rolled back to the moment of C's stop. The disks of B and C are th
 no rule is both safe and available. As for file replicas, A counts as the one lost disk after
 `coordinator.absent-member-timeout`. A very long timeout chooses safety.
 
-Other limits: a rollback within the last published generation goes unnoticed, as does corruption that
-makes ZooKeeper's log look shorter; and a new ensemble needs all its members once.
+A new ensemble needs all its members once.
+
+## A rollback within one generation
+
+Generations miss a rollback of under a second, and corruption that makes the log look shorter. That could lose a write
+with no timeout involved: A and B acknowledge it, B is rolled back, A confirms B's generation and stops, and B and C elect
+a leader. `keepsARecordAcrossARollbackWithinOneGeneration` is that sequence.
+
+A shorter generation only narrows the gap. So members now also exchange the ends of their logs, and a restarted member
+supports only a leader whose log reaches as far as each peer's did (`LeaderApproval`). Ends are compared by epoch and then
+by zxid, as the election does. By zxid alone, a member with an uncommitted tail would block the election's winner forever.
+
+A file server needs no such change. A restarted replica never vouches for a length while the third one may still answer,
+so the same rollback is harmless unless the third also counts as lost. Removing that timeout was rejected: one destroyed
+machine plus one restart, both plain crashes, would stop the affected ranges until an operator replaced the machine.
 
 ## Evidence
 

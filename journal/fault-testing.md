@@ -25,7 +25,7 @@ has to cover those, with the same workload and checker.
 | Settling after a power loss took 37 s and 41 s | JVM starts took 13 s on saturated CPUs. Then the two masters deposed each other every 5 s: each stalled just after its activation, and a single answer had reset the other's doubled timeout | The timeout resets only after the successor has been active for 3 s. `RecoveryTest.deposedMasterToleratesOnePauseOfItsNewSuccessor` |
 | Settling took 12.7 s after a coordinator was wiped | The owner's deletion of a journal record was lost, and the master waited for the record to be 10 s old | A record whose parent is gone is deleted at once. `RecoveryTest.deletesJournalRecordOfCommittedSplitWithoutWaitingForItsAge` |
 | `check` took 2 to 6 s for a few hundred files | 256 catalog buckets, listed 8 at a time, and each step waits for a quorum write | 64 at a time. There is no regression test |
-| ZooKeeper logged `First digest mismatch` about a second after a follower rejoined | Probably transactions replayed onto a fuzzy snapshot. This is not proven | Every run now compares all records of all coordinators at its end. No difference has appeared |
+| ZooKeeper logged `First digest mismatch` about a second after a follower rejoined | Transactions [replayed onto a fuzzy snapshot](coordination-reads-and-failover.md#a-false-alarm-and-what-it-turned-up) | Every run now compares all records of all coordinators at its end. No difference has appeared |
 | The harness crashed when it drew a target | It drew from all roles, and a new role had no process | It names its four roles |
 
 ## Open

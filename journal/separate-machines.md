@@ -102,3 +102,4 @@ cannot show a slow leak. At the end, all three coordinators held equal records.
 - **Two of five machines cut off together** stalled ranges until the partition ended, 12 s later. A log with two replicas on
   them cannot be fenced.
 - **ZooKeeper logs `First digest mismatch`** after a follower rejoins. Two comparisons of all records found no difference.
+  It was later shown to be a [false alarm](coordination-reads-and-failover.md#a-false-alarm-and-what-it-turned-up).

@@ -1,12 +1,16 @@
 package io.regionstore.coordination;
 
+import io.regionstore.coordination.CoordinatorMessages.LogPosition;
+import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +20,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Before ZooKeeper starts, and every second while it runs, a member raises its disk's generation
  * and publishes it to its peers. A disk that is behind a generation which a peer knows has been
- * wiped or rolled back. A rollback within the last published generation is not detected.
+ * wiped or rolled back. A rollback within the last published generation goes unnoticed, and {@link
+ * LeaderApproval} makes it harmless.
  *
  * <p>Confined to the event loop. One step runs at a time, and a step that fails is repeated.
  */
@@ -34,6 +39,8 @@ final class DiskGuard {
     AWAITING_QUORUM,
     /** The disk has a new generation, which a majority must store before ZooKeeper starts. */
     PUBLISHING,
+    /** ZooKeeper runs, and accepts only an approved leader until it has been in a quorum. */
+    JOINING,
     RUNNING
   }
 
@@ -42,11 +49,17 @@ final class DiskGuard {
   private final EmbeddedZooKeeper zooKeeper;
   private final GenerationFile generations;
   private final PeerExchange peers;
+  private final LeaderApproval leaderApproval = new LeaderApproval();
   private final long absentMemberTimeoutSteps;
   private Phase phase = Phase.CHECKING;
 
   /** Waits are counted in steps, so that a pause of this process does not end one. */
   private long stepsInPhase;
+
+  private long stepCount;
+
+  /** Also read by ZooKeeper's thread. It takes a member index. */
+  private volatile IntPredicate isApprovedLeader = _ -> false;
 
   private CompletableFuture<Void> currentStep = Futures.completedVoid();
   private boolean isStopped;
@@ -62,7 +75,8 @@ final class DiskGuard {
     this.ensemble = ensemble;
     this.zooKeeper = zooKeeper;
     this.generations = generations;
-    this.peers = new PeerExchange(ensemble, transport, generations, zooKeeper::isServing);
+    this.peers =
+        new PeerExchange(ensemble, transport, generations, this::describeMember, leaderApproval);
     this.absentMemberTimeoutSteps = absentMemberTimeout.dividedBy(STARTUP_STEP_INTERVAL);
   }
 
@@ -79,7 +93,7 @@ final class DiskGuard {
   }
 
   Optional<String> findUnreadyReason() {
-    if (phase != Phase.RUNNING) {
+    if (phase != Phase.RUNNING && phase != Phase.JOINING) {
       return Optional.of("it is verifying its disk, in phase " + phase);
     }
     return zooKeeper.isServing() ? Optional.empty() : Optional.of("it is in no quorum");
@@ -94,6 +108,7 @@ final class DiskGuard {
       return;
     }
     stepsInPhase++;
+    stepCount++;
     currentStep = Futures.invoke(this::advancePhase).handle((_, failure) -> finishStep(failure));
   }
 
@@ -118,10 +133,16 @@ final class DiskGuard {
       return DurableFiles.runOnDisk(environment, zooKeeper::stop)
           .thenRun(() -> enterPhase(Phase.AWAITING_QUORUM));
     }
+    if (zooKeeper.hasCrashed()) {
+      LOGGER.error("ZooKeeper's main thread has ended, and is restarted");
+      return DurableFiles.runOnDisk(environment, zooKeeper::stop)
+          .thenRun(() -> enterPhase(Phase.PUBLISHING));
+    }
     return switch (phase) {
       case CHECKING -> generations.getDiskGeneration() == 0 ? admitNewDisk() : admitUsedDisk();
       case AWAITING_QUORUM -> renewOldDisk();
       case PUBLISHING -> startZooKeeper();
+      case JOINING -> approveLeaders();
       case RUNNING -> generations.advanceGeneration().thenCompose(_ -> purgeSnapshotsIfDue());
     };
   }
@@ -166,8 +187,41 @@ final class DiskGuard {
     if (peers.countInformedPeers() < ensemble.getQuorumPeerCount()) {
       return reportWait("a majority to store this disk's generation");
     }
-    return DurableFiles.supplyOnDisk(environment, zooKeeper::start)
-        .thenAccept(isLoaded -> enterPhase(isLoaded ? Phase.RUNNING : Phase.AWAITING_QUORUM));
+    isApprovedLeader = _ -> false;
+    return DurableFiles.supplyOnDisk(
+            environment, () -> zooKeeper.start(index -> isApprovedLeader.test(index)))
+        .thenAccept(isLoaded -> enterPhase(isLoaded ? Phase.JOINING : Phase.AWAITING_QUORUM));
+  }
+
+  /** Requires the same peers as {@link #admitUsedDisk}, and after the same timeout fewer. */
+  private CompletableFuture<Void> approveLeaders() {
+    if (zooKeeper.isServing()) {
+      isApprovedLeader = _ -> true;
+      enterPhase(Phase.RUNNING);
+      return Futures.completedVoid();
+    }
+    zooKeeper
+        .findLogPosition()
+        .ifPresent(position -> leaderApproval.recordPosition(ensemble.ownIndex(), position));
+    boolean hasTimedOut = stepCount > absentMemberTimeoutSteps;
+    IntPredicate isWitness =
+        index -> index != ensemble.ownIndex() && !(hasTimedOut && peers.isSilent(index));
+    Set<Integer> leaders =
+        leaderApproval.countMembers(isWitness)
+                >= ensemble.getQuorumPeerCount() + (hasTimedOut ? 0 : 1)
+            ? leaderApproval.findApprovedLeaders(isWitness)
+            : Set.of();
+    isApprovedLeader = leaders::contains;
+    return reportWait("a leader that has all that the other coordinators have logged");
+  }
+
+  private MemberStatus.Builder describeMember() {
+    MemberStatus.Builder status = MemberStatus.newBuilder().setIsServing(zooKeeper.isServing());
+    if (phase == Phase.AWAITING_QUORUM) {
+      return status.setLogPosition(LogPosition.getDefaultInstance());
+    }
+    zooKeeper.findLogPosition().ifPresent(status::setLogPosition);
+    return status;
   }
 
   private CompletableFuture<Void> purgeSnapshotsIfDue() {

@@ -3,11 +3,11 @@ package io.regionstore.coordination;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 
+import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -17,15 +17,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import javax.security.sasl.SaslException;
+import java.util.function.IntPredicate;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
-import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -38,8 +37,7 @@ import org.slf4j.LoggerFactory;
  * One ZooKeeper member in this process, and its data in the directory {@code zookeeper}.
  *
  * <p>Without a snapshot, the member starts at zxid -1: it takes no part in an election, and joins a
- * leader that the others have elected. Every method but {@link #isServing} and {@link
- * #getZnodeCount} blocks.
+ * leader that the others have elected. The synchronized methods and {@link #checkPorts} block.
  */
 final class EmbeddedZooKeeper {
   /** ZooKeeper reads these options only from system properties. */
@@ -71,7 +69,7 @@ final class EmbeddedZooKeeper {
   private final Path directory;
   private final int failureTicks;
   private final int joinTicks;
-  private volatile @Nullable ReloadingPeer peer;
+  private volatile @Nullable GuardedPeer peer;
 
   EmbeddedZooKeeper(Settings settings, Ensemble ensemble, Path dataDirectory) {
     this.ensemble = ensemble;
@@ -90,10 +88,20 @@ final class EmbeddedZooKeeper {
     return currentPeer != null && currentPeer.getZabState() == QuorumPeer.ZabState.BROADCAST;
   }
 
+  /** Returns whether the member's main thread has ended although it was not stopped. */
+  boolean hasCrashed() {
+    QuorumPeer currentPeer = peer;
+    return currentPeer != null && !currentPeer.isAlive();
+  }
+
+  Optional<LogPosition> findLogPosition() {
+    return Optional.ofNullable(peer).flatMap(GuardedPeer::findLogPosition);
+  }
+
   /** Returns the number of znodes in this member's memory, or 0 if it is stopped. */
   int getZnodeCount() {
-    ReloadingPeer currentPeer = peer;
-    return currentPeer == null ? 0 : currentPeer.database.getNodeCount();
+    GuardedPeer currentPeer = peer;
+    return currentPeer == null ? 0 : currentPeer.getZnodeCount();
   }
 
   /** Fails now for a port that ZooKeeper would bind only later, such as when it first leads. */
@@ -145,8 +153,8 @@ final class EmbeddedZooKeeper {
   }
 
   /** Starts the member. Returns false if its data cannot be loaded. */
-  synchronized boolean start() throws IOException {
-    ReloadingPeer newPeer = createPeer();
+  synchronized boolean start(IntPredicate isApprovedLeader) throws IOException {
+    GuardedPeer newPeer = createPeer(isApprovedLeader);
     try {
       newPeer.start();
       peer = newPeer;
@@ -171,7 +179,7 @@ final class EmbeddedZooKeeper {
     PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
   }
 
-  private ReloadingPeer createPeer() throws IOException {
+  private GuardedPeer createPeer(IntPredicate isApprovedLeader) throws IOException {
     var serversById = new HashMap<Long, QuorumServer>();
     for (int index = 0; index < ensemble.getMemberCount(); index++) {
       long serverId = index + 1L;
@@ -182,7 +190,7 @@ final class EmbeddedZooKeeper {
               resolveAddress(ensemble.getQuorumAddress(index)),
               resolveAddress(ensemble.getElectionAddress(index))));
     }
-    var newPeer = new ReloadingPeer(openFiles());
+    var newPeer = new GuardedPeer(openFiles(), isApprovedLeader);
     newPeer.setMyid(ensemble.ownIndex() + 1L);
     newPeer.setQuorumVerifier(new QuorumMaj(serversById), /* writeToDisk= */ false);
     newPeer.initConfigInZKDatabase();
@@ -196,6 +204,9 @@ final class EmbeddedZooKeeper {
     // QuorumPeer enables this by default, unlike a standalone server. Its reachability check races
     // with a closing connection, and the exception ends the thread that sends election votes.
     newPeer.setMultiAddressEnabled(false);
+    // QuorumPeerMain differs from QuorumPeer's defaults in one more field, which only local
+    // sessions
+    // use, and they are off. The constructor calls initialize().
     ServerCnxnFactory clientPort = ServerCnxnFactory.createFactory();
     clientPort.configure(
         resolveAddress(ensemble.members().get(ensemble.ownIndex())),
@@ -206,8 +217,8 @@ final class EmbeddedZooKeeper {
     return newPeer;
   }
 
-  private FileTxnSnapLog openFiles() throws IOException {
-    return new DurableSnapshotFiles(directory.toFile());
+  private DurableZooKeeperFiles openFiles() throws IOException {
+    return new DurableZooKeeperFiles(directory.toFile());
   }
 
   private static InetSocketAddress resolveAddress(Address address) {
@@ -216,42 +227,5 @@ final class EmbeddedZooKeeper {
 
   private static int convertToTicks(Duration duration) {
     return Math.clamp(duration.toMillis() / TICK_MILLIS, 2, Integer.MAX_VALUE / TICK_MILLIS);
-  }
-
-  /** Syncs every snapshot. After a log truncation, one is the only copy of some transactions. */
-  private static final class DurableSnapshotFiles extends FileTxnSnapLog {
-    DurableSnapshotFiles(File directory) throws IOException {
-      super(directory, directory);
-    }
-
-    @Override
-    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean syncSnap)
-        throws IOException {
-      File snapshot = super.save(tree, sessions, /* syncSnap= */ true);
-      DurableFiles.syncDirectory(getSnapDir().toPath());
-      return snapshot;
-    }
-  }
-
-  /**
-   * Reloads after an interrupted log truncation, which leaves memory ahead of disk
-   * (ZOOKEEPER-5094).
-   */
-  private static final class ReloadingPeer extends QuorumPeer {
-    private final ZKDatabase database;
-
-    ReloadingPeer(FileTxnSnapLog files) throws SaslException {
-      database = new ZKDatabase(files);
-      setTxnFactory(files);
-      setZKDatabase(database);
-    }
-
-    @Override
-    protected synchronized void setFollower(@Nullable Follower newFollower) {
-      if (newFollower == null && getSyncMode() == SyncMode.TRUNC) {
-        database.clear();
-      }
-      super.setFollower(newFollower);
-    }
   }
 }

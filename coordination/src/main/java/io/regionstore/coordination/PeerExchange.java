@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,8 @@ final class PeerExchange {
   private final Ensemble ensemble;
   private final Transport transport;
   private final GenerationFile generations;
-  private final BooleanSupplier isServing;
+  private final Supplier<MemberStatus.Builder> memberState;
+  private final LeaderApproval leaderApproval;
   private final List<Peer> peers;
   private boolean isClosed;
 
@@ -52,11 +53,13 @@ final class PeerExchange {
       Ensemble ensemble,
       Transport transport,
       GenerationFile generations,
-      BooleanSupplier isServing) {
+      Supplier<MemberStatus.Builder> memberState,
+      LeaderApproval leaderApproval) {
     this.ensemble = ensemble;
     this.transport = transport;
     this.generations = generations;
-    this.isServing = isServing;
+    this.memberState = memberState;
+    this.leaderApproval = leaderApproval;
     this.peers =
         IntStream.range(0, ensemble.getMemberCount())
             .filter(index -> index != ensemble.ownIndex())
@@ -93,6 +96,11 @@ final class PeerExchange {
         .anyMatch(peer -> peer.error == null && peer.status != null && peer.status.getIsServing());
   }
 
+  /** Returns whether the last call to that member failed. */
+  boolean isSilent(int memberIndex) {
+    return peers.stream().anyMatch(peer -> peer.index == memberIndex && peer.error != null);
+  }
+
   List<String> listErrors() {
     return peers.stream().map(peer -> peer.error).filter(Objects::nonNull).toList();
   }
@@ -108,13 +116,20 @@ final class PeerExchange {
     transport
         .call(
             ensemble.getTransportAddress(peer.index), EXCHANGE_STATUS, buildStatus(), CALL_TIMEOUT)
-        .thenCompose(status -> storeStatus(status).thenRun(() -> peer.status = status))
+        .thenCompose(status -> storeStatus(status).thenRun(() -> recordAnswer(peer, status)))
         .whenComplete(
             (_, failure) -> {
               peer.isCallPending = false;
               peer.error =
                   failure == null ? null : String.valueOf(Futures.unwrap(failure).getMessage());
             });
+  }
+
+  private void recordAnswer(Peer peer, MemberStatus status) {
+    peer.status = status;
+    if (status.hasLogPosition()) {
+      leaderApproval.recordPosition(peer.index, status.getLogPosition());
+    }
   }
 
   private CompletableFuture<Void> storeStatus(MemberStatus status) {
@@ -131,10 +146,10 @@ final class PeerExchange {
   }
 
   private MemberStatus buildStatus() {
-    return MemberStatus.newBuilder()
+    return memberState
+        .get()
         .setCoordinators(ensemble.formatMembers())
         .addAllKnownGenerations(generations.getKnownGenerations())
-        .setIsServing(isServing.getAsBoolean())
         .build();
   }
 }

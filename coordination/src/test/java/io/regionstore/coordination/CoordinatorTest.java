@@ -117,6 +117,33 @@ class CoordinatorTest {
   }
 
   @Test
+  void keepsARecordAcrossARollbackWithinOneGeneration() throws IOException {
+    formEnsemble();
+    ensemble.stopMembers(0, 2);
+    ensemble.saveDisk(2);
+    ensemble.startMembers(2);
+    createRecord("/record");
+    ensemble.stopMembers(1, 2);
+    Path generationFile = ensemble.getDirectory(2).resolve(GenerationFile.FILE_NAME);
+    byte[] currentGenerations = Files.readAllBytes(generationFile);
+    ensemble.restoreDisk(2);
+    Files.write(generationFile, currentGenerations);
+
+    // Member 1 confirms the generation of member 2, and stops before the election.
+    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
+    ensemble.startMembers(1, 2);
+    assertNotServing(1, 2);
+    ensemble.stopMembers(1);
+    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "500ms");
+    ensemble.startMembers(0);
+    assertNotServing(0, 2);
+
+    ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
+    assertRecordExists("/record");
+  }
+
+  @Test
   void replacesDataThatZooKeeperCannotLoad() throws IOException {
     formEnsemble();
     createRecordWithoutMemberZero();
@@ -193,10 +220,14 @@ class CoordinatorTest {
 
   private void assertMembersZeroAndTwoStartWithoutServing() {
     ensemble.startMembers(0, 2);
+    assertNotServing(0, 2);
+  }
+
+  private void assertNotServing(int firstIndex, int secondIndex) {
     await()
         .during(OBSERVATION_PERIOD)
         .atMost(OBSERVATION_PERIOD.multipliedBy(10))
-        .until(() -> !ensemble.isServing(0) && !ensemble.isServing(2));
+        .until(() -> !ensemble.isServing(firstIndex) && !ensemble.isServing(secondIndex));
   }
 
   private void createRecord(String path) {
