@@ -41,6 +41,10 @@ final class ClientProcess implements AutoCloseable {
     environment.put("CBT_ENABLE_DIRECTPATH", "false");
     environment.put("GOOGLE_CLOUD_DISABLE_DIRECT_PATH", "true");
     environment.put("GOOGLE_CLOUD_PROJECT", GoogleClients.PROJECT);
+    cluster
+        .findAdminCredential()
+        .ifPresent(
+            directory -> environment.put(GoogleClients.CREDENTIAL_VARIABLE, directory.toString()));
     process = builder.start();
   }
 
