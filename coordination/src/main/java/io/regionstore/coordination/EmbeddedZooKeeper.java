@@ -204,9 +204,6 @@ final class EmbeddedZooKeeper {
     // QuorumPeer enables this by default, unlike a standalone server. Its reachability check races
     // with a closing connection, and the exception ends the thread that sends election votes.
     newPeer.setMultiAddressEnabled(false);
-    // QuorumPeerMain differs from QuorumPeer's defaults in one more field, which only local
-    // sessions
-    // use, and they are off. The constructor calls initialize().
     ServerCnxnFactory clientPort = ServerCnxnFactory.createFactory();
     clientPort.configure(
         resolveAddress(ensemble.members().get(ensemble.ownIndex())),
