@@ -34,7 +34,6 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.Lane;
-import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
@@ -78,9 +77,10 @@ class SecureClusterTest {
   static void startCluster(@TempDir Path temporaryDirectory) throws IOException {
     directory = temporaryDirectory;
     CommandResult.execute(
-            "cluster start --secure --gateway --region-servers 2 --file-servers 3"
-                + " --set security.rights-refresh-interval=100ms --base-port "
-                + LocalPorts.reserveBlock(),
+            "cluster "
+                + TestCluster.createStartCommand()
+                + " --secure --gateway --region-servers 2 --file-servers 3"
+                + " --set security.rights-refresh-interval=100ms",
             "--directory",
             directory.toString())
         .expectSuccess();

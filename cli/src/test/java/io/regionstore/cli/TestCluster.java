@@ -16,11 +16,18 @@ final class TestCluster {
   TestCluster(Path directory) {
     this.directory = directory;
     this.seeds =
-        executeClusterCommand("start --format json --base-port " + LocalPorts.reserveBlock())
+        executeClusterCommand(createStartCommand() + " --format json")
             .expectJsonLines()
             .getFirst()
             .get("seeds")
             .asText();
+  }
+
+  /**
+   * Starts a cluster on reserved ports. The tests are too short to repay the optimizing compiler.
+   */
+  static String createStartCommand() {
+    return "start --jvm-option=-XX:TieredStopAtLevel=1 --base-port " + LocalPorts.reserveBlock();
   }
 
   String getSeeds() {
