@@ -25,7 +25,7 @@ class ClientCommandsTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
-    cluster = new TestCluster(directory);
+    cluster = new TestCluster(directory, TestCluster.STABLE_OPTIONS);
   }
 
   @AfterAll

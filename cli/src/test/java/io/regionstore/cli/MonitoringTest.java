@@ -39,7 +39,7 @@ class MonitoringTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
-    cluster = new TestCluster(directory);
+    cluster = new TestCluster(directory, TestCluster.STABLE_OPTIONS);
     processes = cluster.getProcesses();
     for (String commandLine :
         List.of(

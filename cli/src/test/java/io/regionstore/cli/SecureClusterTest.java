@@ -15,6 +15,7 @@ import com.google.bigtable.v2.ReadRowsResponse;
 import io.grpc.Channel;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.regionstore.client.BulkWriter;
@@ -76,14 +77,12 @@ class SecureClusterTest {
   @BeforeAll
   static void startCluster(@TempDir Path temporaryDirectory) throws IOException {
     directory = temporaryDirectory;
-    CommandResult.execute(
-            "cluster "
-                + TestCluster.createStartCommand()
-                + " --secure --gateway --region-servers 2 --file-servers 3"
-                + " --set security.rights-refresh-interval=100ms",
-            "--directory",
-            directory.toString())
-        .expectSuccess();
+    var _ =
+        new TestCluster(
+            directory,
+            TestCluster.STABLE_OPTIONS,
+            "--secure --gateway --region-servers 2 --file-servers 3",
+            "--set security.rights-refresh-interval=100ms");
     cluster = LocalCluster.open(directory);
     for (String tableName : List.of("shared", "private")) {
       executeAs("admin", "table create " + tableName + " --family f").expectSuccess();
@@ -237,7 +236,7 @@ class SecureClusterTest {
     callGateway(
         "bigtable",
         channel -> {
-          assertThat(readTable(channel, "shared")).contains("value");
+          assertThat(waitUntilReadable(channel, "shared")).contains("value");
           assertThatThrownBy(() -> readTable(channel, "private"))
               .hasMessageContainingAll("PERMISSION_DENIED", "no right on table 'private'");
           MutateRowRequest write =
@@ -286,6 +285,7 @@ class SecureClusterTest {
     callGateway(
         "streamer",
         channel -> {
+          waitUntilReadable(channel, "streamed");
           Iterator<ReadRowsResponse> responses = startRead(channel, "streamed");
           responses.next();
 
@@ -340,6 +340,13 @@ class SecureClusterTest {
     } finally {
       channel.shutdownNow();
     }
+  }
+
+  /** The gateway reads new rights by itself, and may be later than the other servers. */
+  private static String waitUntilReadable(Channel channel, String tableName) {
+    return await()
+        .ignoreException(StatusRuntimeException.class)
+        .until(() -> readTable(channel, tableName), _ -> true);
   }
 
   private static String readTable(Channel channel, String tableName) {

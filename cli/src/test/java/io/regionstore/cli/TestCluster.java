@@ -9,25 +9,32 @@ import java.util.stream.Collectors;
 
 /** A cluster of real processes that a test drives through the regionstore command. */
 final class TestCluster {
+  /**
+   * The options of a cluster in which no role or region changes its server unless the test causes
+   * that, even on a loaded machine.
+   */
+  static final String STABLE_OPTIONS =
+      "--set master.failure-timeout=15s --set coordinator.failure-timeout=15s"
+          + " --set master.balancer-enabled=false";
+
   private final Path directory;
   private final String seeds;
 
-  /** Starts a cluster in {@code directory}, on free ports. */
-  TestCluster(Path directory) {
+  /**
+   * Starts a cluster in {@code directory}, with further {@code options} of {@code cluster start}.
+   */
+  TestCluster(Path directory, String... options) {
     this.directory = directory;
+    // The tests are too short to repay the optimizing JIT compiler's CPU time.
+    String commandLine =
+        "start --format json --jvm-option=-XX:TieredStopAtLevel=1 --base-port %d %s"
+            .formatted(LocalPorts.reserveBlock(), String.join(" ", options));
     this.seeds =
-        executeClusterCommand(createStartCommand() + " --format json")
+        executeClusterCommand(commandLine.strip())
             .expectJsonLines()
             .getFirst()
             .get("seeds")
             .asText();
-  }
-
-  /**
-   * Starts a cluster on reserved ports. The tests are too short to repay the optimizing compiler.
-   */
-  static String createStartCommand() {
-    return "start --jvm-option=-XX:TieredStopAtLevel=1 --base-port " + LocalPorts.reserveBlock();
   }
 
   String getSeeds() {

@@ -27,7 +27,7 @@ class TransferCommandsTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path clusterDirectory) {
-    cluster = new TestCluster(clusterDirectory);
+    cluster = new TestCluster(clusterDirectory, TestCluster.STABLE_OPTIONS);
   }
 
   @AfterAll
