@@ -47,6 +47,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     var rootLogger = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     rootLogger.setLevel(Level.WARN);
     rootLogger.addAppender(appender);
+    // On a machine with only a loopback interface, it warns that channel ids are random.
+    loggerContext.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 }
