@@ -53,6 +53,9 @@ final class EmbeddedZooKeeper {
           entry("zookeeper.cnxTimeout", "1000"),
           entry("zookeeper.fastleader.maxNotificationInterval", "400"),
           entry("zookeeper.leader.maxTimeToWaitForEpoch", "1000"),
+          // Closing a TLS socket to a silent peer blocks for the read timeout, before any election.
+          entry("zookeeper.learner.closeSocketAsync", "true"),
+          entry("zookeeper.leader.closeSocketAsync", "true"),
           entry("zookeeper.nio.numSelectorThreads", "1"),
           entry("zookeeper.nio.numWorkerThreads", "2"),
           entry("zookeeper.commitProcessor.numWorkerThreads", "2"));

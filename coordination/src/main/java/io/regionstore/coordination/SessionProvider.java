@@ -23,11 +23,16 @@ final class SessionProvider {
   private static final Duration RECONNECT_DELAY_STEP = Duration.ofMillis(10);
   private static final int MAX_RECONNECT_DELAY_STEPS = 20;
 
+  /** Outlasts an election, during which the members that do answer refuse sessions. */
+  private static final Duration SILENT_MEMBER_SKIP_TIME = Duration.ofSeconds(2);
+
   private final Environment environment;
   private final List<Address> members;
   private final Duration checkInterval;
   private @Nullable ZooKeeperSession session;
   private int memberIndex;
+  private int silentMemberIndex = -1;
+  private long skipEndNanos;
   private int failedConnectCount;
   private int timeoutCount;
   private boolean hasEstablishedSession;
@@ -55,7 +60,7 @@ final class SessionProvider {
     if (session == null) {
       memberIndex = environment.getRandom().nextInt(members.size());
     } else {
-      memberIndex = (memberIndex + 1) % members.size();
+      advanceMemberIndex(session);
       if (session.isEstablished()) {
         hasEstablishedSession = true;
         failedConnectCount = 0;
@@ -77,5 +82,17 @@ final class SessionProvider {
         RECONNECT_DELAY_STEP.multipliedBy(Math.min(failedConnectCount, MAX_RECONNECT_DELAY_STEPS)),
         session::open);
     return session;
+  }
+
+  /** Skips, for a while, the last member that did not even refuse a new session. */
+  private void advanceMemberIndex(ZooKeeperSession failedSession) {
+    long nowNanos = environment.getEventLoop().getMonotonicNanos();
+    if (failedSession.hasTimedOut() && !failedSession.isEstablished()) {
+      silentMemberIndex = memberIndex;
+      skipEndNanos = nowNanos + SILENT_MEMBER_SKIP_TIME.toNanos();
+    }
+    boolean skipsNext =
+        (memberIndex + 1) % members.size() == silentMemberIndex && nowNanos - skipEndNanos < 0;
+    memberIndex = (memberIndex + (skipsNext ? 2 : 1)) % members.size();
   }
 }
