@@ -24,6 +24,7 @@ final class DiskScheduler {
     /** Work that a log or a recovery waits for. */
     URGENT,
     SMALL_READ,
+    REPLAY_READ,
     BULK_READ,
     BULK_WRITE,
     /** Deletions and the closing of files. */
@@ -44,6 +45,7 @@ final class DiskScheduler {
 
   private final Environment environment;
   private final TaskLimiter smallReads = new TaskLimiter(8);
+  private final TaskLimiter replayReads = new TaskLimiter(4);
   private final TaskLimiter bulkReads = new TaskLimiter(2);
   private final TaskLimiter bulkWrites = new TaskLimiter(2);
   private final TaskLimiter cleanups = new TaskLimiter(1);
@@ -60,6 +62,7 @@ final class DiskScheduler {
     return switch (priority) {
       case URGENT -> execute(task);
       case SMALL_READ -> submitRead(smallReads, task);
+      case REPLAY_READ -> submitRead(replayReads, task);
       case BULK_READ -> submitRead(bulkReads, task);
       case BULK_WRITE -> bulkWrites.submit(() -> execute(task));
       case CLEANUP -> cleanups.submit(() -> execute(task));

@@ -60,10 +60,9 @@ final class FileMethods {
   static final RpcMethod<RangeRequest, byte[]> READ_BULK =
       new RpcMethod<>(307, "ReadBulkRange", Lane.BULK, RangeRequest.CODEC, BYTES_CODEC);
 
-  /** The same call on a connection of its own, where it queues behind no flush or compaction. */
+  /** Has a connection and disk threads of its own, so that it queues behind no compaction. */
   static final RpcMethod<RangeRequest, byte[]> READ_FOR_REPLAY =
-      new RpcMethod<>(
-          READ_BULK.id(), READ_BULK.name(), Lane.REPLAY, RangeRequest.CODEC, BYTES_CODEC);
+      new RpcMethod<>(308, "ReadLogRange", Lane.REPLAY, RangeRequest.CODEC, BYTES_CODEC);
 
   static final WriterMethods LOG_SEGMENT_WRITER = defineWriterMethods(310, "LogSegment", Lane.DATA);
   static final WriterMethods STORE_FILE_WRITER = defineWriterMethods(320, "StoreFile", Lane.BULK);

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** The role that stores replicas of append-only files on one disk. Its name is its identity. */
 public final class FileServer implements Service {
   /** The size of disk executor at which log commits never wait for other disk work. */
-  public static final int DISK_THREAD_COUNT = 20;
+  public static final int DISK_THREAD_COUNT = 24;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FileServer.class);
 

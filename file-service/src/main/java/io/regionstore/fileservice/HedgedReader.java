@@ -8,6 +8,7 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ final class HedgedReader {
   private final ReadClass bulkReads = new ReadClass(FileMethods.READ_BULK, Duration.ofMillis(50));
   private final ReadClass replayReads =
       new ReadClass(FileMethods.READ_FOR_REPLAY, Duration.ofMillis(50));
+  private long logReadCount;
 
   HedgedReader(ProcessContext context, ServerDirectory directory) {
     this.loop = context.environment().getEventLoop();
@@ -42,6 +44,10 @@ final class HedgedReader {
   CompletableFuture<byte[]> read(FileRecord file, RangeRequest range) {
     // The sort is stable, so a file is usually read from one server and fills one page cache.
     var servers = new ArrayList<>(directory.getServers(file));
+    if (file.getIsLogSegment()) {
+      // Several servers replay a log at the same time, so every replica sends a share.
+      Collections.rotate(servers, Math.floorMod(++logReadCount, servers.size()));
+    }
     servers.sort(Comparator.comparingInt(this::rankServer));
     ReadClass largeReads = file.getIsLogSegment() ? replayReads : bulkReads;
     var read = new Read(range, range.isSmall() ? smallReads : largeReads, servers);

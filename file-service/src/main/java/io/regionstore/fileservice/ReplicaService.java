@@ -69,6 +69,7 @@ final class ReplicaService {
     serve(FileMethods.LIST_REPLICAS, this::listReplicas);
     serve(FileMethods.READ_SMALL, request -> read(Priority.SMALL_READ, request));
     serve(FileMethods.READ_BULK, request -> read(Priority.BULK_READ, request));
+    serve(FileMethods.READ_FOR_REPLAY, request -> read(Priority.REPLAY_READ, request));
     serveCommand(FileMethods.COPY, this::copyReplica);
     serveCommand(
         FileMethods.DELETE,

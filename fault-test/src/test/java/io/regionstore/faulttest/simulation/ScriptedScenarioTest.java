@@ -65,7 +65,7 @@ class ScriptedScenarioTest {
     script.put("row", new Random(seed).ints(30_000).boxed().toList().toString());
     var network = script.simulation.getNetwork();
     network.delayMessages(
-        message -> message.isReply() && message.method().name().equals("ReadBulkRange"),
+        message -> message.isReply() && message.method().name().equals("ReadLogRange"),
         Duration.ofMillis(2500));
     script.findOwner("row").getProcess().kill();
     script.simulation.runFor(Duration.ofMillis(300));
@@ -92,7 +92,7 @@ class ScriptedScenarioTest {
     var network = script.simulation.getNetwork();
     network.setLatency(Duration.ofNanos(100_000));
     network.delayMessages(
-        message -> message.isReply() && message.method().name().equals("ReadBulkRange"),
+        message -> message.isReply() && message.method().name().equals("ReadLogRange"),
         Duration.ofMillis(1200));
     CompletableFuture<Void> replayed =
         script.runAtFailpoint(survivor, Failpoint.OPEN_REPLAYED, () -> {});
