@@ -5,10 +5,13 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
 
 /**
  * Sends warnings and errors to standard error, unless a Logback configuration file is given. It is
@@ -25,6 +28,31 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
   static void setLevel(String levelName) {
     if (LoggerFactory.getLogger("io.regionstore") instanceof ch.qos.logback.classic.Logger logger) {
       logger.setLevel(Level.toLevel(levelName));
+    }
+  }
+
+  /** Runs {@code task}, and discards what the calling thread logs meanwhile. */
+  static void runWithoutLogging(Runnable task) {
+    Thread thread = Thread.currentThread();
+    var filter =
+        new TurboFilter() {
+          @Override
+          public FilterReply decide(
+              Marker marker,
+              ch.qos.logback.classic.Logger logger,
+              Level level,
+              String format,
+              Object[] arguments,
+              Throwable throwable) {
+            return Thread.currentThread().equals(thread) ? FilterReply.DENY : FilterReply.NEUTRAL;
+          }
+        };
+    var context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    context.addTurboFilter(filter);
+    try {
+      task.run();
+    } finally {
+      context.getTurboFilterList().remove(filter);
     }
   }
 

@@ -100,6 +100,25 @@ public final class ServerProcess {
         configuration.role(),
         configuration.name(),
         configuration.address());
+    if (configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)) {
+      Thread.ofPlatform()
+          .name("warmup")
+          .daemon()
+          .priority(Thread.MIN_PRIORITY)
+          .start(() -> warmUp(service));
+    }
+  }
+
+  /** A failure costs only the speed of the first failover. */
+  private static void warmUp(Service service) {
+    try {
+      LoggingConfigurator.runWithoutLogging(FailoverWarmup::runFailovers);
+      if (service instanceof RegionServer regionServer) {
+        regionServer.warmUp();
+      }
+    } catch (RuntimeException | AssertionError failure) {
+      LOGGER.warn("the warm-up failed", failure);
+    }
   }
 
   private static Service createService(

@@ -32,13 +32,18 @@ public final class ServerSettings {
           "Where a coordinator or file server keeps its data. These two roles require it. A"
               + " relative path starts at the directory of the configuration file.");
   public static final Setting<Integer> BACKGROUND_THREADS =
-      Setting.ofCount(
-          "server.background-threads", "4", "The threads for flushes, compactions and log replay.");
+      Setting.ofCount("server.background-threads", "4", "The threads for flushes and compactions.");
   public static final Setting<Integer> DISK_THREADS =
       Setting.ofCount(
           "server.disk-threads",
           Integer.toString(FileServer.DISK_THREAD_COUNT),
           "The threads for blocking disk calls.");
+  public static final Setting<Boolean> WARMUP_ENABLED =
+      Setting.ofBoolean(
+          "server.warmup-enabled",
+          "true",
+          "Whether a master or region server runs its failover code on generated data after its"
+              + " start. That takes about 2 s of CPU time, and shortens its first failover.");
   public static final Setting<Duration> STOP_TIMEOUT =
       Setting.ofDuration(
           "server.stop-timeout",
@@ -65,6 +70,7 @@ public final class ServerSettings {
           DATA_DIRECTORY,
           BACKGROUND_THREADS,
           DISK_THREADS,
+          WARMUP_ENABLED,
           STOP_TIMEOUT,
           LOG_LEVEL,
           SECURITY_MODE);

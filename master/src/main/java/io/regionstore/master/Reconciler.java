@@ -32,6 +32,8 @@ final class Reconciler {
   /** Each new owner reads the dead server's whole log, so few servers share its regions. */
   private static final int MAX_RECOVERY_FAN_OUT = 4;
 
+  private static final int MIN_WARM_SERVERS_PER_LOG = 2;
+
   /**
    * While fewer servers are alive than have died, recovery waits this long for the next to join.
    */
@@ -202,7 +204,7 @@ final class Reconciler {
           && !isDeferred
           && regionCount < MAX_TAKEOVERS_PER_ROUND) {
         regionCount += state.getOwnedRegions(ownerId).size();
-        takeOverRegions(ownerId, servers);
+        takeOverRegions(ownerId, selectReplayServers(servers));
       }
     }
   }
@@ -229,6 +231,15 @@ final class Reconciler {
               return Futures.sleep(term.getLoop(), FENCE_RETRY_DELAY)
                   .thenCompose(_ -> fenceLog(logId));
             });
+  }
+
+  /** A new process replays several times as slowly, so it is left out if enough others exist. */
+  private List<ServerSession> selectReplayServers(List<ServerSession> servers) {
+    List<ServerSession> warmServers =
+        servers.stream().filter(server -> !server.isNewProcess).toList();
+    return warmServers.size() >= MIN_WARM_SERVERS_PER_LOG * peakDeadOwnerCount
+        ? warmServers
+        : servers;
   }
 
   private void takeOverRegions(long ownerId, List<ServerSession> servers) {

@@ -329,6 +329,7 @@ final class ServerMonitor {
     detector.recordResponse(session.getId(), Duration.ofMillis(response.getLogStallMillis()));
     clock.recordSample(session.getId(), response.getWallClockMicros(), roundTripNanos);
     session.isDraining |= response.getIsDraining();
+    session.isNewProcess = response.getIsNewProcess();
     session.mapDigest = response.getMapDigest();
     // Responses can overtake each other, and a map's version never falls within a term.
     session.mapVersion = Math.max(session.mapVersion, response.getMapVersion());

@@ -17,6 +17,7 @@ final class ServerSession {
   boolean hasAnswered;
 
   boolean isDraining;
+  boolean isNewProcess;
   long mapVersion;
   long mapDigest;
   boolean isMapUpdateInFlight;

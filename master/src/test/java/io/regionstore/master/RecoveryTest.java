@@ -305,6 +305,16 @@ class RecoveryTest {
   }
 
   @Test
+  void leavesNewProcessOutOfReplayWhenTwoOthersAreWarm() {
+    simulation.runFor(Duration.ofSeconds(30));
+    cluster.start("server-3");
+    cluster.waitUntil(() -> cluster.countRegionsPerServer().size() == 4);
+    cluster.getProcess("server-1").kill();
+    measureRecovery();
+    assertThat(cluster.countRegionsPerServer()).containsExactlyInAnyOrder(3, 3, 0);
+  }
+
+  @Test
   void givesEachLogToOneServerAfterWholeClusterRestart() {
     List<Set<Long>> expectedGroups = groupRegionIdsByOwner();
     cluster.listProcessNames().forEach(name -> cluster.getProcess(name).kill());

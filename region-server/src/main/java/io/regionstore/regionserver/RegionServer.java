@@ -47,6 +47,9 @@ public final class RegionServer implements Service {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegionServer.class);
   private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
 
+  /** How long the JIT needs for the hot paths of a loaded server that shares a small machine. */
+  private static final Duration NEW_PROCESS_TIME = Duration.ofSeconds(30);
+
   /** An incarnation of this server. */
   private sealed interface Membership {}
 
@@ -62,12 +65,14 @@ public final class RegionServer implements Service {
   private final LogService logService;
   private final MasterConnection master;
   private final ClusterReplica cluster;
+  private final long startNanos;
   private Membership membership = new Unregistered();
   private boolean isRegistering;
   private boolean isDraining;
 
   public RegionServer(ProcessContext process) {
     this.process = process;
+    startNanos = getNowNanos();
     fileService = new FileServiceClient(process);
     logService = new ReplicatedLogService(process, fileService);
     master = new MasterConnection(process);
@@ -119,6 +124,11 @@ public final class RegionServer implements Service {
               fileService.close();
               return Futures.completedVoid();
             });
+  }
+
+  /** Prepares this JVM for its first recovery. Any thread but the event loop may call it. */
+  public void warmUp() {
+    RegionHost.warmUpReplay(process, fileService);
   }
 
   /** Returns the name of the table with {@code tableId}, or null if this server knows none. */
@@ -209,6 +219,7 @@ public final class RegionServer implements Service {
         .setLogStallMillis(
             Math.clamp(incarnation.log.getStallDuration().toMillis(), 0, Integer.MAX_VALUE))
         .setIsDraining(isDraining)
+        .setIsNewProcess(getNowNanos() - startNanos < NEW_PROCESS_TIME.toNanos())
         .addAllSplits(request.getIsReportRequested() ? incarnation.host.reportSplits() : List.of())
         .addAllRegions(
             request.getIsReportRequested() ? incarnation.host.reportRegions() : List.of())
@@ -269,6 +280,10 @@ public final class RegionServer implements Service {
                 membership instanceof Joined joined
                     ? handler.apply(joined.host, request)
                     : failedFuture(createJoiningException()));
+  }
+
+  private long getNowNanos() {
+    return process.environment().getEventLoop().getMonotonicNanos();
   }
 
   private StoreException createJoiningException() {

@@ -1,11 +1,15 @@
 package io.regionstore.region;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.Memtable;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 
 /**
@@ -16,11 +20,15 @@ import java.util.concurrent.Executor;
  * parallel. One thread at a time calls this class.
  */
 final class RecoveryBuffer {
-  private static final int BATCH_BYTES = 256 << 10;
+  private static final int BATCH_BYTES = 128 << 10;
 
   private final Memtable memtable;
   private final TableSchema schema;
   private final Executor executor;
+
+  /** Reused, because the first use of new memory can cost more than the copy into it. */
+  private final Queue<ByteWriter> insertedBatches = new ConcurrentLinkedQueue<>();
+
   private ByteWriter batch = new ByteWriter(0);
   private CompletableFuture<Void> lastInsertion = Futures.completedVoid();
 
@@ -34,7 +42,7 @@ final class RecoveryBuffer {
   void addEntry(RowEntryCursor entry) {
     if (batch.getLength() + entry.getLength() > BATCH_BYTES) {
       submitBatch();
-      batch = new ByteWriter(BATCH_BYTES);
+      batch = requireNonNullElseGet(insertedBatches.poll(), () -> new ByteWriter(BATCH_BYTES));
     }
     batch.writeBytes(entry.getArray(), entry.getOffset(), entry.getLength());
   }
@@ -56,5 +64,7 @@ final class RecoveryBuffer {
     while (entry.advance()) {
       memtable.addRecoveredEntry(entry, schema);
     }
+    entries.truncate(0);
+    insertedBatches.add(entries);
   }
 }

@@ -23,6 +23,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.LsmStorageEngine;
+import io.regionstore.storage.StorageSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -84,6 +85,15 @@ public final class RegionHost {
     new CompactionScheduler(host, compactor).start();
     new SizeSplitScheduler(host, splitter).start();
     new LoadSplitScheduler(host, splitter).start();
+  }
+
+  /** Has the JIT compile the replay of logs. It blocks for about a second, and uses no file. */
+  public static void warmUpReplay(ProcessContext process, FileService fileService) {
+    ReplayWarmup.replayGeneratedEntries(
+        new LsmStorageEngine(
+            process.environment(),
+            new StoreFileAccess(fileService, /* creatorId= */ 0),
+            process.settings().withValue(StorageSettings.BLOCK_CACHE_SIZE, "1MiB")));
   }
 
   /** Applies the accepted rows in order. Those that need no file read form one log entry. */
