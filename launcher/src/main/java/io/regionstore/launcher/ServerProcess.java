@@ -101,11 +101,7 @@ public final class ServerProcess {
         configuration.name(),
         configuration.address());
     if (configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)) {
-      Thread.ofPlatform()
-          .name("warmup")
-          .daemon()
-          .priority(Thread.MIN_PRIORITY)
-          .start(() -> warmUp(service));
+      environment.getBackgroundExecutor().execute(() -> warmUp(service));
     }
   }
 
