@@ -29,10 +29,17 @@ final class HedgedReader {
 
   private final EventLoop loop;
   private final ServerDirectory directory;
-  private final ReadClass smallReads = new ReadClass(FileMethods.READ_SMALL, Duration.ofMillis(4));
-  private final ReadClass bulkReads = new ReadClass(FileMethods.READ_BULK, Duration.ofMillis(50));
+  private final ReadClass smallReads =
+      new ReadClass(FileMethods.READ_SMALL, Duration.ofMillis(4), HEDGE_LATENCY_FACTOR);
+  private final ReadClass bulkReads =
+      new ReadClass(FileMethods.READ_BULK, Duration.ofMillis(50), HEDGE_LATENCY_FACTOR);
+
+  /**
+   * Their usual latency is the wait behind each other, which says nothing about a silent server.
+   */
   private final ReadClass replayReads =
-      new ReadClass(FileMethods.READ_FOR_REPLAY, Duration.ofMillis(50));
+      new ReadClass(FileMethods.READ_FOR_REPLAY, Duration.ofMillis(150), /* latencyFactor= */ 0);
+
   private long logReadCount;
 
   HedgedReader(ProcessContext context, ServerDirectory directory) {
@@ -69,16 +76,17 @@ final class HedgedReader {
 
     final RpcMethod<RangeRequest, byte[]> method;
     private final long minHedgeDelayNanos;
+    private final int latencyFactor;
     private long meanLatencyNanos;
 
-    ReadClass(RpcMethod<RangeRequest, byte[]> method, Duration minHedgeDelay) {
+    ReadClass(RpcMethod<RangeRequest, byte[]> method, Duration minHedgeDelay, int latencyFactor) {
       this.method = method;
       this.minHedgeDelayNanos = minHedgeDelay.toNanos();
+      this.latencyFactor = latencyFactor;
     }
 
     Duration getHedgeDelay() {
-      return Duration.ofNanos(
-          Math.max(minHedgeDelayNanos, HEDGE_LATENCY_FACTOR * meanLatencyNanos));
+      return Duration.ofNanos(Math.max(minHedgeDelayNanos, latencyFactor * meanLatencyNanos));
     }
 
     void recordLatency(long latencyNanos) {
