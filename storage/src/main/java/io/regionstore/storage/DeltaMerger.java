@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class DeltaMerger implements ValueSink {
   private static final int NO_READER = -1;
 
+  /** A larger output grows once more, to the input's size, and not by further copies. */
+  private static final int MAX_DOUBLED_BYTES = 4 << 20;
+
   /** Newest first. Those from {@code readerCount} on are spare. */
   private DeltaReader[] readers = new DeltaReader[0];
 
@@ -132,7 +135,7 @@ final class DeltaMerger implements ValueSink {
 
   /** Appends the stored form of the row, for a source that has older ones. */
   void writeDelta(ByteWriter output, CellFilter filter) {
-    if (getLatestGeneration(filter) == 0) {
+    if (maxGeneration == 0 && Generations.getCurrent(filter.retention().schema()) == 0) {
       writeSingleGeneration(output, filter);
     } else {
       Generations.writeEachGeneration(this, output, filter);
@@ -141,13 +144,19 @@ final class DeltaMerger implements ValueSink {
 
   /** Appends the stored form of the row, for the oldest source, which needs no deletes. */
   void writeOldestDelta(ByteWriter output, CellFilter filter) {
-    Generations.writeWholeRow(
-        output, getLatestGeneration(filter), () -> writeCells(output, filter));
+    if (isNewerThanSchema(filter)) {
+      writeDelta(output, filter);
+    } else {
+      Generations.writeWholeRow(
+          output,
+          Generations.getCurrent(filter.retention().schema()),
+          () -> writeCells(output, filter));
+    }
   }
 
-  /** The row may have been written under a later schema than that of {@code filter}. */
-  int getLatestGeneration(CellFilter filter) {
-    return Math.max(maxGeneration, Generations.getCurrent(filter.retention().schema()));
+  /** Returns whether an earlier owner wrote to the row under rules that {@code filter} lacks. */
+  boolean isNewerThanSchema(CellFilter filter) {
+    return maxGeneration > Generations.getCurrent(filter.retention().schema());
   }
 
   /**
@@ -306,12 +315,15 @@ final class DeltaMerger implements ValueSink {
     return selectedCount > 0;
   }
 
-  private static void writeCell(ByteWriter output, MutationCursor cell, CellFilter filter) {
+  private void writeCell(ByteWriter output, MutationCursor cell, CellFilter filter) {
     if (filter.isRead()) {
       Limits.checkLength(
           "selected part of the row",
           (long) output.getLength() + cell.getLength(),
           Limits.MAX_ROW_READ_BYTES);
+      if (output.getLength() > MAX_DOUBLED_BYTES) {
+        output.reserve((int) Math.min(inputBytes, Limits.MAX_ROW_READ_BYTES) - output.getLength());
+      }
     }
     output.writeBytes(cell.getArray(), cell.getOffset(), cell.getLength());
   }

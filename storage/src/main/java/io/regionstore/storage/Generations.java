@@ -132,12 +132,20 @@ final class Generations {
         endIndex++;
       }
       DeltaMerger deltas = row.selectDeltas(startIndex, endIndex);
-      CellFilter generationFilter =
-          generation >= getCurrent(filter.retention().schema())
-              ? filter
-              : filter.forRewriteOfSameColumns(filter.retention().withoutVersionLimits());
+      CellFilter generationFilter = selectFilter(filter, generation);
       writeGeneration(
           output, generation, () -> deltas.writeSingleGeneration(output, generationFilter));
     }
+  }
+
+  /**
+   * The rules of a generation that is newer than the schema are unknown, so it keeps everything.
+   */
+  private static CellFilter selectFilter(CellFilter filter, int generation) {
+    int currentGeneration = getCurrent(filter.retention().schema());
+    if (generation < currentGeneration) {
+      return filter.forRewriteOfSameColumns(filter.retention().withoutVersionLimits());
+    }
+    return generation == currentGeneration ? filter : CellFilter.KEEP_ALL;
   }
 }

@@ -57,7 +57,10 @@ public final class LsmStorageEngine implements StorageEngine {
             compactionPacer.getThrottle(),
             /* cachesDataBlocks= */ false);
     loader = new BlockLoader(fileAccess, cache);
-    rowReader = new RowReader(settings.get(StorageSettings.SCAN_PAGE_SIZE));
+    rowReader =
+        new RowReader(
+            settings.get(StorageSettings.SCAN_PAGE_SIZE),
+            new LargeRowPacer(environment.getEventLoop()));
     rowSizeLimit =
         new RowSizeLimit(environment.getEventLoop(), settings.get(StorageSettings.MAX_ROW_SIZE));
     receiptRetention = settings.get(StorageSettings.RECEIPT_RETENTION);

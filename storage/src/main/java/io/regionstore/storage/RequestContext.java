@@ -57,6 +57,10 @@ final class RequestContext implements ReadContext {
     loadedBlocks.putIfAbsent(block.getId(), block);
   }
 
+  boolean hasExternalValues() {
+    return !externalValues.isEmpty();
+  }
+
   /** Lets the request load the values of one row, or throws {@code UNAVAILABLE}. */
   void admitExternalValues(List<ExternalValue> values) {
     if (externalValues.containsAll(values)) {

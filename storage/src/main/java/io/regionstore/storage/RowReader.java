@@ -3,7 +3,6 @@ package io.regionstore.storage;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
-import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
@@ -26,15 +25,18 @@ final class RowReader {
 
   private static final int MAX_PREFETCHED_ROW_COUNT = 1_000;
   private static final int LARGE_ROW_BYTES = 1 << 20;
+  private static final int MIN_PACED_BYTES = 8 << 20;
 
   private final long pageBytes;
+  private final LargeRowPacer pacer;
   private final DeltaMerger merger = new DeltaMerger();
   private final FilterProgramCache programs = new FilterProgramCache();
   private final Slice lastKey = new Slice();
   private final PageWriter page = new PageWriter();
   private ByteWriter cellBuffer = new ByteWriter(0);
 
-  RowReader(long pageBytes) {
+  RowReader(long pageBytes, LargeRowPacer pacer) {
+    this.pacer = pacer;
     this.pageBytes = pageBytes;
   }
 
@@ -57,10 +59,10 @@ final class RowReader {
     }
     merger.clear();
     sources.emitRow(key, merger, context);
-    if (merger.lacksExternalValue()) {
+    if (isLargeRow()) {
       StoredValues values = StoredValues.forRow();
       sources.emitRow(key, values, context);
-      values.loadInto(merger, sources.loader(), context);
+      loadLargeRow(values, sources.loader(), filter, context);
     }
     byte[] row = selectCells(keySlice, filter, context).toByteArray();
     releaseLargeRow();
@@ -160,10 +162,10 @@ final class RowReader {
       MergingCursor rows, BlockLoader loader, CellFilter filter, RequestContext context) {
     merger.clear();
     rows.emitValues(merger);
-    if (merger.lacksExternalValue()) {
+    if (isLargeRow()) {
       StoredValues values = StoredValues.forRow();
       rows.emitValues(values);
-      values.loadInto(merger, loader, context);
+      loadLargeRow(values, loader, filter, context);
     }
     if (filter.selection().getIsKeysOnly()) {
       boolean isSelected =
@@ -185,10 +187,6 @@ final class RowReader {
   /** Returns the selected cells of the merger's row. They are valid until the next call. */
   private Slice selectCells(Slice key, CellFilter filter, RequestContext context) {
     cellBuffer = PageWriter.resetBuffer(cellBuffer);
-    if (merger.getInputBytes() > LARGE_ROW_BYTES && filter.selectsEveryColumn()) {
-      // Growing the buffer step by step would take up to three times the row's size.
-      cellBuffer.reserve((int) Math.min(merger.getInputBytes(), Limits.MAX_ROW_BYTES));
-    }
     if (filter.program() == null) {
       return merger.readCells(cellBuffer, filter);
     }
@@ -197,9 +195,27 @@ final class RowReader {
     return Slice.wrap(cellBuffer);
   }
 
+  private boolean isLargeRow() {
+    return merger.lacksExternalValue() || merger.getInputBytes() > MIN_PACED_BYTES;
+  }
+
+  /** A request that has begun to load large values is not deferred, since it would keep them. */
+  private void loadLargeRow(
+      StoredValues values, BlockLoader loader, CellFilter filter, RequestContext context) {
+    if (values.getSizeBytes() > MIN_PACED_BYTES
+        && filter.selectsEveryColumn()
+        && !context.hasExternalValues()) {
+      pacer.deferDuringPause();
+    }
+    values.loadInto(merger, loader, context);
+  }
+
   /** Keeps no large row in memory between requests. */
   private void releaseLargeRow() {
     if (merger.getInputBytes() > LARGE_ROW_BYTES) {
+      if (cellBuffer.getLength() > MIN_PACED_BYTES) {
+        pacer.startPause(cellBuffer.getLength());
+      }
       merger.releaseDeltas();
       cellBuffer = PageWriter.resetBuffer(cellBuffer);
       page.clear();

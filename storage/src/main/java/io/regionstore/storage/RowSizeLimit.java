@@ -24,19 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class RowSizeLimit {
   private static final int SLACK_DIVISOR = 16;
 
-  /** The pause after a merge. Writes to full rows thus take only a share of the event loop. */
-  private static final int PAUSE_NANOS_PER_MERGED_BYTE = 4;
-
-  private final EventLoop eventLoop;
+  private final LargeRowPacer pacer;
   private final long maxRowBytes;
   private final long slackBytes;
-  private long nextMergeNanos;
 
   RowSizeLimit(EventLoop eventLoop, long maxRowBytes) {
-    this.eventLoop = eventLoop;
+    this.pacer = new LargeRowPacer(eventLoop);
     this.maxRowBytes = maxRowBytes;
     this.slackBytes = maxRowBytes / SLACK_DIVISOR;
-    this.nextMergeNanos = eventLoop.getMonotonicNanos();
   }
 
   boolean isExceededBy(long sizeBytes) {
@@ -75,24 +70,24 @@ final class RowSizeLimit {
   /** Returns a row delete, followed by the cells that remain of {@code row}. */
   private ByteWriter mergeRow(
       StoredValues row, SourceSet sources, CellFilter filter, RequestContext context) {
-    if (eventLoop.getMonotonicNanos() - nextMergeNanos < 0) {
-      throw new StoreException(
-          ErrorCode.UNAVAILABLE,
-          "the server is pacing writes to rows near " + StorageSettings.MAX_ROW_SIZE.key());
-    }
+    // A write cannot wait, because its batch would then merge its refused rows again.
+    pacer.refuseDuringPause();
     var merger = new DeltaMerger();
     row.loadInto(merger, sources.loader(), context);
+    if (merger.isNewerThanSchema(filter)) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE, "the server lacks the table's latest retention rules");
+    }
     var output =
         new ByteWriter(Math.toIntExact(row.getSizeBytes()) + PackedMutations.GENERATION_BYTES + 1);
     Generations.writeWholeRow(
         output,
-        merger.getLatestGeneration(filter),
+        Generations.getCurrent(filter.retention().schema()),
         () -> {
           PackedMutations.writeDeleteRow(output);
           merger.writeCells(output, filter);
         });
-    nextMergeNanos =
-        eventLoop.getMonotonicNanos() + (long) PAUSE_NANOS_PER_MERGED_BYTE * output.getLength();
+    pacer.startPause(output.getLength());
     return output;
   }
 

@@ -216,6 +216,23 @@ final class DeleteAndExpiryTest {
     assertThat(RowMerger.applyMutations(cells, mutations, fixture.schema, START_MICROS)).isEmpty();
   }
 
+  @Test
+  void keepsVersionsOfARuleThatIsNewerThanTheSchemaOfAJob() {
+    TableSchema staleSchema = fixture.schema;
+    fixture.changeRule(VERSIONED_FAMILY, TestData.KEEP_ALL);
+    TableSchema currentSchema = fixture.schema;
+    var newerCell = new Cell(VERSIONED_FAMILY, "q", 2, "newer");
+    var olderCell = new Cell(VERSIONED_FAMILY, "q", 1, "older");
+    region.writeRow("a", newerCell, olderCell);
+
+    fixture.schema = staleSchema;
+    region.flushMemtables();
+    region.compactFiles(0, 1);
+    fixture.schema = currentSchema;
+
+    assertThat(region.readRow("a")).containsExactly(newerCell, olderCell);
+  }
+
   private void removeRetentionRules() {
     fixture.schema =
         TestData.createSchema(0, TestData.KEEP_ALL, TestData.KEEP_ALL, TestData.KEEP_ALL);

@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** No sequence of writes makes a read or a job hold much more than one row's limit. */
@@ -153,6 +154,30 @@ class LargeRowTest {
                       .findReceipt(TestData.toBytes("row"), 7, operationTimeNanos, context));
       assertThat(result).isEqualTo(TestData.toBytes(results.get(index)));
     }
+  }
+
+  @Test
+  void defersTheReadOfALargeRowThatFollowsAnother() {
+    var defaultFixture = new EngineFixture(1, fixture.schema, Map.of());
+    var owner = new TestRegion(defaultFixture, KeyRange.ALL);
+    owner.writeRow("large", new Cell(1, "q", 1, "v".repeat(9 << 20)));
+    owner.writeRow("small", new Cell(1, "q", 1, "v"));
+    Function<String, byte[]> readAtOnce =
+        key ->
+            owner
+                .openStore()
+                .readRow(
+                    TestData.toBytes(key),
+                    CellSelection.getDefaultInstance(),
+                    fixture.schema,
+                    fixture.nowMicros,
+                    defaultFixture.engine.createReadContext());
+
+    assertThat(readAtOnce.apply("large")).hasSizeGreaterThan(9 << 20);
+
+    assertThatThrownBy(() -> readAtOnce.apply("large")).isInstanceOf(BlockMissException.class);
+    assertThat(readAtOnce.apply("small")).isNotEmpty();
+    assertThat(owner.readRow("large")).hasSize(1);
   }
 
   private void fillRow(String key) {
