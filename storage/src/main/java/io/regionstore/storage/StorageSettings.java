@@ -38,8 +38,8 @@ public final class StorageSettings {
   public static final Setting<Long> MAX_ROW_SIZE =
       new Setting<>(
           "storage.max-row-size",
-          "64MiB",
-          "The size of a row's cells above which a write to the row is refused. Deletes still work. It is at most 64MiB, and a small heap needs less.",
+          "32MiB",
+          "The size of a row's cells above which a write to the row is refused. Deletes still work. It is at most 64MiB. Add 16 bytes of heap for each byte above the default.",
           StorageSettings::parseMaxRowSize);
 
   public static final Setting<Long> SCAN_PAGE_SIZE =
