@@ -190,7 +190,8 @@ final class LocalProcess {
   }
 
   private Settings createSettings(ClusterDefinition cluster, ResourcePlan plan) {
-    var values = new TreeMap<>(plan.getDefaultSettings(definition.role()).values());
+    var values =
+        new TreeMap<>(plan.getDefaultSettings(definition.role(), cluster.settings()).values());
     values.putAll(cluster.settings().values());
     values.put(ServerSettings.NAME.key(), definition.getName());
     values.put(ServerSettings.ADDRESS.key(), definition.getAddress().toString());

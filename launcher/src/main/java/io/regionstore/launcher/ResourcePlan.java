@@ -22,6 +22,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   /** The memtables and block caches of all region servers get one fifth of the machine's memory. */
   private static final int MEMORY_DIVISOR = 5;
 
+  private static final int MAX_CACHE_GROWTH_FACTOR = 4;
   private static final long MIN_REGION_MEMORY_BYTES = 48 * MIB;
   private static final long MASTER_REGION_MEMORY_BYTES = 96 * MIB;
   static final long REGION_BASE_HEAP_BYTES = 224 * MIB;
@@ -60,8 +61,8 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
         + settings.get(StorageSettings.BLOCK_CACHE_SIZE);
   }
 
-  /** Returns the values that replace the defaults for {@code role} on this machine. */
-  Settings getDefaultSettings(Role role) {
+  /** Returns the defaults for {@code role} on this machine, which {@code userSettings} override. */
+  Settings getDefaultSettings(Role role, Settings userSettings) {
     int backgroundThreadCount =
         role == Role.REGION_SERVER ? Math.clamp(cpuCount / regionServerCount, 2, 4) : 2;
     var settings =
@@ -71,8 +72,18 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
         role == Role.MASTER
             ? MASTER_REGION_MEMORY_BYTES
             : Math.max(MIN_REGION_MEMORY_BYTES, memoryBytes / MEMORY_DIVISOR / regionServerCount);
-    if (!role.hostsRegions() || regionMemoryBytes >= getRegionMemoryBytes(settings)) {
+    if (!role.hostsRegions()) {
       return settings;
+    }
+    long spareBytes = regionMemoryBytes - getRegionMemoryBytes(settings);
+    if (spareBytes >= 0) {
+      long growthFactor =
+          Math.min(
+              MAX_CACHE_GROWTH_FACTOR,
+              1 + spareBytes / settings.get(StorageSettings.BLOCK_CACHE_SIZE));
+      return userSettings.values().containsKey(StorageSettings.BLOCK_CACHE_SIZE.key())
+          ? settings
+          : settings.withValue(StorageSettings.BLOCK_CACHE_GROWTH, Long.toString(growthFactor));
     }
     long thirdMib = regionMemoryBytes / 3 / MIB;
     return settings

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.runtime.Settings;
+import io.regionstore.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,7 +78,23 @@ class ClusterDefinitionTest {
         .isEqualTo(ResourcePlan.getRegionMemoryBytes(new Settings(Map.of())));
   }
 
+  @Test
+  void blockCacheMayGrowOnlyIntoSpareMemoryAndWithoutAnExplicitSize() {
+    assertThat(getCacheGrowthFactor(128 * GIB, Map.of())).isEqualTo(4);
+    assertThat(getCacheGrowthFactor(24 * GIB, Map.of())).isEqualTo(2);
+    assertThat(getCacheGrowthFactor(8 * GIB, Map.of())).isEqualTo(1);
+    assertThat(getCacheGrowthFactor(128 * GIB, Map.of("storage.block-cache-size", "1GiB")))
+        .isEqualTo(1);
+  }
+
+  private static int getCacheGrowthFactor(long memoryBytes, Map<String, String> userValues) {
+    return new ResourcePlan(8, memoryBytes, 3)
+        .getDefaultSettings(Role.REGION_SERVER, new Settings(userValues))
+        .get(StorageSettings.BLOCK_CACHE_GROWTH);
+  }
+
   private static long getRegionMemoryBytes(ResourcePlan plan) {
-    return ResourcePlan.getRegionMemoryBytes(plan.getDefaultSettings(Role.REGION_SERVER));
+    return ResourcePlan.getRegionMemoryBytes(
+        plan.getDefaultSettings(Role.REGION_SERVER, new Settings(Map.of())));
   }
 }

@@ -81,6 +81,7 @@ public final class RegionHost {
     opener = new RegionOpener(host, commitQueue, new LogReplayer(host, logService), heldRefusals);
     releaser = new RegionReleaser(host, flusher, commitQueue, fileAccess);
 
+    Futures.logFailure(log.awaitFenced().thenRun(engine::freeNativeMemory), "Freeing the cache");
     new FlushScheduler(host, flusher).start();
     new CompactionScheduler(host, compactor).start();
     new SizeSplitScheduler(host, splitter).start();

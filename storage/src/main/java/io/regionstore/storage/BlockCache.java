@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import io.regionstore.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,14 +17,33 @@ final class BlockCache {
   /** The uses after which a data block evicts others from the decoded tier. */
   private static final int ADMISSION_USE_COUNT = 4;
 
+  private final MissRateMonitor missRate;
   private final DecodedBlockCache decodedBlocks;
   private final CompressedBlockCache compressedBlocks;
   private final MemoryBudget largeValueBudget = new MemoryBudget(LARGE_VALUE_BUDGET_BYTES);
 
-  BlockCache(long capacityBytes) {
+  /**
+   * While misses are frequent, the compressed tier grows the cache by up to {@code growthFactor}.
+   */
+  BlockCache(EventLoop loop, long capacityBytes, int growthFactor) {
     long decodedBytes = capacityBytes / DECODED_SHARE_DIVISOR;
+    missRate = new MissRateMonitor(loop);
     decodedBlocks = new DecodedBlockCache(decodedBytes);
-    compressedBlocks = new CompressedBlockCache(capacityBytes - decodedBytes);
+    compressedBlocks =
+        new CompressedBlockCache(
+            capacityBytes - decodedBytes,
+            growthFactor * capacityBytes - decodedBytes,
+            missRate::isMissRateHigh);
+  }
+
+  /** Counts a read of the file service that a request waits for. */
+  void recordMiss() {
+    missRate.recordMiss();
+  }
+
+  /** Frees the native memory. */
+  void shrink() {
+    compressedBlocks.shrink();
   }
 
   /** Returns the bound on the large values that loads and jobs hold outside this cache. */

@@ -178,6 +178,9 @@ final class BlockLoader {
 
   private void loadBlocks(
       long fileId, List<BlockHandle> handles, boolean countsAsUse, RequestContext context) {
+    if (countsAsUse) {
+      cache.recordMiss();
+    }
     var ids = new ArrayList<BlockId>(handles.size());
     handles.forEach(handle -> ids.add(new BlockId(fileId, handle.offset())));
     long offset = handles.getFirst().offset();

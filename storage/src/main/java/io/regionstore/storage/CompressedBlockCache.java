@@ -1,5 +1,8 @@
 package io.regionstore.storage;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * slab   = record*
- * record = fileId:8 fileOffset:8 useCount:4 block
+ * record = fileId:8 fileOffset:8 useCount:4 blockLength:4 block
  * slot   = hashTag:16 slabIndex:24 recordOffset:24
  * </pre>
  *
@@ -17,13 +20,10 @@ import org.jspecify.annotations.Nullable;
  * bucket. A slot always points to a record, but a record may lose its slot to a collision.
  */
 final class CompressedBlockCache {
-  /** With its array header, a slab fills whole regions of a collector, which never moves it. */
-  private static final int MAX_SLAB_BYTES = (2 << 20) - 64;
-
-  private static final int MIN_SLAB_COUNT = 8;
   private static final int FILE_OFFSET_OFFSET = 8;
   private static final int USE_COUNT_OFFSET = 16;
-  private static final int RECORD_HEADER_BYTES = 20;
+  private static final int BLOCK_LENGTH_OFFSET = 20;
+  private static final int RECORD_HEADER_BYTES = 24;
 
   private static final int SLOTS_PER_BUCKET = 8;
   private static final int CAPACITY_BYTES_PER_BUCKET = 4 << 10;
@@ -33,22 +33,28 @@ final class CompressedBlockCache {
   private static final long EMPTY_SLOT = 0;
   private static final int NO_SLOT = -1;
 
-  private final int slabBytes;
-  private final byte[][] slabs;
-  private final int[] slabLengths;
+  private final SlabRing slabs;
+  private final BooleanSupplier mayGrow;
   private final long[] slots;
-  private int currentSlabIndex;
+  private byte[] nativeBlockCopy = Bytes.EMPTY;
 
-  /** A cached block at {@code array[offset]}. It is valid until a block is added. */
+  /** A cached block at {@code array[offset]}. It is valid until the next call of the cache. */
   record Hit(byte[] array, int offset, int useCount) {}
 
-  CompressedBlockCache(long capacityBytes) {
-    slabBytes = (int) Math.min(MAX_SLAB_BYTES, capacityBytes / MIN_SLAB_COUNT);
-    slabs = new byte[Math.toIntExact(Math.max(MIN_SLAB_COUNT, capacityBytes / MAX_SLAB_BYTES))][];
-    slabLengths = new int[slabs.length];
-    slots =
-        new long[Math.toIntExact(1 + capacityBytes / CAPACITY_BYTES_PER_BUCKET) * SLOTS_PER_BUCKET];
-    slabs[0] = new byte[slabBytes];
+  /**
+   * Grows from {@code baseBytes} toward {@code maxBytes} instead of evicting, if it {@code
+   * mayGrow}.
+   */
+  CompressedBlockCache(long baseBytes, long maxBytes, BooleanSupplier mayGrow) {
+    this.slabs = new SlabRing(baseBytes, maxBytes);
+    this.mayGrow = mayGrow;
+    slots = new long[Math.toIntExact(1 + maxBytes / CAPACITY_BYTES_PER_BUCKET) * SLOTS_PER_BUCKET];
+  }
+
+  /** Evicts everything, and frees the memory above the base size for good. */
+  void shrink() {
+    Arrays.fill(slots, EMPTY_SLOT);
+    slabs.shrink();
   }
 
   boolean containsBlock(long fileId, long fileOffset) {
@@ -61,15 +67,25 @@ final class CompressedBlockCache {
     if (slotIndex == NO_SLOT) {
       return null;
     }
-    byte[] slab = slabs[getSlabIndex(slots[slotIndex])];
+    ByteBuffer slab = slabs.getSlab(getSlabIndex(slots[slotIndex]));
     int recordOffset = getRecordOffset(slots[slotIndex]);
-    int useCount = Bytes.getInt(slab, recordOffset + USE_COUNT_OFFSET) + (countsAsUse ? 1 : 0);
-    Bytes.setInt(slab, recordOffset + USE_COUNT_OFFSET, useCount);
-    return new Hit(slab, recordOffset + RECORD_HEADER_BYTES, useCount);
+    int useCount = slab.getInt(recordOffset + USE_COUNT_OFFSET) + (countsAsUse ? 1 : 0);
+    slab.putInt(recordOffset + USE_COUNT_OFFSET, useCount);
+    if (slab.hasArray()) {
+      return new Hit(
+          slab.array(), slab.arrayOffset() + recordOffset + RECORD_HEADER_BYTES, useCount);
+    }
+    int blockLength = slab.getInt(recordOffset + BLOCK_LENGTH_OFFSET);
+    if (nativeBlockCopy.length < blockLength) {
+      nativeBlockCopy = new byte[blockLength];
+    }
+    slab.get(recordOffset + RECORD_HEADER_BYTES, nativeBlockCopy, 0, blockLength);
+    return new Hit(nativeBlockCopy, 0, useCount);
   }
 
   /** Copies the verified block at {@code array[offset]}, or returns false if it is too large. */
   boolean addBlock(long fileId, BlockHandle handle, byte[] array, int offset) {
+    int slabBytes = getCurrentSlab().capacity();
     if (handle.length() > slabBytes / 2 - RECORD_HEADER_BYTES) {
       return false;
     }
@@ -77,58 +93,54 @@ final class CompressedBlockCache {
       return true;
     }
     int recordLength = RECORD_HEADER_BYTES + handle.length();
-    if (recordLength > slabBytes - slabLengths[currentSlabIndex]) {
-      currentSlabIndex = (currentSlabIndex + 1) % slabs.length;
+    if (recordLength > getCurrentSlab().remaining()) {
+      slabs.advance(mayGrow.getAsBoolean());
       reuseCurrentSlab(Math.min(slabBytes / 4 * 3, slabBytes - recordLength));
     }
-    byte[] slab = slabs[currentSlabIndex];
-    int recordOffset = slabLengths[currentSlabIndex];
-    Bytes.setLong(slab, recordOffset, fileId);
-    Bytes.setLong(slab, recordOffset + FILE_OFFSET_OFFSET, handle.offset());
-    Bytes.setInt(slab, recordOffset + USE_COUNT_OFFSET, 0);
-    System.arraycopy(array, offset, slab, recordOffset + RECORD_HEADER_BYTES, handle.length());
-    slabLengths[currentSlabIndex] += recordLength;
+    ByteBuffer slab = getCurrentSlab();
     long hash = BlockId.computeHash(fileId, handle.offset());
-    slots[chooseSlotIndex(hash)] = encodeSlot(hash, recordOffset);
+    slots[chooseSlotIndex(hash)] = encodeSlot(hash, slab.position());
+    slab.putLong(fileId)
+        .putLong(handle.offset())
+        .putInt(0)
+        .putInt(handle.length())
+        .put(array, offset, handle.length());
     return true;
   }
 
   /** Evicts the records of the current slab, except used ones up to {@code maxKeptBytes}. */
   private void reuseCurrentSlab(int maxKeptBytes) {
-    byte[] slab = slabs[currentSlabIndex];
+    ByteBuffer slab = getCurrentSlab();
     int keptBytes = 0;
-    if (slab == null) {
-      slabs[currentSlabIndex] = new byte[slabBytes];
-    } else {
-      for (int recordOffset = 0; recordOffset < slabLengths[currentSlabIndex]; ) {
-        int recordLength =
-            RECORD_HEADER_BYTES
-                + (int) BlockCodec.getBlockLength(slab, recordOffset + RECORD_HEADER_BYTES);
-        if (keepOrEvictRecord(recordOffset, keptBytes, keptBytes + recordLength <= maxKeptBytes)) {
-          System.arraycopy(slab, recordOffset, slab, keptBytes, recordLength);
-          keptBytes += recordLength;
-        }
-        recordOffset += recordLength;
+    for (int recordOffset = 0; recordOffset < slab.position(); ) {
+      int recordLength = RECORD_HEADER_BYTES + slab.getInt(recordOffset + BLOCK_LENGTH_OFFSET);
+      if (keepOrEvictRecord(recordOffset, keptBytes, keptBytes + recordLength <= maxKeptBytes)) {
+        slab.put(keptBytes, slab, recordOffset, recordLength);
+        keptBytes += recordLength;
       }
+      recordOffset += recordLength;
     }
-    slabLengths[currentSlabIndex] = keptBytes;
+    slab.position(keptBytes);
   }
 
   /** Returns true if the record is kept. Its slot then points to {@code newRecordOffset}. */
   private boolean keepOrEvictRecord(int recordOffset, int newRecordOffset, boolean hasSpace) {
-    byte[] slab = slabs[currentSlabIndex];
+    ByteBuffer slab = getCurrentSlab();
     long hash =
         BlockId.computeHash(
-            Bytes.getLong(slab, recordOffset),
-            Bytes.getLong(slab, recordOffset + FILE_OFFSET_OFFSET));
+            slab.getLong(recordOffset), slab.getLong(recordOffset + FILE_OFFSET_OFFSET));
     int slotIndex = findEqualSlot(hash, encodeSlot(hash, recordOffset));
     if (slotIndex == NO_SLOT) {
       return false;
     }
-    boolean isKept = hasSpace && Bytes.getInt(slab, recordOffset + USE_COUNT_OFFSET) != 0;
-    Bytes.setInt(slab, recordOffset + USE_COUNT_OFFSET, 0);
+    boolean isKept = hasSpace && slab.getInt(recordOffset + USE_COUNT_OFFSET) != 0;
+    slab.putInt(recordOffset + USE_COUNT_OFFSET, 0);
     slots[slotIndex] = isKept ? encodeSlot(hash, newRecordOffset) : EMPTY_SLOT;
     return isKept;
+  }
+
+  private ByteBuffer getCurrentSlab() {
+    return slabs.getSlab(slabs.getCurrentIndex());
   }
 
   private int findSlotIndex(long fileId, long fileOffset) {
@@ -136,10 +148,10 @@ final class CompressedBlockCache {
     int firstIndex = getFirstSlotIndex(hash);
     for (int index = firstIndex; index < firstIndex + SLOTS_PER_BUCKET; index++) {
       if ((slots[index] & TAG_MASK) == getTag(hash)) {
-        byte[] slab = slabs[getSlabIndex(slots[index])];
+        ByteBuffer slab = slabs.getSlab(getSlabIndex(slots[index]));
         int recordOffset = getRecordOffset(slots[index]);
-        if (Bytes.getLong(slab, recordOffset) == fileId
-            && Bytes.getLong(slab, recordOffset + FILE_OFFSET_OFFSET) == fileOffset) {
+        if (slab.getLong(recordOffset) == fileId
+            && slab.getLong(recordOffset + FILE_OFFSET_OFFSET) == fileOffset) {
           return index;
         }
       }
@@ -171,7 +183,7 @@ final class CompressedBlockCache {
   }
 
   private long encodeSlot(long hash, int recordOffset) {
-    return getTag(hash) | (long) currentSlabIndex << FIELD_BITS | recordOffset;
+    return getTag(hash) | (long) slabs.getCurrentIndex() << FIELD_BITS | recordOffset;
   }
 
   /** The sign bit distinguishes every tag from an empty slot. */

@@ -43,7 +43,11 @@ public final class LsmStorageEngine implements StorageEngine {
   public LsmStorageEngine(Environment environment, FileAccess fileAccess, Settings settings) {
     long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
     Limits.checkLength("setting " + StorageSettings.BLOCK_SIZE.key(), blockBytes, MAX_BLOCK_BYTES);
-    var cache = new BlockCache(settings.get(StorageSettings.BLOCK_CACHE_SIZE));
+    var cache =
+        new BlockCache(
+            environment.getEventLoop(),
+            settings.get(StorageSettings.BLOCK_CACHE_SIZE),
+            settings.get(StorageSettings.BLOCK_CACHE_GROWTH));
     compactionPacer =
         new CompactionPacer(
             environment.getEventLoop(), settings.get(StorageSettings.COMPACTION_RATE));
@@ -75,6 +79,11 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public long getMemtableBytes() {
     return chunkPool.getUsedBytes();
+  }
+
+  @Override
+  public void freeNativeMemory() {
+    jobResources.cache().shrink();
   }
 
   @Override

@@ -20,6 +20,9 @@ public interface StorageEngine {
   /** Returns the memory of all memtables that have a holder. */
   long getMemtableBytes();
 
+  /** Frees what the garbage collector would not. The engine still works, with a smaller cache. */
+  void freeNativeMemory();
+
   ReadContext createReadContext();
 
   /** Loads a few blocks of {@code file} into the cache, so that its first read waits less. */

@@ -16,6 +16,12 @@ public final class StorageSettings {
           "384MiB",
           "The heap memory for blocks of store files. Two thirds hold compressed blocks.");
 
+  public static final Setting<Integer> BLOCK_CACHE_GROWTH =
+      Setting.ofCount(
+          "storage.block-cache-growth",
+          "1",
+          "The factor by which the block cache may grow, outside the heap, while over 1,300 reads a second miss it. It does not shrink again. `cluster start` allows up to 4 if the machine has the memory and the cache's size is not set.");
+
   public static final Setting<Long> BLOCK_SIZE =
       Setting.ofSize(
           "storage.block-size",
@@ -59,6 +65,7 @@ public final class StorageSettings {
   public static final List<Setting<?>> ALL =
       List.of(
           BLOCK_CACHE_SIZE,
+          BLOCK_CACHE_GROWTH,
           BLOCK_SIZE,
           MAX_FILE_SIZE,
           COMPACTION_RATE,

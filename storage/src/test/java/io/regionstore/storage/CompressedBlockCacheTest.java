@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,7 +17,14 @@ final class CompressedBlockCacheTest {
   private static final int CAPACITY_BYTES = 256 << 10;
   private static final long FILE_ID = 7;
 
-  private final CompressedBlockCache cache = new CompressedBlockCache(CAPACITY_BYTES);
+  private boolean mayGrow;
+  private final CompressedBlockCache cache =
+      new CompressedBlockCache(CAPACITY_BYTES, 2 * CAPACITY_BYTES, () -> mayGrow);
+
+  @AfterEach
+  void freeNativeMemory() {
+    cache.shrink();
+  }
 
   /** Small blocks overflow the index, and large ones the slabs. */
   @ParameterizedTest
@@ -24,6 +34,7 @@ final class CompressedBlockCacheTest {
     int blockCount = 8 * CAPACITY_BYTES / maxContentLength;
     int hitCount = 0;
     for (int step = 0; step < 50_000; step++) {
+      mayGrow = step > 25_000;
       int fileOffset = random.nextInt(1 + random.nextInt(blockCount));
       byte[] expected = createBlock(fileOffset, 1 + fileOffset * 997 % maxContentLength);
       CompressedBlockCache.Hit hit = cache.findBlock(FILE_ID, fileOffset, random.nextBoolean());
@@ -52,9 +63,27 @@ final class CompressedBlockCacheTest {
   }
 
   @Test
+  void growsOnlyWhileAllowedAndUpToItsMaximum() {
+    assertThat(countBlocksKept(0)).isBetween(56L, 64L);
+    mayGrow = true;
+    assertThat(countBlocksKept(1_000)).isBetween(120L, 128L);
+
+    cache.shrink();
+    assertThat(cache.containsBlock(FILE_ID, 1_999)).isFalse();
+    assertThat(countBlocksKept(2_000)).isBetween(56L, 64L);
+  }
+
+  @Test
   void refusesABlockAboveHalfOfASlab() {
     assertThat(addBlock(0, createBlock(0, CAPACITY_BYTES / 16))).isFalse();
     assertThat(cache.containsBlock(FILE_ID, 0)).isFalse();
+  }
+
+  /** Adds 1,000 blocks, of which a slab holds 8. */
+  private long countBlocksKept(int firstOffset) {
+    List<Integer> offsets = IntStream.range(firstOffset, firstOffset + 1_000).boxed().toList();
+    offsets.forEach(offset -> addBlock(offset, createBlock(offset, 4_000)));
+    return offsets.stream().filter(offset -> cache.containsBlock(FILE_ID, offset)).count();
   }
 
   private boolean addBlock(int fileOffset, byte[] block) {
