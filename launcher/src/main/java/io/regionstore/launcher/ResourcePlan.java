@@ -26,7 +26,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   private static final long MIN_REGION_MEMORY_BYTES = 48 * MIB;
   private static final long MASTER_REGION_MEMORY_BYTES = 96 * MIB;
   static final long REGION_BASE_HEAP_BYTES = 224 * MIB;
-  private static final long FILE_SERVER_USUAL_HEAP_BYTES = 176 * MIB;
+  private static final long FILE_SERVER_USUAL_HEAP_BYTES = 80 * MIB;
   private static final long OTHER_HEAP_BYTES = 768 * MIB;
 
   private static final List<String> COMMON_JVM_OPTIONS =
@@ -39,14 +39,14 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           "-Djava.net.preferIPv4Stack=true");
 
   /**
-   * Gives background and compiler threads the nice value 5, so that they delay the event loop less.
+   * Gives background and compiler threads the nice value 12, so that they delay the event loop less.
    * A lower priority starves flushes under overload. See journal/log-speed.md.
    */
   private static final List<String> THREAD_PRIORITY_OPTIONS =
       List.of(
           "-XX:ThreadPriorityPolicy=1",
-          "-XX:JavaPriority1_To_OSPriority=5",
-          "-XX:CompilerThreadPriority=5");
+          "-XX:JavaPriority1_To_OSPriority=12",
+          "-XX:CompilerThreadPriority=12");
 
   static ResourcePlan createForMachine(ClusterDefinition cluster) {
     return new ResourcePlan(
