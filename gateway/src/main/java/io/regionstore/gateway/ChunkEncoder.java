@@ -19,6 +19,9 @@ final class ChunkEncoder {
   /** Keeps every response below gRPC's default limit of 4 MiB. */
   private static final int MAX_FRAGMENT_BYTES = 1 << 20;
 
+  /** A response of this size is serialized while its values are still in the processor's cache. */
+  private static final int TARGET_RESPONSE_BYTES = 64 << 10;
+
   private final Consumer<ReadRowsResponse> responseConsumer;
   private ReadRowsResponse.Builder response = ReadRowsResponse.newBuilder();
   private int responseBytes;
@@ -73,7 +76,7 @@ final class ChunkEncoder {
     response.addChunks(chunk);
     responseBytes +=
         CodedOutputStream.computeMessageSize(ReadRowsResponse.CHUNKS_FIELD_NUMBER, chunk);
-    if (responseBytes >= MAX_FRAGMENT_BYTES / 2) {
+    if (responseBytes >= TARGET_RESPONSE_BYTES) {
       flushResponse();
     }
   }

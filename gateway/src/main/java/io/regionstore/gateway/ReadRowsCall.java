@@ -40,6 +40,10 @@ final class ReadRowsCall {
   private final ServerCallStreamObserver<ReadRowsResponse> observer;
   private final Context context = Context.current();
   private final Deque<PendingPage> pendingPages = new ArrayDeque<>();
+
+  /** Encoded only when the transport is ready, so that the many objects of a response die young. */
+  private final Deque<Row> pendingRows = new ArrayDeque<>();
+
   private final Deque<ReadRowsResponse> responses = new ArrayDeque<>();
   private final Runnable permitWaiter = this::handleFirstPermit;
   private long remainingRowCount;
@@ -88,9 +92,11 @@ final class ReadRowsCall {
       while (!isClosed
           && permitCount > 0
           && !isAwaitingPage
-          && (responses.isEmpty() || observer.isReady())) {
-        if (responses.isEmpty()) {
+          && (!hasOutput() || observer.isReady())) {
+        if (!hasOutput()) {
           takeNextPage();
+        } else if (responses.isEmpty()) {
+          encodePendingRows();
         } else {
           AccessInterceptor.getCurrentRights().checkRight(Right.READ, plan.getTableName());
           observer.onNext(responses.removeFirst());
@@ -102,6 +108,20 @@ final class ReadRowsCall {
     }
   }
 
+  private boolean hasOutput() {
+    return !responses.isEmpty() || !pendingRows.isEmpty();
+  }
+
+  /** Encodes rows until they fill a response. */
+  private void encodePendingRows() {
+    var encoder = new ChunkEncoder(responses::addLast);
+    while (responses.isEmpty() && !pendingRows.isEmpty()) {
+      Row row = pendingRows.removeFirst();
+      encoder.encodeRow(row.getKey(), row.getCells());
+    }
+    encoder.flushResponse();
+  }
+
   private void takeNextPage() {
     while (remainingRowCount > 0 && plan.hasNextReader() && tryReserveReader()) {
       pendingPages.addLast(new PendingPage(plan.openNextReader(remainingRowCount)));
@@ -110,7 +130,7 @@ final class ReadRowsCall {
       closeCall();
       observer.onCompleted();
     } else if (pendingPages.getFirst().page().isDone()) {
-      encodePage(pendingPages.removeFirst());
+      acceptPage(pendingPages.removeFirst());
     } else {
       isAwaitingPage = true;
       Futures.handleOutcome(pendingPages.getFirst().page(), _ -> resumeCall(), _ -> resumeCall());
@@ -131,7 +151,7 @@ final class ReadRowsCall {
     context.run(this::continueCall);
   }
 
-  private void encodePage(PendingPage completedPage) {
+  private void acceptPage(PendingPage completedPage) {
     ScanPage page = completedPage.page().join();
     List<Row> rows = page.rows().subList(0, (int) Math.min(page.rows().size(), remainingRowCount));
     remainingRowCount -= rows.size();
@@ -139,9 +159,7 @@ final class ReadRowsCall {
       pendingPages.addFirst(new PendingPage(completedPage.reader()));
     }
     if (!rows.isEmpty()) {
-      var encoder = new ChunkEncoder(responses::addLast);
-      rows.forEach(row -> encoder.encodeRow(row.getKey(), row.getCells()));
-      encoder.flushResponse();
+      pendingRows.addAll(rows);
     } else if (!page.isLast() && FeatureInterceptor.getFeatures().getLastScannedRowResponses()) {
       reportProgress(ByteString.copyFrom(page.resumeKey()));
     }
