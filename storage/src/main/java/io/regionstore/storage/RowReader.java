@@ -133,9 +133,11 @@ final class RowReader {
         int previousPageLength = page.getLength();
         int copiedCount =
             copyPlainRows(rows, filter, maxRowCount - rowCount, pageBytes - costBytes);
-        long examinationCostBytes = (long) ROW_COST_BYTES * copiedCount;
-        rowCount += copiedCount;
-        if (copiedCount == 0) {
+        long examinationCostBytes;
+        if (copiedCount > 0) {
+          rowCount += copiedCount;
+          examinationCostBytes = (long) ROW_COST_BYTES * copiedCount;
+        } else {
           rowCount += appendRow(rows, loader, filter, context) ? 1 : 0;
           examinationCostBytes = ROW_COST_BYTES + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR;
         }

@@ -181,6 +181,22 @@ final class ReadPathTest {
   }
 
   @Test
+  void readsAheadOverDeletedRowsBeyondItsRowLimit() {
+    for (int time = 0; time < 20_000; time++) {
+      region.writeRow(formatKey(1, time), CELL);
+    }
+    region.flushMemtables();
+    for (int time = 0; time < 19_999; time++) {
+      region.writeRow(formatKey(1, time), new DeleteRow());
+    }
+    dropCachedDataBlocks();
+
+    assertThat(region.scanKeys(createScan("", "", false).setMaxRowCount(1)))
+        .containsExactly(formatKey(1, 19_999));
+    assertThat(fixture.fileAccess.readCount).as("reads of 1,000 blocks").isLessThan(200);
+  }
+
+  @Test
   void reportsTheLsnsOfTheEntriesThatItConsulted() {
     RegionStore store = region.openStore();
     RowEntryCursor entry = TestData.createEntry("a", 7, 1, "", List.of(CELL));

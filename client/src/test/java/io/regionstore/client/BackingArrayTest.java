@@ -1,0 +1,36 @@
+package io.regionstore.client;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+final class BackingArrayTest {
+  private final byte[] array = new byte[1000];
+
+  BackingArrayTest() {
+    new Random(1).nextBytes(array);
+  }
+
+  @Test
+  void returnsAWholeArrayWithoutACopy() {
+    assertThat(BackingArray.getOrCopy(unsafeWrap(array))).isSameAs(array);
+  }
+
+  @Test
+  void copiesEveryOtherForm() {
+    assertThat(
+            List.of(
+                ByteString.EMPTY,
+                unsafeWrap(array, 0, 999),
+                unsafeWrap(array, 1, 999),
+                unsafeWrap(array).concat(unsafeWrap(array)),
+                unsafeWrap(ByteBuffer.allocateDirect(array.length).put(array).flip())))
+        .allSatisfy(
+            bytes -> assertThat(BackingArray.getOrCopy(bytes)).isEqualTo(bytes.toByteArray()));
+  }
+}
