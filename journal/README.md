@@ -22,6 +22,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [shared-memtable](shared-memtable.md) | One memtable per server and table, flushed into one packed file |
 | [flush-and-replay](flush-and-replay.md) | Flushes under saturation, the replay after a crash, and splits by load |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
+| [series-index](series-index.md) | Why a dashboard read opened every file, and bounds for each series |
 | [metadata-commits](metadata-commits.md) | Validating and group-committing changes to the metadata table |
 | [failure-detection](failure-detection.md) | Heartbeats, master election and balancing |
 | [client-retries](client-retries.md) | Deadlines, backoff and silent servers in the Java client |

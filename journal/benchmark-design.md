@@ -53,3 +53,7 @@ little headroom, so the default went from one client per three cores to one per 
   with one.
 - `rows_per_second` fell back to the rows read whenever no write had succeeded, so a store that
   failed every write got a rate. The test with unknown outcomes found it.
+- One HBase start failed with "namenode did not start", and its log was not kept. It did not recur in five starts. The script
+  gave that message for a DataNode's exit too, and for a live process that it checked before the `exec`, because it
+  identified processes by their command lines. It now uses their start times, names the process that exited, prints the end
+  of its log, and tries again.

@@ -38,6 +38,10 @@ compiling. Gets were as low as 0.05 while the JIT compilers of both processes co
 128 MiB to 384 MiB. Long scans cost 1.6 to 2.3 µs a row before, and 2.0 to 2.5 µs after, once compiled. The
 change was reverted.
 
-**Open.** Long scans reach about a quarter of the native rate, and at most 480,000 rows/s per gateway. The
-profile is flat: HTTP/2 writes 115 samples, serialization 81, building chunks 47. Encoding chunks straight
-from the packed cells would remove part of the last two, and was not tried.
+**Encoding when the transport is ready.** A page was encoded as soon as it arrived, and its chunks then waited for
+HTTP/2's flow control, long enough for the collector to copy them. That, and not the size of the young generation, was the
+cost. Rows are now encoded 64 KiB at a time, just before they are sent. On an otherwise idle 8-core VM, three runs each,
+long scans went from 464,000 to 535,000 rows/s to 801,000 to 852,000, and from 1.9 to 2.3 µs a row to 1.2 to 1.3. Gets and
+short scans did not change: Google's client spends four times the gateway's CPU on them.
+
+**Open.** Encoding chunks straight from the packed cells would save a copy of each value, and was not tried.

@@ -105,7 +105,9 @@ Closed loops, with the range over all runs with Shenandoah, cold servers include
 About two cores or more stayed idle in each. A `gets` loop spent 18% of its time in sends and 35% in the storage
 engine.
 
-## What remains
+## What remained
+
+[series-index](series-index.md) continues from here.
 
 At 260,000 rows/s offered, a read took about 41 µs, and the profile was flat: 21% in the memtable, 14% in
 decompression, 9% in filters, 7% in cache lookups, 7% in block searches, 6% in starting loads, and 9% in
@@ -121,3 +123,45 @@ YCSB E ran at 0.82 times HBase's rate, and a fifth of the event loop went into t
 merge. A row with one source, one family and one live version of each column is now recognized in one pass and copied
 at once. `bench workload ycsb-e --records 200000` on a shared machine, alternately, 6 s each: 10,134, 11,162 and 8,465
 operations a second before, and 12,859, 14,121 and 13,634 after.
+
+## Plain rows are copied in runs
+
+A scan parsed each row and copied it three times before the kernel did. A block now remembers whether all its rows are
+plain, and a scan takes them up to the next key of another source by their offsets. A page has the encoding of a block,
+so a forward page refers to the block. With it landed three smaller changes, which were not measured apart except as
+stated: a long scan fills free space in the decoded tier, the client does not copy a response again, and a scan skips a
+file's row delete without a merge.
+
+Alternating runs on these VMs differed by up to 1.6 times with the host's load, so the old and the new version ran **side
+by side** on one 8-core VM, with one region server each and a third of the records and concurrency of
+`compare/scenarios-short.txt`. Cells are the ratio of new to old operations a second, in three runs on two VMs. The new
+version also had the unrelated commits of that hour.
+
+| workload | ratio |
+| --- | --- |
+| `full-scan` | 1.61; 1.31; 1.48 |
+| `deleted-rows` | 1.41; 1.28; 1.36 |
+| `ycsb-e` | 1.22; 1.12; 1.13 |
+| `scans` (12 rows) | 1.06; 1.04; 1.15 |
+| `gets` | 1.00; 1.03; 1.00 |
+| `cold-reads`, 100 MiB of cache, one run | 0.96 |
+
+Before the row delete was skipped, `deleted-rows` had not changed: 2,152 against 2,156 a second.
+
+## Gets and short scans are limited by messages
+
+A get costs 10 to 15 µs of the loop. The storage engine has 28% of that, socket writes 26%, and most of the rest is in
+socket reads, wake-ups, framing and futures. In YCSB E and a full scan, socket writes take 36 and 46%. Nothing that was
+tried side by side changed gets or 12-row scans:
+
+| attempt | gets | 12-row scans |
+| --- | --- | --- |
+| A barrier at most every 500 µs, not 250 | 0.95; 0.90 | 0.96 |
+| Barriers without pacing | 1.00; 1.05 | 1.02 |
+| The generator sends again before it has verified an answer | 1.01 | 0.86; 0.88 |
+
+Decoding on background threads was not built, because decoding is no longer the cost. What would help is a second thread
+for the clients' sockets, at the price of two hand-offs for each batch of requests, or more region servers.
+
+A cold get costs 83 µs on all servers together. A third or more of that is on a file server's disk threads, each of which
+is woken for one read.
