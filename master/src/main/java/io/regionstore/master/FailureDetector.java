@@ -18,6 +18,12 @@ final class FailureDetector {
   /** The factor on the timeout when all peers are silent, and for a peer that has not joined. */
   private static final int MAX_TIMEOUT_FACTOR = 10;
 
+  /** A peer that has just survived a long silence is overloaded, and may take this much longer. */
+  private static final int SURVIVED_SILENCE_FACTOR = 3;
+
+  /** A survived silence counts for this many timeouts. */
+  private static final int SURVIVED_SILENCE_LIFETIME_FACTOR = 10;
+
   private final long maxStepNanos;
   private final long timeoutNanos;
   private final Map<Long, Peer> peersById = new TreeMap<>();
@@ -44,6 +50,10 @@ final class FailureDetector {
   void recordResponse(long peerId, Duration logStall) {
     Peer peer = peersById.get(peerId);
     if (peer != null) {
+      if (peer.isJoined && getSilenceNanos(peer) >= getSurvivedSilenceNanos(peer)) {
+        peer.survivedSilenceNanos = Math.min(getSilenceNanos(peer), timeoutNanos);
+        peer.survivedAtNanos = clockNanos;
+      }
       peer.isJoined = true;
       peer.lastResponseNanos = clockNanos;
       peer.isLogStalled = logStall.toNanos() > timeoutNanos / 2;
@@ -92,7 +102,8 @@ final class FailureDetector {
           peer.isolatedStallNanos =
               peer.isLogStalled && doMostLogsProgress ? peer.isolatedStallNanos + stepNanos : 0;
           long silenceNanos = getSilenceNanos(peer);
-          if (silenceNanos > timeoutNanos * (peer.isJoined ? timeoutFactor : MAX_TIMEOUT_FACTOR)) {
+          if (silenceNanos > timeoutNanos * (peer.isJoined ? timeoutFactor : MAX_TIMEOUT_FACTOR)
+              && silenceNanos > SURVIVED_SILENCE_FACTOR * getSurvivedSilenceNanos(peer)) {
             verdicts.add(new Verdict(peerId, "silent for " + silenceNanos / 1_000_000 + " ms"));
           } else if (peer.isolatedStallNanos > timeoutNanos) {
             verdicts.add(new Verdict(peerId, "its log is stalled while other logs progress"));
@@ -114,6 +125,12 @@ final class FailureDetector {
     return clockNanos - Math.max(peer.lastResponseNanos, peer.excusedUntilNanos);
   }
 
+  private long getSurvivedSilenceNanos(Peer peer) {
+    return clockNanos - peer.survivedAtNanos < SURVIVED_SILENCE_LIFETIME_FACTOR * timeoutNanos
+        ? peer.survivedSilenceNanos
+        : 0;
+  }
+
   private int countPeers(Predicate<Peer> condition) {
     return (int) peersById.values().stream().filter(condition).count();
   }
@@ -122,6 +139,8 @@ final class FailureDetector {
     long lastResponseNanos;
     long excusedAtNanos;
     long excusedUntilNanos;
+    long survivedSilenceNanos;
+    long survivedAtNanos;
     boolean isJoined;
     boolean isLogStalled;
     long isolatedStallNanos;

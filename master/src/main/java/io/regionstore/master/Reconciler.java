@@ -251,6 +251,7 @@ final class Reconciler {
     int fanOut = Math.min(Math.ceilDiv(servers.size(), peakDeadOwnerCount), MAX_RECOVERY_FAN_OUT);
     // Equal shares replay fastest. The balancer evens out the servers afterwards.
     List<Long> targetIds = new Placement(state, servers).listEmptiestServerIds(fanOut);
+    targetIds.forEach(monitor::excuseSilenceForReplay);
     CompletableFuture<Void> committed =
         store.update(
             edit -> {

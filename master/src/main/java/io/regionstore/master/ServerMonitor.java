@@ -131,6 +131,13 @@ final class ServerMonitor {
     return interval.compareTo(MIN_REPORT_INTERVAL) > 0 ? interval : MIN_REPORT_INTERVAL;
   }
 
+  /**
+   * A replay and its clients' backlog can keep a server silent, and its death would spread them.
+   */
+  void excuseSilenceForReplay(long serverId) {
+    detector.excuseSilence(serverId, heartbeatTimeout);
+  }
+
   long getLastJoinNanos() {
     return lastJoinNanos;
   }

@@ -34,6 +34,23 @@ class FailureDetectorTest {
   }
 
   @Test
+  void waitsLongerForPeerThatHasJustSurvivedALongSilence() {
+    addPeers(3);
+    runRounds(7, peerId -> peerId == 0, _ -> false);
+    runRounds(1, _ -> false, _ -> false);
+    assertThat(runRounds(20, peerId -> peerId == 0, _ -> false)).isEmpty();
+    assertThat(runRounds(1, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
+  }
+
+  @Test
+  void forgetsSurvivedSilenceAfterTenTimeouts() {
+    addPeers(3);
+    runRounds(7, peerId -> peerId == 0, _ -> false);
+    runRounds(100, _ -> false, _ -> false);
+    assertThat(runRounds(10, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
+  }
+
+  @Test
   void discountsItsOwnPause() {
     addPeers(1);
     nowNanos += Duration.ofMinutes(1).toNanos();

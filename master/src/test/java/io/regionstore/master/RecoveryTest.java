@@ -68,6 +68,17 @@ class RecoveryTest {
   }
 
   @Test
+  void keepsServerThatIsSilentJustAfterItWasGivenALog() {
+    cluster.getProcess("server-0").kill();
+    measureRecovery();
+    cluster.getProcess("server-1").pause();
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.getProcess("server-1").resume();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.countRegionsPerServer()).containsExactly(3, 3);
+  }
+
+  @Test
   void recoversServerThatIsCutOffFromTheFileServers() {
     List.of("files-0", "files-1", "files-2").forEach(name -> partition("server-0", name));
     assertThat(measureRecovery()).isLessThan(Duration.ofSeconds(2));
