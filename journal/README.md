@@ -19,6 +19,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [order-without-sequence-numbers](order-without-sequence-numbers.md) | Ordering mutations by source position, and receipts for every operation |
 | [storage-engine](storage-engine.md) | The memtable, store files and compaction |
 | [relaxed-retention](relaxed-retention.md) | Revealing no overwritten value when a retention rule is relaxed |
+| [large-rows](large-rows.md) | The row size limit, and the memory that large rows take |
 | [shared-memtable](shared-memtable.md) | One memtable per server and table, flushed into one packed file |
 | [flush-and-replay](flush-and-replay.md) | Flushes under saturation, the replay after a crash, and splits by load |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
