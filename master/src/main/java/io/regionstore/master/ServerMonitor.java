@@ -297,7 +297,9 @@ final class ServerMonitor {
         detector.excuseSilence(session.getId(), heartbeatTimeout);
       }
     } else if (canSendTime(session) && session.mapVersion == 0 && session.mapDigest == 0) {
-      builder.addAllInitialSchemas(publisher.getMap().listSchemas());
+      builder
+          .addAllInitialSchemas(publisher.getMap().listSchemas())
+          .setInitialSchemasMapVersion(publisher.getMap().getVersion());
     }
     HeartbeatRequest request = builder.build();
     long sendNanos = term.getNowNanos();

@@ -29,6 +29,9 @@ final class ClusterReplica implements ClusterView {
   private long newestTerm;
   private long mapTerm;
 
+  /** The term of the initial schemas. Until {@link #mapTerm} is set, the map has their version. */
+  private long initialSchemasTerm;
+
   /** Cluster time minus monotonic time. It has no value before the first heartbeat. */
   private long clusterTimeOffsetMicros;
 
@@ -62,7 +65,11 @@ final class ClusterReplica implements ClusterView {
       mapTerm = newestTerm;
     } else if (mapTerm == 0 && map.getDigest() == 0) {
       map.applyUpdate(
-          ClusterMapUpdate.newBuilder().addAllSchemas(heartbeat.getInitialSchemasList()).build());
+          ClusterMapUpdate.newBuilder()
+              .addAllSchemas(heartbeat.getInitialSchemasList())
+              .setVersion(heartbeat.getInitialSchemasMapVersion())
+              .build());
+      initialSchemasTerm = newestTerm;
     }
     return Futures.completedVoid();
   }
@@ -87,9 +94,13 @@ final class ClusterReplica implements ClusterView {
     if (update.getBaseDigest() != 0) {
       return mapTerm < newestTerm && update.getBaseDigest() == map.getDigest();
     }
-    return update.getIsSnapshot()
-        ? mapTerm < newestTerm || update.getVersion() > map.getVersion()
-        : mapTerm == newestTerm && update.getBaseVersion() == map.getVersion();
+    if (!update.getIsSnapshot()) {
+      return mapTerm == newestTerm && update.getBaseVersion() == map.getVersion();
+    }
+    // A snapshot on a closed connection can arrive after later heartbeats, and lack their tables.
+    return mapTerm == newestTerm
+        ? update.getVersion() > map.getVersion()
+        : initialSchemasTerm < newestTerm || update.getVersion() >= map.getVersion();
   }
 
   /** Returns the map's version, or 0 if it does not come from the newest master. */
