@@ -39,8 +39,8 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           "-Djava.net.preferIPv4Stack=true");
 
   /**
-   * Gives background and compiler threads the nice value 12, so that they delay the event loop less.
-   * A lower priority starves flushes under overload. See journal/log-speed.md.
+   * Gives background and compiler threads the nice value 12, so that they delay the event loop
+   * less. A lower priority starves flushes under overload. See journal/log-speed.md.
    */
   private static final List<String> THREAD_PRIORITY_OPTIONS =
       List.of(
