@@ -284,7 +284,7 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
 
   /** A scan of a series opens few of the files, so a series table tolerates more of them. */
   private int getGrowthFactor() {
-    return isSeriesTable() ? 5 : 3;
+    return isSeriesTable() ? 8 : 3;
   }
 
   private int getMaxRunCount() {
