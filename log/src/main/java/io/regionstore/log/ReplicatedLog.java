@@ -67,6 +67,10 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private boolean isBarrierInFlight;
   private long lastAppendLatencyNanos = Long.MAX_VALUE;
   private long lastAnswerNanos;
+
+  /** What the size of the last batch added to the group commit interval. */
+  private long lastExtraIntervalNanos;
+
   private boolean hasAnswerSinceCheck;
   private int stalledCheckCount;
   private int stalledCheckLimit = MIN_STALLED_CHECK_COUNT;
@@ -216,11 +220,11 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.wrap.
   private void sendBatch(Segment segment, Batch batch) {
-    long intervalNanos =
+    lastExtraIntervalNanos =
         Math.min(
-            groupCommitIntervalNanos
-                + groupCommitIntervalNanos * batch.getSizeBytes() / BYTES_PER_INTERVAL,
-            groupCommitIntervalNanos * MAX_INTERVAL_FACTOR);
+            groupCommitIntervalNanos * batch.getSizeBytes() / BYTES_PER_INTERVAL,
+            groupCommitIntervalNanos * (MAX_INTERVAL_FACTOR - 1));
+    long intervalNanos = groupCommitIntervalNanos + lastExtraIntervalNanos;
     // An acknowledged append proves what a barrier proves. Barriers use it while the fsync takes
     // less time than the pacing of their own message may.
     boolean carriesBarriers = barriers.hasUnsent() && lastAppendLatencyNanos <= intervalNanos;
@@ -253,7 +257,10 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     }
     long barrierSequence = barriers.markSent();
     isBarrierInFlight = true;
-    barrierPacer.recordSend(groupCommitIntervalNanos / BARRIERS_PER_INTERVAL);
+    // Under heavy writes, the messages of frequent barriers would take a tenth of the event loop.
+    barrierPacer.recordSend(
+        groupCommitIntervalNanos / BARRIERS_PER_INTERVAL
+            + (batches.getPendingBytes() > 0 ? lastExtraIntervalNanos : 0));
     awaitAnswer(
         segment,
         segment.getWriter().confirmNotFenced(),
