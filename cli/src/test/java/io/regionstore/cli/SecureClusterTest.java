@@ -1,5 +1,7 @@
 package io.regionstore.cli;
 
+import static io.regionstore.cli.SecureTestCluster.HOST;
+import static io.regionstore.cli.SecureTestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -13,18 +15,13 @@ import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import io.grpc.Channel;
-import io.grpc.Grpc;
-import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
-import io.grpc.TlsChannelCredentials;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.regionstore.client.BulkWriter;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Table;
-import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
 import io.regionstore.protocol.AdminMethods;
@@ -35,27 +32,16 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.Lane;
-import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Futures;
-import java.io.File;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -66,70 +52,65 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a cluster of real processes with {@code security.mode=tls} allows and refuses. */
 class SecureClusterTest {
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final String HOST = "127.0.0.1";
-
   private static final String INSTANCE = "projects/project/instances/instance";
 
-  private static Path directory;
-  private static LocalCluster cluster;
+  private static SecureTestCluster cluster;
 
   @BeforeAll
-  static void startCluster(@TempDir Path temporaryDirectory) throws IOException {
-    directory = temporaryDirectory;
-    var _ =
-        new TestCluster(
-            directory,
-            TestCluster.STABLE_OPTIONS,
-            "--secure --gateway --region-servers 2 --file-servers 3",
-            "--set security.rights-refresh-interval=100ms");
-    cluster = LocalCluster.open(directory);
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new SecureTestCluster(directory);
     for (String tableName : List.of("shared", "private")) {
-      executeAs("admin", "table create " + tableName + " --family f").expectSuccess();
-      executeAs("admin", "put " + tableName + " row f:q=value").expectSuccess();
+      cluster.executeAs("admin", "table create " + tableName + " --family f").expectSuccess();
+      cluster.executeAs("admin", "put " + tableName + " row f:q=value").expectSuccess();
     }
   }
 
   @AfterAll
   static void stopCluster() throws IOException {
-    LocalCluster.open(directory).stop();
+    cluster.getProcesses().stop();
   }
 
   @Test
   void readerReadsItsTableAndNothingElse() {
-    createClient("reader", "shared read");
-    assertThat(executeAs("reader", "scan shared").expectSuccess()).contains("value");
-    assertThat(executeAs("reader", "table list").expectSuccess())
+    cluster.createClient("reader", "shared read");
+    assertThat(cluster.executeAs("reader", "scan shared").expectSuccess()).contains("value");
+    assertThat(cluster.executeAs("reader", "table list").expectSuccess())
         .contains("shared")
         .doesNotContain("private");
 
-    executeAs("reader", "put shared row f:q=other")
+    cluster
+        .executeAs("reader", "put shared row f:q=other")
         .expectError(1, "'reader' lacks the write right on table 'shared'");
-    executeAs("reader", "table flush shared")
+    cluster
+        .executeAs("reader", "table flush shared")
         .expectError(1, "lacks the admin right on table 'shared'");
     for (String commandLine :
         List.of(
             "get private row", "region list private", "table describe private", "get absent row")) {
-      executeAs("reader", commandLine).expectError(1, "'reader' has no right on table");
+      cluster.executeAs("reader", commandLine).expectError(1, "'reader' has no right on table");
     }
     for (String commandLine :
         List.of("check", "security rights", "security grant reader private read")) {
-      executeAs("reader", commandLine).expectError(1, "lacks the admin right on all tables");
+      cluster
+          .executeAs("reader", commandLine)
+          .expectError(1, "lacks the admin right on all tables");
     }
-    assertThat(executeAs("admin", "get shared row").expectSuccess()).contains("value");
+    assertThat(cluster.executeAs("admin", "get shared row").expectSuccess()).contains("value");
   }
 
   @Test
   void tableAdministratorManagesOnlyItsTable() {
-    createClient("owner", "owned admin");
-    executeAs("owner", "table create owned --family f").expectSuccess();
-    executeAs("owner", "table create another --family f")
+    cluster.createClient("owner", "owned admin");
+    cluster.executeAs("owner", "table create owned --family f").expectSuccess();
+    cluster
+        .executeAs("owner", "table create another --family f")
         .expectError(1, "lacks the admin right on table 'another'");
 
     long privateId =
-        callAs(
-                getClientDirectory("admin"),
-                getAddresses(Role.REGION_SERVER).getFirst(),
+        cluster
+            .callAs(
+                cluster.getClientDirectory("admin"),
+                cluster.getAddresses(Role.REGION_SERVER).getFirst(),
                 DataMethods.LOCATE,
                 LocateRequest.newBuilder().setTableName("private").build())
             .join()
@@ -137,32 +118,35 @@ class SecureClusterTest {
             .getTableId();
     DropTableRequest mismatchedDrop =
         DropTableRequest.newBuilder().setTableName("owned").setTableId(privateId).build();
-    assertThat(getAddresses(Role.MASTER))
+    assertThat(cluster.getAddresses(Role.MASTER))
         .anyMatch(
             master ->
-                !callAs(
-                        getClientDirectory("owner"),
+                !cluster
+                    .callAs(
+                        cluster.getClientDirectory("owner"),
                         master,
                         AdminMethods.DROP_TABLE,
                         mismatchedDrop)
                     .isCompletedExceptionally());
-    executeAs("owner", "table drop owned").expectSuccess();
-    assertThat(executeAs("admin", "table list").expectSuccess())
+    cluster.executeAs("owner", "table drop owned").expectSuccess();
+    assertThat(cluster.executeAs("admin", "table list").expectSuccess())
         .contains("private")
         .doesNotContain("owned");
   }
 
   @Test
   void revocationReachesOpenConnection() {
-    createClient("departing", "shared read");
+    cluster.createClient("departing", "shared read");
     try (var client =
         RegionStoreClient.connect(
-            ClientOptions.forSeeds(cluster.getSeeds())
-                .withCredential(Credential.load(getClientDirectory("departing"))))) {
+            ClientOptions.forSeeds(cluster.getProcesses().getSeeds())
+                .withCredential(Credential.load(cluster.getClientDirectory("departing"))))) {
       Table table = client.getTable("shared");
       assertThat(table.get("row")).isPresent();
-      executeAs("admin", "security revoke departing shraed").expectError(1, "no such grant");
-      executeAs("admin", "security revoke departing").expectSuccess();
+      cluster
+          .executeAs("admin", "security revoke departing shraed")
+          .expectError(1, "no such grant");
+      cluster.executeAs("admin", "security revoke departing").expectSuccess();
       await()
           .atMost(TIMEOUT)
           .untilAsserted(
@@ -179,8 +163,9 @@ class SecureClusterTest {
   void refusesClientWithoutCredentialOrFromAnotherCluster(@TempDir Path other) {
     CommandResult.execute("security init --directory", other.toString()).expectSuccess();
     for (String commandLine : List.of("get shared row", "table list")) {
-      executeWithCredential("", commandLine).expectError(1, "the server requires TLS");
-      executeWithCredential(other.resolve("clients/admin").toString(), commandLine)
+      cluster.executeWithCredential("", commandLine).expectError(1, "the server requires TLS");
+      cluster
+          .executeWithCredential(other.resolve("clients/admin").toString(), commandLine)
           .expectError(1, "belongs to another cluster");
     }
   }
@@ -188,13 +173,17 @@ class SecureClusterTest {
   @Test
   void clientCredentialCannotCallInternalProtocols() {
     for (Role role : List.of(Role.MASTER, Role.REGION_SERVER, Role.FILE_SERVER, Role.COORDINATOR)) {
-      Address address = role.getRpcAddress(getAddresses(role).getFirst());
+      Address address = role.getRpcAddress(cluster.getAddresses(role).getFirst());
       for (int methodId : List.of(201, 210, 300, 400)) {
         var method =
             RpcMethod.ofProtobuf(
                 methodId, "Internal", Lane.CONTROL, Empty.parser(), Empty.parser());
         assertThatThrownBy(
-                callAs(getClientDirectory("admin"), address, method, Empty.getDefaultInstance())
+                cluster.callAs(
+                        cluster.getClientDirectory("admin"),
+                        address,
+                        method,
+                        Empty.getDefaultInstance())
                     ::join)
             .hasMessageContaining("requires a server credential");
       }
@@ -203,7 +192,7 @@ class SecureClusterTest {
 
   @Test
   void zooKeeperPortsAcceptOnlyServerCredentials() {
-    List<Address> coordinators = getAddresses(Role.COORDINATOR);
+    List<Address> coordinators = cluster.getAddresses(Role.COORDINATOR);
     for (Address coordinator : coordinators) {
       assertAcceptsOnlyServers(coordinator.port());
       assertAcceptsOnlyServers(coordinator.port() + 2); // The election port.
@@ -221,19 +210,19 @@ class SecureClusterTest {
 
   @Test
   void httpRoutesRequireRightsOnAllTables() throws IOException, InterruptedException {
-    createClient("scraper", "* read");
-    createClient("narrow", "shared admin");
-    assertThat(fetchStatusCodes(null)).containsExactly(200, 401, 401);
-    assertThat(fetchStatusCodes("narrow")).containsExactly(200, 403, 403);
-    assertThat(fetchStatusCodes("scraper")).containsExactly(200, 200, 403);
-    assertThat(fetchStatusCodes("admin")).containsExactly(200, 200, 200);
+    cluster.createClient("scraper", "* read");
+    cluster.createClient("narrow", "shared admin");
+    assertThat(cluster.fetchStatusCodes(null)).containsExactly(200, 401, 401);
+    assertThat(cluster.fetchStatusCodes("narrow")).containsExactly(200, 403, 403);
+    assertThat(cluster.fetchStatusCodes("scraper")).containsExactly(200, 200, 403);
+    assertThat(cluster.fetchStatusCodes("admin")).containsExactly(200, 200, 200);
   }
 
   @Test
   void gatewayEnforcesSameRights() throws IOException {
-    createClient("bigtable", "shared read");
-    createClient("analyst", "* read");
-    callGateway(
+    cluster.createClient("bigtable", "shared read");
+    cluster.createClient("analyst", "* read");
+    cluster.callGateway(
         "bigtable",
         channel -> {
           assertThat(waitUntilReadable(channel, "shared")).contains("value");
@@ -248,12 +237,12 @@ class SecureClusterTest {
                   .listTables(ListTablesRequest.newBuilder().setParent(INSTANCE).build());
           assertThat(tables.toString()).contains("shared").doesNotContain("private");
         });
-    callGateway(
+    cluster.callGateway(
         "analyst",
         channel ->
             assertThatThrownBy(() -> readTable(channel, DataMethods.METADATA_TABLE_NAME))
                 .hasMessageContaining("PERMISSION_DENIED"));
-    callGateway(
+    cluster.callGateway(
         null,
         channel ->
             assertThatThrownBy(() -> readTable(channel, "shared"))
@@ -262,7 +251,8 @@ class SecureClusterTest {
 
   @Test
   void faultTestConnectsWithCredential(@TempDir Path outputDirectory) {
-    executeAs("admin", "fault-test --duration 1s --output-directory " + outputDirectory)
+    cluster
+        .executeAs("admin", "fault-test --duration 1s --output-directory " + outputDirectory)
         .expectSuccess();
 
     assertThat(outputDirectory.resolve("history.jsonl")).content().contains("ACKNOWLEDGED");
@@ -270,10 +260,10 @@ class SecureClusterTest {
 
   @Test
   void revocationEndsOpenGatewayStream() throws IOException {
-    executeAs("admin", "table create streamed --family f").expectSuccess();
+    cluster.executeAs("admin", "table create streamed --family f").expectSuccess();
     var options =
-        ClientOptions.forSeeds(cluster.formatSeeds())
-            .withCredential(Credential.load(getClientDirectory("admin")));
+        ClientOptions.forSeeds(cluster.getProcesses().formatSeeds())
+            .withCredential(Credential.load(cluster.getClientDirectory("admin")));
     // 30 MB exceed the largest flow control window of the caller.
     try (var client = RegionStoreClient.connect(options);
         BulkWriter writer = client.getTable("streamed").newBulkWriter()) {
@@ -281,15 +271,15 @@ class SecureClusterTest {
         writer.add(RowMutation.create("row" + index).setCell("f", "q", new byte[100_000]));
       }
     }
-    createClient("streamer", "streamed read");
-    callGateway(
+    cluster.createClient("streamer", "streamed read");
+    cluster.callGateway(
         "streamer",
         channel -> {
           waitUntilReadable(channel, "streamed");
           Iterator<ReadRowsResponse> responses = startRead(channel, "streamed");
           responses.next();
 
-          executeAs("admin", "security revoke streamer").expectSuccess();
+          cluster.executeAs("admin", "security revoke streamer").expectSuccess();
           await()
               .atMost(TIMEOUT)
               .untilAsserted(
@@ -308,7 +298,7 @@ class SecureClusterTest {
         Files.writeString(
             other.resolve("server.properties"),
             "security.mode=tls\ncoordinators=127.0.0.1:1\nsecurity.credential="
-                + getClientDirectory("admin"));
+                + cluster.getClientDirectory("admin"));
     CommandResult.execute("server master --config", file.toString())
         .expectError(1, "is not a server credential");
   }
@@ -316,29 +306,10 @@ class SecureClusterTest {
   @Test
   void logsHoldNoPrivateKey() throws IOException {
     String keyLine =
-        Files.readAllLines(getServerDirectory().resolve(Credential.IDENTITY_FILE_NAME)).get(2);
-    for (ProcessStatus process : cluster.listProcesses()) {
+        Files.readAllLines(cluster.getServerDirectory().resolve(Credential.IDENTITY_FILE_NAME))
+            .get(2);
+    for (ProcessStatus process : cluster.getProcesses().listProcesses()) {
       assertThat(process.logFile()).content().contains("started").doesNotContain(keyLine);
-    }
-  }
-
-  /** {@code clientName} is null for no certificate. */
-  private static void callGateway(String clientName, Consumer<Channel> action) throws IOException {
-    TlsChannelCredentials.Builder tls =
-        TlsChannelCredentials.newBuilder()
-            .trustManager(getServerDirectory().resolve(Credential.SERVER_CA_FILE_NAME).toFile());
-    if (clientName != null) {
-      File identity =
-          getClientDirectory(clientName).resolve(Credential.IDENTITY_FILE_NAME).toFile();
-      tls.keyManager(identity, identity);
-    }
-    ManagedChannel channel =
-        Grpc.newChannelBuilder(getAddresses(Role.GATEWAY).getFirst().toString(), tls.build())
-            .build();
-    try {
-      action.accept(channel);
-    } finally {
-      channel.shutdownNow();
     }
   }
 
@@ -359,40 +330,17 @@ class SecureClusterTest {
             ReadRowsRequest.newBuilder().setTableName(INSTANCE + "/tables/" + tableName).build());
   }
 
-  /**
-   * Requests a master's health, metrics and console. {@code clientName} is null for no certificate.
-   */
-  private static List<Integer> fetchStatusCodes(String clientName)
-      throws IOException, InterruptedException {
-    var credential = Credential.load(getClientDirectory(clientName == null ? "admin" : clientName));
-    SslContextBuilder configuration =
-        clientName == null
-            ? SslContextBuilder.forClient()
-                .trustManager(credential.getServerAuthorityFile().toFile())
-            : credential.configureClient();
-    var statusCodes = new ArrayList<Integer>();
-    try (var client =
-        HttpClient.newBuilder().sslContext(credential.buildJdkContext(configuration)).build()) {
-      for (String path : List.of("health/live", "metrics", "")) {
-        HttpRequest request =
-            HttpRequest.newBuilder(URI.create(cluster.formatConsoleUrl() + path)).build();
-        statusCodes.add(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode());
-      }
-    }
-    return statusCodes;
-  }
-
   private static boolean isListening(int port) {
-    return !(catchThrowable(() -> readOverTls(getServerDirectory(), port, 100))
+    return !(catchThrowable(() -> readOverTls(cluster.getServerDirectory(), port, 100))
         instanceof ConnectException);
   }
 
   private static void assertAcceptsOnlyServers(int port) {
-    assertThatThrownBy(() -> readOverTls(getServerDirectory(), port, 100))
+    assertThatThrownBy(() -> readOverTls(cluster.getServerDirectory(), port, 100))
         .as("port %d", port)
         .isInstanceOf(SocketTimeoutException.class);
     assertThatThrownBy(
-            () -> readOverTls(getClientDirectory("admin"), port, (int) TIMEOUT.toMillis()))
+            () -> readOverTls(cluster.getClientDirectory("admin"), port, (int) TIMEOUT.toMillis()))
         .as("port %d", port)
         .isInstanceOfAny(SSLException.class, SocketException.class);
   }
@@ -409,66 +357,5 @@ class SecureClusterTest {
         throw new SocketException("the server closed the connection");
       }
     }
-  }
-
-  /** Returns the completed result of one call. */
-  private static <Q, R> CompletableFuture<R> callAs(
-      Path credentialDirectory, Address address, RpcMethod<Q, R> method, Q request) {
-    try (var runtime = NettyRuntime.create("test", 1, 1)) {
-      runtime.callWithTls(Credential.load(credentialDirectory));
-      CompletableFuture<R> result =
-          Futures.invokeOn(
-              runtime.getEnvironment().getEventLoop(),
-              () -> runtime.getTransport().call(address, method, request, TIMEOUT));
-      Futures.awaitEnd(result).join();
-      return result;
-    }
-  }
-
-  private static void createClient(String clientName, String tableAndRights) {
-    CommandResult.execute(
-            "security issue-client " + clientName,
-            "--directory",
-            directory.resolve("security").toString())
-        .expectSuccess();
-    executeAs("admin", "security grant " + clientName + " " + tableAndRights).expectSuccess();
-    for (Address seed : cluster.getSeeds()) {
-      await()
-          .pollDelay(Duration.ZERO)
-          .atMost(TIMEOUT)
-          .until(
-              () ->
-                  !callAs(
-                          getClientDirectory(clientName),
-                          seed,
-                          DataMethods.GET_CLUSTER_INFO,
-                          Empty.getDefaultInstance())
-                      .isCompletedExceptionally());
-    }
-  }
-
-  private static CommandResult executeAs(String clientName, String commandLine) {
-    return executeWithCredential(getClientDirectory(clientName).toString(), commandLine);
-  }
-
-  private static CommandResult executeWithCredential(
-      String credentialDirectory, String commandLine) {
-    return CommandResult.execute(
-        commandLine + " --seeds " + cluster.formatSeeds(), "--credential", credentialDirectory);
-  }
-
-  private static List<Address> getAddresses(Role role) {
-    return cluster.listProcesses().stream()
-        .filter(process -> process.role() == role)
-        .map(ProcessStatus::address)
-        .toList();
-  }
-
-  private static Path getClientDirectory(String clientName) {
-    return directory.resolve("security/clients").resolve(clientName);
-  }
-
-  private static Path getServerDirectory() {
-    return directory.resolve("security/servers").resolve(HOST);
   }
 }
