@@ -4,6 +4,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
@@ -21,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,7 +94,9 @@ class ScriptedRecoveryTest {
     assertThat(script.scanKeys(Scan.ALL)).isEqualTo(keys);
   }
 
-  /** Each of these small deletes logs the 8 MiB cell that remains. */
+  /**
+   * Each of these small deletes logs the 8 MiB cell that remains. No row reaches its size limit.
+   */
   @Test
   void replaysARequestWhoseDeletesExpandInTheLog() {
     var script =
@@ -107,14 +111,17 @@ class ScriptedRecoveryTest {
                 "log.segment-size",
                 "32MiB"));
     String value = "x".repeat(8 << 20);
-    script.await(script.table.mutate(RowMutation.create("row").setCell(FAMILY, "q", 100, value)));
+    List<String> keys = List.of("a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k");
+    for (String key : keys) {
+      script.await(script.table.mutate(RowMutation.create(key).setCell(FAMILY, "q", 100, value)));
+    }
     var delete = new ByteWriter(0);
     PackedMutations.writeDeleteColumn(delete, 1, new byte[] {'q'}, 1, 2);
     var entries = new ByteWriter(0);
     for (int count = 0; count < 21; count++) {
       RowEntryCursor.writeEntry(
           entries,
-          "row".getBytes(StandardCharsets.UTF_8),
+          keys.get(count % keys.size()).getBytes(StandardCharsets.UTF_8),
           RowEntryCursor.NO_CLIENT_ID,
           0,
           new byte[0],
@@ -124,14 +131,17 @@ class ScriptedRecoveryTest {
     WriteResponse response =
         script.await(
             script.callServer(
-                script.findOwner("row"),
+                script.findOwner("a"),
                 DataMethods.WRITE,
                 new WriteRequest(1, 1, entries.getArray(), entries.getLength())));
-    script.crashOwner("row");
+    script.crashOwner("a");
 
-    assertThat(script.get("row").map(value::equals)).contains(true);
+    assertThat(keys).allMatch(key -> script.get(key).equals(Optional.of(value)));
     assertThat(response.getRefusalsList())
-        .extracting(Refusal::getReason)
-        .containsExactly(Refusal.Reason.OVERLOADED);
+        .extracting(Refusal::getReason, Refusal::getMessage)
+        .containsExactly(
+            tuple(
+                Refusal.Reason.OVERLOADED,
+                "earlier rows of the request have filled its log entry"));
   }
 }
