@@ -6,6 +6,7 @@ import io.regionstore.protocol.RegionState;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.storage.StorageSettings;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,7 +87,9 @@ final class RegionReleaser {
       return Futures.completedVoid();
     }
     long unflushedBytes = regions.stream().mapToLong(Region::getUnflushedBytes).sum();
-    return (unflushedBytes > MAX_OFFLINE_FLUSH_BYTES
+    // Beyond the spare file, each file costs two calls to the coordinators. Receipts need room too.
+    long spareFileBytes = host.settings().get(StorageSettings.MAX_FILE_SIZE) / 2;
+    return (unflushedBytes > Math.min(MAX_OFFLINE_FLUSH_BYTES, spareFileBytes)
             ? flusher.flushRegions(() -> regions)
             : Futures.completedVoid())
         .thenCompose(_ -> fileAccess.createSpareFile());
