@@ -22,6 +22,9 @@ final class Balancer {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_DRAIN_MOVES_PER_SERVER = 32;
 
+  /** A JVM that has served nothing interprets its requests, so a full share would stall on it. */
+  private static final int MAX_FIRST_MOVES_PER_PROCESS = 2;
+
   /** After a move, a server needs this many report intervals to show its new rates. */
   private static final int SERVER_COOLDOWN_REPORT_COUNT = 3;
 
@@ -71,10 +74,19 @@ final class Balancer {
             .map(server -> server.load)
             .toList();
     int maxMoveCount = term.getSetting(MasterSettings.BALANCER_MAX_MOVES) - movesByRegionId.size();
+    var moveCountsByTargetId = new HashMap<Long, Integer>();
     for (Move move : new BalancePlanner(loads).planMoves(maxMoveCount, this::isMovable)) {
-      cooldownEndNanosByRegionId.put(move.regionId(), getEndNanos(REGION_COOLDOWN));
-      term.runInBackground(moveRegion(move), "balancing regionId=" + move.regionId());
+      int targetMoveCount = moveCountsByTargetId.merge(move.targetId(), 1, Integer::sum);
+      if (targetMoveCount <= MAX_FIRST_MOVES_PER_PROCESS || !isUnusedProcess(move.targetId())) {
+        cooldownEndNanosByRegionId.put(move.regionId(), getEndNanos(REGION_COOLDOWN));
+        term.runInBackground(moveRegion(move), "balancing regionId=" + move.regionId());
+      }
     }
+  }
+
+  private boolean isUnusedProcess(long serverId) {
+    ServerSession server = monitor.findSession(serverId);
+    return server != null && server.isNewProcess && server.load.regionsById().isEmpty();
   }
 
   /** A server that was given many regions since its last report is not as idle as it looks. */

@@ -19,6 +19,7 @@ import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -39,6 +40,17 @@ class AdministrationTest {
         AdminMethods.CREATE_TABLE,
         TestCluster.createTableRequest(1).toBuilder().setRequestId(2).build(),
         ErrorCode.ALREADY_EXISTS);
+  }
+
+  @Test
+  void givesNewProcessTwoRegionsBeforeItsShare() {
+    cluster.createTable(48);
+    cluster.start("server-3");
+    cluster.waitUntil(() -> cluster.countRegionsPerServer().size() == 4);
+    cluster.waitUntil(() -> Collections.min(cluster.countRegionsPerServer()) > 0);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(Collections.min(cluster.countRegionsPerServer())).isEqualTo(2);
+    cluster.waitUntil(() -> Collections.min(cluster.countRegionsPerServer()) >= 8);
   }
 
   @Test
