@@ -15,7 +15,10 @@ tests of its dependencies.
 | The static checks beside the tests | Tests start after 15 s instead of 60 s, for 30 s more CPU |
 | Servers of the command tests without the optimizing compiler | A cluster's start fell from 48 to 37 s of CPU |
 
-These are single runs. Two more changes gained too little: the optimizing compiler for Maven took the same time and 234 s of CPU, and
+With them, a run from an empty Maven repository took 7 minutes on the same 16 loaded cores, with 1,052 schedules and 30% more tests. On 2 cores
+it rose from 18 to 21 minutes, because one job at a time gains nothing from the scheduling.
+
+The table has single runs. Two more changes gained too little: the optimizing compiler for Maven took the same time and 234 s of CPU, and
 moving the formatter check out of the build saved 2.5 s. Maven's parallel collector saved about a tenth, but a user's `MAVEN_OPTS` with
 another collector would then fail.
 
