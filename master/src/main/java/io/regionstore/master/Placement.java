@@ -21,15 +21,6 @@ final class Placement {
         .forEach(candidates::add);
   }
 
-  /** Returns the {@code maxCount} servers that own the fewest regions, fewest first. */
-  List<Long> listEmptiestServerIds(int maxCount) {
-    return candidates.stream()
-        .sorted(candidates.comparator())
-        .limit(maxCount)
-        .map(Candidate::serverId)
-        .toList();
-  }
-
   long chooseServerId() {
     Candidate chosen = candidates.remove();
     candidates.add(new Candidate(chosen.serverId(), chosen.regionCount() + 1));

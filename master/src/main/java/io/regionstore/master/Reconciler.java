@@ -52,6 +52,7 @@ final class Reconciler {
   private final MetadataState state;
   private final ServerMonitor monitor;
   private final LogService logService;
+  private final TakeoverPlacement placement;
   private final Map<Long, Recovery> recoveriesByOwnerId = new TreeMap<>();
 
   /** For each server, the regions that it owned and did not serve at its last report. */
@@ -68,6 +69,7 @@ final class Reconciler {
     this.state = store.getState();
     this.monitor = monitor;
     this.logService = logService;
+    placement = new TakeoverPlacement(state);
   }
 
   void start() {
@@ -250,7 +252,7 @@ final class Reconciler {
     // Once every server replays one log, a wider fan-out only multiplies the bytes read.
     int fanOut = Math.min(Math.ceilDiv(servers.size(), peakDeadOwnerCount), MAX_RECOVERY_FAN_OUT);
     // Equal shares replay fastest. The balancer evens out the servers afterwards.
-    List<Long> targetIds = new Placement(state, servers).listEmptiestServerIds(fanOut);
+    List<Long> targetIds = placement.chooseServerIds(servers, fanOut, term.getNowNanos());
     targetIds.forEach(monitor::excuseSilenceForReplay);
     CompletableFuture<Void> committed =
         store.update(
