@@ -33,6 +33,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [monitoring](monitoring.md) | Metrics and the console, with no cost on the event loop |
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |
 | [test-runner](test-runner.md) | Parallel test jobs, cheaper schedules, and the causes of flaky runs |
+| [recovery-time](recovery-time.md) | Where a recovery's time went, held refusals, warming a new JVM, and false detections |
 | [fault-testing](fault-testing.md) | Fault injection and history checks on real processes |
 | [failure-catalog](failure-catalog.md) | Public bugs of other stores, and the test that would find each here |
 | [separate-machines](separate-machines.md) | Real power losses and partitions, a soak, and what slowed recovery |

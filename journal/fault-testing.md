@@ -33,11 +33,7 @@ has to cover those, with the same workload and checker.
 - **The split p99 fails in some runs.** A run has one fault per ten splits, and one split is nearly always in flight.
   So each outage of over 2 s (a power loss, both masters down, three of four file servers down) costs one split,
   and three or four of them exceed 1% of a run. The limit and the workload were left as they are.
-- **A first activation in a JVM is slow.** From claim to active took a median of 1.3 s in 54 first activations, and
-  0.4 s in 17 later ones, on saturated CPUs. A standby could load its classes in advance.
-- **A killed region server's ranges took 1.0 to 1.7 s to serve**, at 20,000 rows/s, and the target is 1 s. The master
-  reassigned them 40 to 80 ms after its verdict. The rest is the open and the replay, often on a JVM that had started
-  seconds before. It has not been profiled.
+- **Slow first activations and replays** are the subject of [recovery-time.md](recovery-time.md).
 - **A drain moves 32 regions at once through one serial commit queue.** On saturated CPUs, a rolling restart
   stalled some ranges for 3.5 s.
 - **A move that is offline needs ZooKeeper** for its last flush, so a coordinator failover can stall that range.
@@ -88,7 +84,30 @@ No history had a lost, repeated or misordered row. With a machine to itself, eve
 Three of the four failures were the harness's own: it chose ports up to 20,000, those machines' ephemeral ports start at
 16,384, and a coordinator could not bind its port again. It now chooses lower ports.
 
-**The fourth is open.** With seed 9101, `under_replicated_files` or `garbage_files` stayed above 0 for 120 s after the last
-fault; the harness does not say which. The logs showed no failed repair, and both were 0 after a restart of the cluster. One
-guess is an unsealed file of a dead server that the sweep after the failure missed, and that then waits for the next sweep, 10
-minutes later. It was not confirmed, and the later runs did not fix it.
+## Files that stayed under-replicated
+
+In the fourth, seed 9101, `under_replicated_files` or `garbage_files` stayed above 0 for 120 s after the last fault, and the harness
+did not say which. It now prints both, with the files that `check` names.
+
+The first guess was a file that the sweep after a failure missed. That sweep misses nothing that exists. But a server that is paused
+for over 10 s resumes after it, finds its segment fenced, and creates a new one before it learns that its log is fenced. That
+open file waited for the next sweep, 10 minutes later. A lost disk then made it under-replicated, and repair skipped open files.
+In the simulation, a pause of 25 s and a wiped disk left such a file in 10 of 12 seeds
+(`ScriptedRecoveryTest.collectsFileThatAReplacedServerCreatesAfterALongPause`). The random simulation had missed it, because it swept
+every 45 s; it now uses the default. The logs of seed 9101 are gone, so this matches its symptom and is not proven to be its cause.
+
+| fix | covers |
+| --- | --- |
+| Sweeps repeat every 30 s, plus 2 s per 1,000 files | Any file that a barred process creates, at any time |
+| Repair seals an open file that has been degraded for 45 s | Any open file, also an orphan of a live process, which no sweep may touch |
+
+With both, seeds 9101 to 9103 ran for 11 minutes each on machines of their own: 472 faults, 43 of them on links between coordinators,
+6,416 splits and 1,266,315 acknowledged operations, with no violation. The split p99 was 480 to 1,394 ms, or up to 2,885 ms among the splits that
+a fault overlapped, and the longest settling 16.6 s. The seeds now draw other faults than before, since coordinators are targets of more kinds.
+
+## Partitions between coordinators
+
+A proxy in front of each coordinator would need different peer addresses in each member's ZooKeeper configuration. Instead, the
+harness installs a `ProxySelector` in each coordinator, so ZooKeeper's own sockets pass through a relay that obeys the plan. Four
+minutes of partitions, slow links and kills (78 faults, 744 splits) had no violation. Lost unsynced writes of a coordinator would need
+a replacement for ZooKeeper's file classes, so only the runs on [separate machines](separate-machines.md) cover them.

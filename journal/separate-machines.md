@@ -90,15 +90,41 @@ The heap after a full collection was measured once, after 14 minutes: 285 to 719
 retained one `RegionHost` after up to six incarnations, and 17 MB on file servers. Nothing expired, and 19 minutes
 cannot show a slow leak. At the end, all three coordinators held equal records.
 
+## A second round
+
+The soak left three misses: a machine's loss took 2 to 5 s and up to 17 s, a restart of all machines 34 s, and promise 4 failed twice.
+The second round had the same machine sizes, TLS and 30,000 rows/s, without gateways. Run I already had the held refusals and the replay
+lane of [recovery-time.md](recovery-time.md). A stall is the time in which some operation had waited for over 0.5 s. Each cell is one fault.
+
+| fault | I | J | K | L |
+| --- | --- | --- | --- | --- |
+| code | | `ReplayWarmup`, lower compiler priority | fixes 7 to 11 | fixes 7 to 12 |
+| Power loss of one machine, s | 1.5; 4.0; 4.3 | 4.2 | 2.1; 2.3 | 2.6; 3.2; 6.1 |
+| Power loss of the active master's machine, 15 s after its standby's restart, s | 15.1 | 9.9 | 4.1 | 4.9 |
+| Partition of one machine, s | 7.5 | 5.3; 5.4 | 4.2; 4.1 | 3.8; 4.4 |
+| One-way partition of the active master's machine, s | | | | 5.4 |
+| Destruction of a machine, s | | | | 4.2 |
+| From the restart of all machines to the end of the stall, s | 26.8 | | 16.1 | 15.3 |
+| Splits in the history, and their p99 in ms | 716; 686 | 612; 307 | 810; 371 | 1,478; 411 |
+| Splits that the fleet probed, and their p99 in ms | 252; **2,712** | 210; 657 | 311; 795 | 539; 538 |
+
+No run had a violation in its history or its audit. In L, an empty machine replaced the destroyed one, and another lost power 40 s later.
+
+| | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 7 | A log was fenced 3 s after the verdict, if the machine had the leading coordinator | Each follower's close of its TLS socket blocked for the read timeout of 1 s, before the election | ZooKeeper's `closeSocketAsync`. With 8, the fence took 1.3 s in K. Neither has a regression test |
+| 8 | The same | While the others elected, each client tried the silent member again, for 500 ms a time | It is skipped for 2 s |
+| 9 | A server that was 16 s old took 4 s for a replay that took the others 0.7 s, and was declared dead | Four new JVMs on four cores. Each spends 10 to 30 s of CPU time on compilation | The master prefers processes over 30 s old, and `bin/regionstore` lowers the compilers' priority |
+| 10 | A first activation took 1.1 to 1.6 s | Cold code | `FailoverWarmup`: 0.5 s |
+| 11 | Replays waited for reads, with the decoder idle for two thirds of the time | By reading the code: they shared two disk threads with compactions, and all remote readers chose one replica | Four threads of their own, and reads alternate between replicas |
+| 12 | One replay of three took 1.3 s instead of 0.4 s | By reading the code: a read from the partitioned server was hedged after four times the mean latency, which is mostly queueing | A fixed 150 ms of silence |
+
+Fixes 7 to 11 were measured only together.
+
 ## Open
 
-- **Losing a whole machine takes 2 to 5 s, and up to 17 s if the survivors' JVMs are new.** A master that had run for
-  under 20 s needed 4 s to activate. One server that had recently restarted, on the machine of the active master,
-  replayed in 6 to 12 s what the others replayed in under 3 s. The suspect is its saturated event loop, which also carries
-  the log reads. Thread dumps did not catch it.
-- **After the power loss of all machines in H, the last range served 34 s after the restart**, and some operations timed out.
-  Process starts took 11 s, and one new region server was wrongly declared dead after 1 s of silence.
-- **The balancer fills an empty server at one region a second**, because each four moves start a cooldown of 3 s.
+- **Losing a whole machine takes 2 to 6 s.** Detection takes 1 s, a coordinator election or a master's activation about 1.3 s, and
+  the replay of 50 to 110 MB over the tunnels 0.4 to 2.3 s. So promise 4 still fails if over 1% of the splits meet such a loss.
 - **Two of five machines cut off together** stalled ranges until the partition ended, 12 s later. A log with two replicas on
   them cannot be fenced.
 - **ZooKeeper logs `First digest mismatch`** after a follower rejoins. Two comparisons of all records found no difference.

@@ -66,7 +66,12 @@ remains for all networks.
 
 In 90 further seeds it failed once (5087), with 116 ms. A move was offline for a flush of 87 ms, where other flushes
 took 17 to 26 ms. The likely cause is the tail of the flush's calls to the coordinators, which a move, unlike a
-split, makes while it is offline. That is not fixed.
+split, makes while it is offline.
+
+A move now creates its file before it goes offline. Of 450 later seeds, two failed, with offline flushes of 205 and 160 ms. Both
+had the simulation's smallest file size, 4 KiB, so the flush wrote many files, each with two calls to the coordinators. A move now
+flushes online first if its rows exceed one file. One of the 450 still fails (5411), with 103 ms, of which 85 ms are the offline
+flush. No trace shows a wait for the failed file server; a simulated coordinator takes up to 40 ms each way in one call of 50.
 
 ## Full disks and several wrong clocks
 
