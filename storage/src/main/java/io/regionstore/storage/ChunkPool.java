@@ -16,6 +16,10 @@ final class ChunkPool {
   /** Guarded by this object's monitor. */
   private final ArrayDeque<byte[]> freeChunks = new ArrayDeque<>();
 
+  // A period lasts until twice the pool's chunks have been acquired. Guarded as above.
+  private long periodAcquireCount;
+  private int periodMinFreeCount;
+
   /** Returns a chunk of {@code length} bytes with arbitrary content. */
   byte[] acquireChunk(int length) {
     usedBytes.addAndGet(length);
@@ -45,7 +49,22 @@ final class ChunkPool {
     }
   }
 
+  synchronized int getFreeChunkCount() {
+    return freeChunks.size();
+  }
+
+  /**
+   * Also drops the chunks that a whole period has not needed. After a burst of writes, they would
+   * leave the collector so little free heap that it ran constantly.
+   */
   private synchronized byte @Nullable [] pollFreeChunk() {
-    return freeChunks.poll();
+    byte[] chunk = freeChunks.poll();
+    periodMinFreeCount = Math.min(periodMinFreeCount, freeChunks.size());
+    if (++periodAcquireCount > 2 * (usedBytes.get() / CHUNK_BYTES + freeChunks.size())) {
+      dropFreeChunks(periodMinFreeCount);
+      periodAcquireCount = 0;
+      periodMinFreeCount = Integer.MAX_VALUE;
+    }
+    return chunk;
   }
 }
