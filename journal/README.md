@@ -22,6 +22,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [large-rows](large-rows.md) | The row size limit, and the memory that large rows take |
 | [shared-memtable](shared-memtable.md) | One memtable per server and table, flushed into one packed file |
 | [flush-and-replay](flush-and-replay.md) | Flushes under saturation, the replay after a crash, and splits by load |
+| [background-pacing](background-pacing.md) | Pacing flushes and compactions, a cache that grows, and what limits the main job |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
 | [series-index](series-index.md) | Why a dashboard read opened every file, and bounds for each series |
 | [metadata-commits](metadata-commits.md) | Validating and group-committing changes to the metadata table |

@@ -40,7 +40,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
 
   /**
    * Gives background and compiler threads the nice value 12, so that they delay the event loop
-   * less. A lower priority starves flushes under overload. See journal/log-speed.md.
+   * less. SCHED_IDLE would starve them and delay safepoints. See journal/background-pacing.md.
    */
   private static final List<String> THREAD_PRIORITY_OPTIONS =
       List.of(
