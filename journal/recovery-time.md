@@ -80,5 +80,7 @@ before all changes then had 3 false detections, and the new one 2.
 ## Open
 
 - A kill still exceeds 1 s when a log of over 130 MB meets a new JVM on a saturated machine.
+- Two runs of one later commit, at the same time, had medians of 604 and 1,480 ms. The slow machine had 3% steal time, and 12% in its next
+  run, and its replays took up to 1.8 s. That commit also gives compiler threads the nice value 12 instead of 5. The two were not separated.
 - A kill is noticed at the next heartbeat, after 40 to 150 ms. A notice of the closed connection would save about 50.
 - Serving the backlog takes 100 to 300 ms after the open, and a probe waits in it.
