@@ -27,6 +27,11 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [series-index](series-index.md) | Why a dashboard read opened every file, and bounds for each series |
 | [metadata-commits](metadata-commits.md) | Validating and group-committing changes to the metadata table |
 | [failure-detection](failure-detection.md) | Heartbeats, master election and balancing |
+| [cluster-map-at-scale](cluster-map-at-scale.md) | Sending the cluster map to 600 servers, and loading 400,000 regions |
+| [stampede](stampede.md) | Releasing 50,000 clients with stale locations at once |
+| [unpacking](unpacking.md) | When to rewrite a packed file |
+| [dense-machines](dense-machines.md) | Latency with 24 servers on a machine, local replicas, and replays that shared one machine |
+| [moves-and-debt](moves-and-debt.md) | Batched moves, filling an empty server, and reads and compaction in reference debt |
 | [client-retries](client-retries.md) | Deadlines, backoff and silent servers in the Java client |
 | [bigtable-gateway](bigtable-gateway.md) | Serving Google's clients through splits and failovers |
 | [import-export](import-export.md) | The CSV and JSON Lines formats |

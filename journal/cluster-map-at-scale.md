@@ -47,4 +47,20 @@ servers.
 
 On 48 servers, one table of 400,000 regions made the masters alternate until the test ended after 2 minutes.
 Activations took 16 s, 11 s, and then more than the fixed limit of 20 s, at which a master resigns. That limit now
-doubles with each of a process's terms until a master is stable, as the standby's timeout does. The run was not repeated.
+doubles with each of a process's terms until a master is stable, as the standby's timeout does.
+
+These changes were then made together, so their gains alone are unknown.
+
+| cost on an event loop | now |
+| --- | --- |
+| Replaying up to 128 MiB of metadata log | The metadata region flushes at 16 MiB or less |
+| Indexing the rows, building the map and compressing a snapshot | On a background thread. The history is trimmed only once a newer snapshot exists, so sending one never waits |
+| A region server applying a snapshot | It builds a second map in the background, and swaps |
+| One commit per opened region | One per 256, one at a time per server |
+| A report of every region every second | At most 50,000 regions a second |
+| A group commit, or the drop of a table, of any size | Bounded transactions |
+
+Eight tables of 50,000 regions were then created in 21 s with no change of master, and two activations took 4.0 and 3.8 s. With 70,000 regions that had files, on 600 servers, an activation
+took 4.3 s; it has not been profiled. Their cold start took 38 s: 20 s until a master was active, 8 s for the takeovers, and the rest for replays.
+
+Keeping the map as compressed pages on the region servers would save most of its memory, and was not needed.
