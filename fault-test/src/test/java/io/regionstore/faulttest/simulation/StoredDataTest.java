@@ -12,6 +12,7 @@ import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
+import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.Simulation;
@@ -35,6 +36,9 @@ class StoredDataTest {
   private static final int FILE_SERVER_COUNT = 3;
   private static final int ROW_COUNT = 120;
 
+  /** Large enough for a block of its own. */
+  private static final String LARGE_VALUE = "large".repeat(60_000);
+
   @ParameterizedTest
   @ValueSource(strings = "/stored-data/format-1.zip")
   void opensTheDataOfARelease(String resourceName) throws IOException {
@@ -54,7 +58,8 @@ class StoredDataTest {
   }
 
   /**
-   * Cuts the power of a cluster that has references, an unflushed log and a split in transition.
+   * Cuts the power of a cluster that has references, an unflushed log, a split in transition, a
+   * large value and rows from before and after a change to a retention rule.
    */
   private static ClusterImage createImage() throws IOException {
     var simulation = new Simulation(1);
@@ -82,6 +87,7 @@ class StoredDataTest {
                 .withFamily(FAMILY, Retention.keepVersions(2))
                 .withSeriesPrefixLength(2)));
     writeVersion(script, 1, 0);
+    script.await(script.table.put(createKey(ROW_COUNT), FAMILY, "q", LARGE_VALUE));
     script.await(script.admin.flushTable(TABLE));
     script.splitAt(createKey(60));
     writeVersion(script, 2, 0);
@@ -89,6 +95,13 @@ class StoredDataTest {
     script.await(script.admin.flushTable(TABLE));
     script.splitAt(createKey(30));
     writeVersion(script, 3, 1);
+    // Version 1 has been pushed out, and the higher limit must not reveal it.
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.SetRetention(FAMILY, Retention.keepVersions(3)))));
+    script.await(script.table.mutate(createMutation(2, 3)));
+    script.await(script.admin.flushTable(TABLE));
+    writeVersion(script, 4, 1);
     script.await(script.table.deleteRow(createKey(1)));
     assertThat(script.listRegions()).anyMatch(region -> region.referenceCount() > 0);
 
@@ -117,12 +130,17 @@ class StoredDataTest {
 
     assertThat(rows)
         .extracting(Row::getKeyAsString)
-        .isEqualTo(IntStream.range(2, ROW_COUNT).mapToObj(StoredDataTest::createKey).toList());
+        .isEqualTo(
+            IntStream.rangeClosed(2, ROW_COUNT).mapToObj(StoredDataTest::createKey).toList());
+    assertThat(rows.getLast().getCells())
+        .extracting(Cell::getValueAsString)
+        .containsExactly(LARGE_VALUE);
     for (int index = 2; index < ROW_COUNT; index++) {
       assertThat(rows.get(index - 2).getCells())
           .extracting(Cell::getValueAsString)
-          .containsExactly(createValue(index, 3), createValue(index, 2));
+          .containsExactly(createValue(index, 4), createValue(index, 3), createValue(index, 2));
     }
+    assertThat(script.await(script.table.scanToList(Scan.forPrefix("05")))).hasSize(10);
     script.simulation.runFor(Duration.ofSeconds(30));
     assertThat(script.listRegions()).hasSize(3).allMatch(RegionInfo::isOnline);
     assertThat(script.await(script.admin.checkCluster()))
