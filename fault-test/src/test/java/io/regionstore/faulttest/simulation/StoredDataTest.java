@@ -42,9 +42,15 @@ class StoredDataTest {
   @ParameterizedTest
   @ValueSource(strings = "/stored-data/format-1.zip")
   void opensTheDataOfARelease(String resourceName) throws IOException {
-    checkImage(
-        ClusterImage.read(
-            requireNonNull(getClass().getResourceAsStream(resourceName), resourceName)));
+    checkImage(readImage(resourceName));
+  }
+
+  /** These files have no series index, row sizes or generations, which are optional in format 1. */
+  @Test
+  void opensDataWithoutTheOptionalFields() throws IOException {
+    List<Row> rows = recoverRows(readImage("/stored-data/format-1-without-additions.zip"));
+
+    checkVersions(rows, List.of(3, 2));
   }
 
   @Test
@@ -120,7 +126,35 @@ class StoredDataTest {
     return ClusterImage.capture(script.cluster);
   }
 
+  private static ClusterImage readImage(String resourceName) throws IOException {
+    return ClusterImage.read(
+        requireNonNull(StoredDataTest.class.getResourceAsStream(resourceName), resourceName));
+  }
+
   private static void checkImage(ClusterImage image) throws IOException {
+    List<Row> rows = recoverRows(image);
+
+    checkVersions(rows.subList(0, rows.size() - 1), List.of(4, 3, 2));
+    assertThat(rows.getLast().getKeyAsString()).isEqualTo(createKey(ROW_COUNT));
+    assertThat(rows.getLast().getCells())
+        .extracting(Cell::getValueAsString)
+        .containsExactly(LARGE_VALUE);
+  }
+
+  private static void checkVersions(List<Row> rows, List<Integer> expectedVersions) {
+    assertThat(rows)
+        .extracting(Row::getKeyAsString)
+        .isEqualTo(IntStream.range(2, ROW_COUNT).mapToObj(StoredDataTest::createKey).toList());
+    for (int index : IntStream.range(2, ROW_COUNT).toArray()) {
+      assertThat(rows.get(index - 2).getCells())
+          .extracting(Cell::getValueAsString)
+          .isEqualTo(
+              expectedVersions.stream().map(version -> createValue(index, version)).toList());
+    }
+  }
+
+  /** Starts a cluster on {@code image}, checks that it settles, and returns all its rows. */
+  private static List<Row> recoverRows(ClusterImage image) throws IOException {
     assertThat(image.contentsByName().keySet()).anyMatch(name -> name.contains("/splits/"));
     var script = new ScriptedCluster(image.restore(new Simulation(2), FILE_SERVER_COUNT));
 
@@ -128,23 +162,12 @@ class StoredDataTest {
         script.await(
             script.table.scanToList(Scan.ALL.withSelection(Selection.NEWEST.withAllVersions())));
 
-    assertThat(rows)
-        .extracting(Row::getKeyAsString)
-        .isEqualTo(
-            IntStream.rangeClosed(2, ROW_COUNT).mapToObj(StoredDataTest::createKey).toList());
-    assertThat(rows.getLast().getCells())
-        .extracting(Cell::getValueAsString)
-        .containsExactly(LARGE_VALUE);
-    for (int index = 2; index < ROW_COUNT; index++) {
-      assertThat(rows.get(index - 2).getCells())
-          .extracting(Cell::getValueAsString)
-          .containsExactly(createValue(index, 4), createValue(index, 3), createValue(index, 2));
-    }
     assertThat(script.await(script.table.scanToList(Scan.forPrefix("05")))).hasSize(10);
     script.simulation.runFor(Duration.ofSeconds(30));
     assertThat(script.listRegions()).hasSize(3).allMatch(RegionInfo::isOnline);
     assertThat(script.await(script.admin.checkCluster()))
         .matches(result -> result.violations().isEmpty() && result.splitsInTransition() == 0);
+    return rows;
   }
 
   /** Writes one batch, which is large enough for the log to compress it. */
