@@ -84,3 +84,8 @@ before all changes then had 3 false detections, and the new one 2.
   run, and its replays took up to 1.8 s. That commit also gives compiler threads the nice value 12 instead of 5. The two were not separated.
 - A kill is noticed at the next heartbeat, after 40 to 150 ms. A notice of the closed connection would save about 50.
 - Serving the backlog takes 100 to 300 ms after the open, and a probe waits in it.
+
+## A later warm-up did not shorten a crowded restart
+
+With 100 region servers on 16 cores, the restart of all JVMs took 45 s. The guess was that 100 warm-ups took the CPU from the
+recovery. Delaying each by twice its JVM's start time gave 53 s with the same seed, on a machine that was busier. The delay was not kept.
