@@ -42,6 +42,6 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [recovery-time](recovery-time.md) | Where a recovery's time went, held refusals, warming a new JVM, and false detections |
 | [fault-testing](fault-testing.md) | Fault injection and history checks on real processes |
 | [failure-catalog](failure-catalog.md) | Public bugs of other stores, and the test that would find each here |
-| [separate-machines](separate-machines.md) | Real power losses and partitions, a soak, and what slowed recovery |
+| [separate-machines](separate-machines.md) | Real power losses and partitions, two soaks, what slowed recovery, and the check of the final code |
 | [benchmark-design](benchmark-design.md) | Checking every answer at full load, and driving HBase with the same code |
 | [baseline](baseline.md) | The first complete run, with which later measurements are compared |

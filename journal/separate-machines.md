@@ -1,7 +1,7 @@
 # Faults on separate machines
 
 **Problem.** On one machine, power loss and partitions are wrappers, and loopback hides the cost of every byte.
-This check, by someone who had not written the code, used real ones.
+This check, by a model that had not written the code, used real ones.
 
 ## Method
 
@@ -121,10 +121,87 @@ No run had a violation in its history or its audit. In L, an empty machine repla
 
 Fixes 7 to 11 were measured only together.
 
+## The check of the final code
+
+A model that had written none of the code listed the promises, read the changes since `4484915`, and wrote this section.
+[guarantees.md](../docs/guarantees.md#on-one-machine) has the totals. The layout is that of the first round. The gateway clients now
+write to a table with `max-age=120s`, and require each acknowledged row that is under 117 s old, and none that is over 123 s old.
+
+| run | commit | seeds | load | faults | splits | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fault-test`, 2 machines | `2eacd56` | 910071, 910072 | 11 minutes each | 308 | 4,101 | none |
+| `fault-test`, 8 machines | `41d462a` | 920071, 920072, 920081 to 920086 | 11 minutes each | 1,272 | 16,724 | none |
+| Rehearsal | `2eacd56` | 10926 | 80,000 rows/s, 150 s | 1 | 972 | none |
+| M | `41d462a` | 4823 | 80,000 rows/s, 300 s | 6 | 1,861 | none |
+| N | `41d462a` | 7347 | 80,000 rows/s, 300 s | 3 | 1,712 | none |
+| Soak | `4b3fd88` | ten, drawn at random | 20,000 rows/s, 61 minutes | 133 | 22,943 | none |
+| `ClusterSimulationTest` | `a405413` with fix 13 | from 7100000 and from 8100000 | 4,552 schedules | | | none |
+| `EngineModelTest`, `ClusterModelTest` | the same | from 0 | 10,000 and 1,800 runs | | | none |
+
+No run was repeated. The soak started before the last changes, so it lacks, among others, fix 13, the placement of takeovers and the trimming of
+the memtable's chunk pool. Its machines were 40% to 55% busy, with up to 7% steal time, and it had no partitions.
+Runs of 40 s without faults chose the rate of M and N: the write p99 was 114 ms at 80,000 rows/s, and 3.4 s at 100,000.
+
+| fault | time in which some operation had waited for over 0.5 s |
+| --- | --- |
+| Power loss of a coordinator's machine | 4.3 s |
+| Power loss of the active master's machine | 3.6 s; 6.4 s; 10.4 s in the rehearsal |
+| Partition of the active master's machine | 5.5 s |
+| One-way partition, outbound; inbound, of the active master's machine | 4.0 s; 5.4 s |
+| One machine cut off from two others | 7.1 s |
+| Destruction of a coordinator's machine, which an empty one replaced 48 s later | 3.6 s |
+| Power loss of all machines, restarted after 3 s | 28.5 s, then 2.1 s and 4.2 s |
+
+In the rehearsal, the takeover began after 3.2 s. Three servers then replayed 255 MB in under 1.8 s. The fourth shared its machine
+with the new master, had restarted 70 s earlier, and took 5.5 s.
+
+### Promises
+
+| promise | evidence |
+| --- | --- |
+| 1, row linearizability, exactly once, refusals have no effect, rising timestamps | Every history, fleet audit and gateway counter |
+| 2, scan order, tiling | 10,912 scans and 1,087 listings in M and N, and those of the other runs |
+| 3 | No partial split. On one machine, settling took at most 16.7 s. In M and N, none of 369 `check` calls found an old journal record |
+| 4 | Met in every run. The faults of M and N were added to their histories afterwards, so that `fault-test verify` reports the splits that they overlapped |
+| 5 | No `check` reported a missing file, and no read met one |
+| No expired cell is read, and no live one is hidden, also beside one wrong clock | The soak's 140,000 gateway scans, with 14 clock steps of 5 minutes to 400 days |
+| Expired cells stay hidden after a rule changes; the row size limit; series scans; batched moves | `ClusterModelTest`, in the simulation only |
+| An empty disk catches up first | The replaced coordinator and file server logged it. No file was under-replicated at the end |
+| A full disk loses nothing; SIGTERM hands over; no manual step | 16 and 25 in the soak. No process exited by itself |
+| Rolled-back and corrupt disks | On one machine only |
+| Not checked here | The bulk writer, filters, rights, Google's own clients, import and export, lookups per split, and the figures for speed and scale |
+
+### Findings
+
+| | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 13 | Found by reading, and never seen in a run: a new region server could discard a new table's acknowledged rows | A map snapshot on a closed connection could arrive after a later heartbeat's initial schemas. The table then seemed dropped. It also needs a master with 8 MiB of map updates in flight | The heartbeat names the schemas' map version, and an older snapshot is ignored. `ClusterReplicaTest` failed before |
+| 14 | No test combined rule changes, the row size limit and series scans with splits, moves and replays | | `ClusterModelTest`. It found no defect. It fails if plain rows are copied past another source's key, if the generation is not logged, or if the size limit is skipped |
+| 15 | The stored data set was rewritten with newer code | That left no test of files without a series index or row sizes | `StoredDataTest` opens both sets |
+
+These suspicions were wrong:
+
+- A fence does not release an append's socket buffer while the disk thread reads it: the append fails only after its commit has ended.
+- A refusal by `LargeRowPacer` does not reorder two mutations of one key, since the client has only one of them in flight.
+- A page never refers to a slab of the block cache, only to a decoded block.
+
+| changed test | verdict |
+| --- | --- |
+| `compactionThatOutlastsAMoveDeletesOnlyItsOwnOutput` ends its injected latency | As strict. The race is over by then, and all assertions remain |
+| `replaysARequestWhoseDeletesExpandInTheLog` spreads its deletes; `aWriteIsResentRarelyDuringALongReplay` allows 8 attempts; the simulation sweeps at the default interval | As strict or stricter |
+| Command tests run with 15 s failure timeouts and no balancer | They inject no fault |
+| `SecureClusterTest` waits until the gateway has a new right; Awaitility's default timeout is 2 minutes; four properties have fixed seeds | Looser in time or in coverage, but no fault test's limit. That a grant has reached the gateway when `grant` returns is no longer tested |
+
 ## Open
 
 - **Losing a whole machine takes 2 to 6 s.** Detection takes 1 s, a coordinator election or a master's activation about 1.3 s, and
   the replay of 50 to 110 MB over the tunnels 0.4 to 2.3 s. So promise 4 still fails if over 1% of the splits meet such a loss.
+- **At the peak rate it takes 4 to 10 s**, with logs of up to 255 MB.
+- **The disk use of a file server that never restarts showed no plateau in an hour.** The suspect is its pool of 32 recycled log
+  segments, each of which keeps its largest size, up to 128 MiB. The directory was not examined.
+- **A region server keeps the catalog records of deleted files** until its cache has 100,000, which would take about 30 MB.
+- **The master's live heap rose by 12 MiB in the hour**, mostly in byte arrays. The metadata's block cache and the map's history are
+  the suspects, and both are bounded.
 - **Two of five machines cut off together** stalled ranges until the partition ended, 12 s later. A log with two replicas on
   them cannot be fenced.
 - **ZooKeeper logs `First digest mismatch`** after a follower rejoins. Two comparisons of all records found no difference.
