@@ -143,7 +143,7 @@ final class ClientConnection extends Connection {
       state = State.RETIRED;
       client.removeRoute(this);
       // A reset at close keeps the kernel from retransmitting calls that have timed out.
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      enableResetOnClose();
     }
     closeIfDrained();
     for (PendingCall<?> call : expiredCalls) {
@@ -225,16 +225,35 @@ final class ClientConnection extends Connection {
       return;
     }
     if (failure != null) {
-      // ConnectException also stands for local errors, such as a lack of ephemeral ports.
-      String message = String.valueOf(failure.getMessage());
-      boolean isRefused = failure instanceof ConnectException && message.contains("refused");
-      failConnect(isRefused ? ErrorCode.CONNECTION_REFUSED : ErrorCode.UNAVAILABLE, message);
+      failConnect(
+          isRefusal(failure) ? ErrorCode.CONNECTION_REFUSED : ErrorCode.UNAVAILABLE,
+          String.valueOf(failure.getMessage()));
     } else if (channel.localAddress().equals(channel.remoteAddress())) {
       // TCP connects a socket to itself if its ephemeral port is the unbound destination port.
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      enableResetOnClose();
       failConnect(ErrorCode.CONNECTION_REFUSED, "no process listens there");
     } else if (tls == null) {
       markOpen();
+    }
+  }
+
+  /**
+   * {@link ConnectException} also stands for local errors, such as a lack of ephemeral ports. The C
+   * library translates the text, and only the epoll transport adds the number of ECONNREFUSED.
+   */
+  static boolean isRefusal(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    return failure instanceof ConnectException
+        && (message.contains("error(-111)") || message.contains("refused"));
+  }
+
+  /**
+   * Netty fires {@code channelInactive} in a later task than it closes the socket. In between, an
+   * option would fail, or would change another socket that has taken the file descriptor.
+   */
+  private void enableResetOnClose() {
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
     }
   }
 

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 
 /** Creates Netty's event loop and its channels: epoll where it is available, and NIO elsewhere. */
 final class Sockets {
-  /** Tasks that keep submitting tasks yield to socket reads after this time. */
+  /** Tasks yield to socket reads after this time. Netty checks it only after every 64th task. */
   private static final long TASK_QUANTUM_MILLIS = 5;
 
   /** A server stops reading a connection above the high mark, and resumes below the low mark. */
