@@ -78,7 +78,7 @@ public final class Coordinator implements Service {
     var ensemble = Ensemble.create(settings.get(CoordinatorSettings.COORDINATORS), clientAddress);
     var zooKeeper = new EmbeddedZooKeeper(settings, ensemble, dataDirectory);
     Duration absentMemberTimeout = settings.get(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT);
-    return DurableFiles.supplyOnDisk(
+    return DiskTasks.supplyOnDisk(
             environment,
             () -> {
               zooKeeper.checkPorts();

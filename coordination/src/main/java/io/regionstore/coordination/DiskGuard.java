@@ -89,7 +89,7 @@ final class DiskGuard {
     isStopped = true;
     return currentStep
         .thenCompose(_ -> peers.close())
-        .thenCompose(_ -> DurableFiles.runOnDisk(environment, zooKeeper::stop));
+        .thenCompose(_ -> DiskTasks.runOnDisk(environment, zooKeeper::stop));
   }
 
   Optional<String> findUnreadyReason() {
@@ -130,12 +130,12 @@ final class DiskGuard {
           "This disk is empty or old: it has generation {}, and this member had reached {}",
           generations.getDiskGeneration(),
           generations.getKnownGenerations().get(ensemble.ownIndex()));
-      return DurableFiles.runOnDisk(environment, zooKeeper::stop)
+      return DiskTasks.runOnDisk(environment, zooKeeper::stop)
           .thenRun(() -> enterPhase(Phase.AWAITING_QUORUM));
     }
     if (zooKeeper.hasCrashed()) {
       LOGGER.error("ZooKeeper's main thread has ended, and is restarted");
-      return DurableFiles.runOnDisk(environment, zooKeeper::stop)
+      return DiskTasks.runOnDisk(environment, zooKeeper::stop)
           .thenRun(() -> enterPhase(Phase.PUBLISHING));
     }
     return switch (phase) {
@@ -152,7 +152,7 @@ final class DiskGuard {
     if (peers.countAnsweredPeers() < ensemble.getMemberCount() - 1) {
       return reportWait("every other coordinator, because this disk is empty");
     }
-    return DurableFiles.runOnDisk(environment, zooKeeper::initializeData)
+    return DiskTasks.runOnDisk(environment, zooKeeper::initializeData)
         .thenCompose(_ -> generations.advanceGeneration())
         .thenRun(() -> enterPhase(Phase.PUBLISHING));
   }
@@ -178,7 +178,7 @@ final class DiskGuard {
           "a quorum of other coordinators, because this disk is empty, old or corrupt");
     }
     LOGGER.info("Copying the coordination data from the leader before this member votes");
-    return DurableFiles.runOnDisk(environment, zooKeeper::retireData)
+    return DiskTasks.runOnDisk(environment, zooKeeper::retireData)
         .thenCompose(_ -> generations.renewDisk())
         .thenRun(() -> enterPhase(Phase.PUBLISHING));
   }
@@ -188,7 +188,7 @@ final class DiskGuard {
       return reportWait("a majority to store this disk's generation");
     }
     isApprovedLeader = _ -> false;
-    return DurableFiles.supplyOnDisk(
+    return DiskTasks.supplyOnDisk(
             environment, () -> zooKeeper.start(index -> isApprovedLeader.test(index)))
         .thenAccept(isLoaded -> enterPhase(isLoaded ? Phase.JOINING : Phase.AWAITING_QUORUM));
   }
@@ -226,7 +226,7 @@ final class DiskGuard {
 
   private CompletableFuture<Void> purgeSnapshotsIfDue() {
     return generations.getDiskGeneration() % GENERATIONS_PER_PURGE == 0
-        ? DurableFiles.runOnDisk(environment, zooKeeper::purgeSnapshots)
+        ? DiskTasks.runOnDisk(environment, zooKeeper::purgeSnapshots)
         : Futures.completedVoid();
   }
 

@@ -1,5 +1,6 @@
 package io.regionstore.coordination;
 
+import io.regionstore.runtime.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.util.concurrent.ConcurrentHashMap;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;

@@ -1,6 +1,7 @@
 package io.regionstore.coordination;
 
 import io.regionstore.coordination.CoordinatorMessages.GenerationRecord;
+import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -52,8 +53,7 @@ final class GenerationFile {
   /** Blocks. Throws if the directory belongs to another member, or to a newer format. */
   static GenerationFile open(Environment environment, Path directory, Ensemble ensemble)
       throws IOException {
-    Files.createDirectories(directory);
-    DurableFiles.syncDirectory(directory.resolve(".."));
+    DurableFiles.createDirectories(directory);
     GenerationRecord record =
         readRecord(directory.resolve(FILE_NAME))
             .orElse(
@@ -144,9 +144,9 @@ final class GenerationFile {
     if (newRecord.equals(record)) {
       return Futures.completedVoid();
     }
-    return DurableFiles.runOnDisk(
+    return DiskTasks.runOnDisk(
             environment,
-            () -> DurableFiles.replaceFile(directory, FILE_NAME, encodeRecord(newRecord)))
+            () -> DurableFiles.replaceFile(directory.resolve(FILE_NAME), encodeRecord(newRecord)))
         .thenRun(() -> record = newRecord);
   }
 

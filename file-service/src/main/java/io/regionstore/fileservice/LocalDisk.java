@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
+import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.Closeable;
@@ -63,7 +64,7 @@ public final class LocalDisk implements Disk, Closeable {
    */
   public static LocalDisk open(Path directory) {
     try {
-      createDirectoryDurably(directory.toAbsolutePath());
+      DurableFiles.createDirectories(directory);
       Path lockPath = directory.resolve(LOCK_FILE_NAME);
       FileStore fileStore = Files.getFileStore(directory);
       // Closing any descriptor of a file releases the process's lock on it, so this comes first.
@@ -140,13 +141,7 @@ public final class LocalDisk implements Disk, Closeable {
 
   @Override
   public void syncDirectory() throws IOException {
-    syncDirectory(directory);
-  }
-
-  private static void syncDirectory(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
-    }
+    DurableFiles.syncDirectory(directory);
   }
 
   @Override
@@ -158,15 +153,6 @@ public final class LocalDisk implements Disk, Closeable {
   @Override
   public void close() throws IOException {
     lockChannel.close();
-  }
-
-  private static void createDirectoryDurably(Path path) throws IOException {
-    Path parent = path.getParent();
-    if (parent != null && !Files.isDirectory(path)) {
-      createDirectoryDurably(parent);
-      Files.createDirectories(path);
-      syncDirectory(parent);
-    }
   }
 
   private static boolean tryLock(FileChannel channel) throws IOException {

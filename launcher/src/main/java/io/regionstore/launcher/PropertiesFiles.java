@@ -1,14 +1,14 @@
 package io.regionstore.launcher;
 
+import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
@@ -39,14 +39,8 @@ final class PropertiesFiles {
     properties.putAll(entries);
     var text = new StringWriter();
     properties.store(text, comment);
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.writeString(
-        temporaryFile,
-        // A colon needs its escape only in a key, and no key has one.
-        text.toString().replace("\\:", ":"),
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    // A colon needs its escape only in a key, and no key has one.
+    DurableFiles.replaceFile(
+        file, text.toString().replace("\\:", ":").getBytes(StandardCharsets.UTF_8));
   }
 }

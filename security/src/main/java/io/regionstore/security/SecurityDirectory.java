@@ -5,15 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.netty.util.NetUtil;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.PemFile;
+import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.CertificateAuthority.Identity;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
@@ -48,6 +48,8 @@ public final class SecurityDirectory {
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}");
   private static final FileAttribute<?> OWNER_ONLY_DIRECTORY =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+  private static final FileAttribute<?> OWNER_ONLY_FILE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
   private final Path directory;
 
@@ -72,7 +74,7 @@ public final class SecurityDirectory {
     }
     hosts.forEach(SecurityDirectory::checkHost);
     String clusterId = UUID.randomUUID().toString();
-    Files.createDirectories(directory, OWNER_ONLY_DIRECTORY);
+
     // The server authority comes last, because hasAuthorities tests for it.
     writeIdentity(
         directory.resolve(CLIENT_AUTHORITY_FILE_NAME),
@@ -165,7 +167,6 @@ public final class SecurityDirectory {
     }
   }
 
-  /** Replaces {@code file} atomically. A temporary file is created with mode 600. */
   private static void writePemFile(Path file, PemObject... blocks) throws IOException {
     var text = new StringWriter();
     try (var writer = new PemWriter(text)) {
@@ -173,10 +174,9 @@ public final class SecurityDirectory {
         writer.writeObject(block);
       }
     }
-    Path parent = Files.createDirectories(requireNonNull(file.getParent()), OWNER_ONLY_DIRECTORY);
-    Path temporaryFile = Files.createTempFile(parent, null, null);
-    Files.writeString(temporaryFile, text.toString(), StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.createDirectories(requireNonNull(file.getParent()), OWNER_ONLY_DIRECTORY);
+    DurableFiles.replaceFile(
+        file, text.toString().getBytes(StandardCharsets.US_ASCII), OWNER_ONLY_FILE);
   }
 
   private static void checkHost(String host) {
