@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.master.BalancePlanner.Move;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.RegionRecord;
@@ -120,6 +122,7 @@ final class Balancer {
   }
 
   private CompletableFuture<Void> moveRegion(Move move) {
+    ServerSession target = requireNonNull(monitor.findSession(move.targetId()));
     LOGGER.info(
         "moving regionId={} from serverId={} to serverId={}",
         move.regionId(),
@@ -131,6 +134,7 @@ final class Balancer {
             .setServerId(move.sourceId())
             .setRegionId(move.regionId())
             .setTargetServerId(move.targetId())
+            .setTargetAddress(target.address.toString())
             .build();
     return monitor
         .callServer(move.sourceId(), ClusterMethods.RELEASE_REGION, request, RELEASE_TIMEOUT)

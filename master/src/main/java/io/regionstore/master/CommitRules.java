@@ -50,6 +50,7 @@ final class CommitRules {
   private CommitResponse compareAndSet(MetadataEdit edit) {
     var currentRecords = new ArrayList<RegionRecord>();
     boolean isMatch = true;
+    boolean isMoveToCommitter = isMoveToCommitter();
     for (RegionVersion expected : request.getExpectedList()) {
       RegionRecord current = state.findRegion(expected.getRegionId());
       if (current != null) {
@@ -58,7 +59,7 @@ final class CommitRules {
       isMatch &=
           current != null
               && current.getVersion() == expected.getVersion()
-              && current.getOwnerId() == request.getCommitterId();
+              && (current.getOwnerId() == request.getCommitterId() || isMoveToCommitter);
     }
     if (isMatch) {
       replaceRecords(currentRecords, edit);
@@ -70,6 +71,14 @@ final class CommitRules {
     return isMatch || isAppliedAlready()
         ? CommitResponse.newBuilder().setIsCommitted(true).build()
         : CommitResponse.newBuilder().addAllCurrentRecords(currentRecords).build();
+  }
+
+  /**
+   * Only the target of a move may replace another server's records, at the versions it was sent.
+   */
+  private boolean isMoveToCommitter() {
+    return request.getReplacementsList().stream()
+        .allMatch(replacement -> replacement.getOwnerId() == request.getCommitterId());
   }
 
   /** The master's own transitions keep a record's commit id, so they do not hide an attempt. */
@@ -124,7 +133,11 @@ final class CommitRules {
     for (RegionRecord successor : successors) {
       checkIdentity(predecessor, successor, isSplit);
       checkFiles(predecessor, successor);
-      checkRedoPoints(predecessor, successor, isSplit);
+      if (successor.getOwnerId() == predecessor.getOwnerId()) {
+        checkRedoPoints(predecessor, successor, isSplit);
+      } else {
+        checkMove(predecessor, successor);
+      }
       edit.putRow(MetadataRows.of(successor));
     }
     if (isSplit && hasPartialReferenceTo(predecessor, successors)) {
@@ -163,7 +176,7 @@ final class CommitRules {
         "a daughter needs an unused id, and any other replacement keeps its id");
     checkRule(
         successor.getVersion() > predecessor.getVersion(), successor, "its version does not rise");
-    boolean needsNewEpoch = isSplit || successor.getRedoPointsCount() == 0;
+    boolean needsNewEpoch = isSplit || successor.getOwnerId() != predecessor.getOwnerId();
     checkRule(
         successor.getEpoch() >= predecessor.getEpoch() + (needsNewEpoch ? 1 : 0),
         successor,
@@ -197,25 +210,37 @@ final class CommitRules {
         successor,
         "DURABLE: a daughter must inherit its parent's redo points");
     checkRule(
-        successor.getOwnerId() == predecessor.getOwnerId() || newPoints.isEmpty(),
-        successor,
-        "SINGLE_OWNER: a move must commit no redo point");
-    checkRule(
-        newPoints.isEmpty() || RecordTransitions.isOpenedByOwner(successor),
+        RecordTransitions.isOpenedByOwner(successor),
         successor,
         "SINGLE_OWNER: its last redo point must name its owner's log");
     if (!RecordTransitions.isOpenedByOwner(predecessor)) {
       checkRule(
-          !newPoints.isEmpty() && dropLast(newPoints).equals(oldPoints),
+          dropLast(newPoints).equals(oldPoints),
           successor,
           "DURABLE: an owner's first commit must add its redo point and keep the others");
-    } else if (!newPoints.isEmpty()) {
+    } else {
       checkRule(
           newPoints.getLast().getFromLsn() >= oldPoints.getLast().getFromLsn()
               && (newPoints.size() == 1 || dropLast(newPoints).equals(dropLast(oldPoints))),
           successor,
           "DURABLE: redo points may only advance");
     }
+  }
+
+  private void checkMove(RegionRecord predecessor, RegionRecord successor) {
+    checkRule(
+        successor.getOwnerId() == request.getCommitterId()
+            && successor.getRedoPointsCount() == 1
+            && RecordTransitions.isOpenedByOwner(successor),
+        successor,
+        "SINGLE_OWNER: a move must be committed by its target, with only the target's redo point");
+    checkRule(
+        predecessor.getRedoPointsCount() == 1
+            && RecordTransitions.isOpenedByOwner(predecessor)
+            && successor.getRegionId() == predecessor.getRegionId()
+            && successor.getFilesList().equals(predecessor.getFilesList()),
+        successor,
+        "DURABLE: a move must keep the files of a region that needs only its owner's log");
   }
 
   private static boolean hasPartialReferenceTo(RegionRecord parent, List<RegionRecord> daughters) {

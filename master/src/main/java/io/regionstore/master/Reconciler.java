@@ -135,7 +135,7 @@ final class Reconciler {
         unservedAgesByServerId.remove(serverId);
         // Fenced even if it owns nothing: that is how a server that still runs learns to rejoin.
         recoveriesByOwnerId.computeIfAbsent(serverId, this::startRecovery);
-      } else if (change.isOwnerChange()) {
+      } else if (change.isAssignment()) {
         RegionRecord record = change.newRow().getRegion();
         if (monitor.findSession(record.getOwnerId()) == null) {
           scheduleRecovery();
@@ -212,11 +212,7 @@ final class Reconciler {
   }
 
   private Recovery startRecovery(long ownerId) {
-    // A move may name an id that was never assigned. It has no log.
-    CompletableFuture<Void> fenced =
-        state.isBarred(ownerId)
-            ? store.awaitDurable().thenCompose(_ -> fenceLog(ownerId))
-            : Futures.completedVoid();
+    CompletableFuture<Void> fenced = store.awaitDurable().thenCompose(_ -> fenceLog(ownerId));
     term.runInBackground(fenced.thenRun(this::scheduleRecovery), "fencing logId=" + ownerId);
     return new Recovery(term.getNowNanos(), fenced);
   }

@@ -12,13 +12,20 @@ record RowChange(String key, MetadataRow oldRow, MetadataRow newRow) {
   static final MetadataRow ABSENT = MetadataRow.getDefaultInstance();
 
   /** Returns whether a region has an owner that has yet to open it, unlike a split's daughter. */
+  boolean isAssignment() {
+    return hasNewOwner() && !RecordTransitions.isOpenedByOwner(newRow.getRegion());
+  }
+
+  /** Returns whether clients must find a region's range on another server. */
   boolean isOwnerChange() {
-    return newRow.hasRegion()
-        && newRow.getRegion().getOwnerId() != oldRow.getRegion().getOwnerId()
-        && !RecordTransitions.isOpenedByOwner(newRow.getRegion());
+    return isAssignment() || (hasNewOwner() && oldRow.hasRegion());
   }
 
   boolean isRemoval() {
     return newRow.getContentCase() == MetadataRow.ContentCase.CONTENT_NOT_SET;
+  }
+
+  private boolean hasNewOwner() {
+    return newRow.hasRegion() && newRow.getRegion().getOwnerId() != oldRow.getRegion().getOwnerId();
   }
 }

@@ -56,10 +56,14 @@ class CommitRulesTest {
   }
 
   @Test
-  void acceptsMoveToUnknownServer() {
-    assertThat(metadata.replace(region, RecordTransitions.release(region, 99)).getIsCommitted())
-        .isTrue();
-    assertThat(metadata.state.getOwnerIds()).containsExactly(99L);
+  void acceptsMoveOnlyBeforeItsRollback() {
+    CommitRequest lateMove = metadata.createMoveRequest(region, 2);
+    metadata.replace(region, RecordTransitions.raiseEpoch(region));
+    assertThat(metadata.commit(lateMove).getIsCommitted()).isFalse();
+
+    CommitRequest move = metadata.createMoveRequest(metadata.getFirstRegion(), 3);
+    assertThat(metadata.commit(move).getIsCommitted()).isTrue();
+    assertThat(metadata.state.getOwnerIds()).containsExactly(3L);
   }
 
   @Test
@@ -100,8 +104,20 @@ class CommitRulesTest {
   }
 
   @Test
-  void rejectsMoveThatKeepsRedoPoints() {
-    assertInvalid(region, List.of(RecordTransitions.takeOver(region, 2)), "no redo point");
+  void rejectsMoveThatItsTargetDoesNotCommit() {
+    assertInvalid(region, List.of(RecordTransitions.takeOver(region, 2)), "by its target");
+    assertInvalid(region, List.of(RecordTransitions.move(region, 2, 0)), "by its target");
+  }
+
+  @Test
+  void rejectsMoveThatDropsTheLogOfADeadOwner() {
+    metadata.barServer(1);
+    RegionRecord takenOver = RecordTransitions.takeOver(region, 2);
+    for (RegionRecord record : List.of(takenOver, RecordTransitions.open(takenOver, 0))) {
+      metadata.putRegion(record);
+      assertThatThrownBy(() -> metadata.commit(metadata.createMoveRequest(record, 3)))
+          .hasMessageContaining("needs only its owner's log");
+    }
   }
 
   @Test
@@ -112,7 +128,6 @@ class CommitRulesTest {
     RegionRecord opened = RecordTransitions.open(takenOver, 0);
     assertInvalid(
         takenOver, List.of(opened.toBuilder().removeRedoPoints(0).build()), "first commit");
-    assertInvalid(takenOver, List.of(RecordTransitions.release(takenOver, 3)), "first commit");
   }
 
   @Test

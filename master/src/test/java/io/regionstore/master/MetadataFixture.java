@@ -116,6 +116,13 @@ final class MetadataFixture {
     return request.build();
   }
 
+  /** Returns the commit with which {@code targetId} takes over a region that is handed to it. */
+  CommitRequest createMoveRequest(RegionRecord record, long targetId) {
+    return createRequest(record, List.of(RecordTransitions.move(record, targetId, 0))).toBuilder()
+        .setCommitterId(targetId)
+        .build();
+  }
+
   CommitResponse replace(RegionRecord expected, RegionRecord replacement) {
     return replace(expected, List.of(replacement));
   }

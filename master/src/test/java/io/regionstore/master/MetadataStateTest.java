@@ -110,7 +110,11 @@ class MetadataStateTest {
         switch (random.nextInt(12)) {
           case 0, 1, 2 -> sendRequest(region, List.of(flush(region, ++lastFileId)));
           case 3, 4 -> sendRequest(region, List.of(compact(region, ++lastFileId)));
-          case 5 -> sendRequest(region, List.of(RecordTransitions.release(region, serverId)));
+          case 5 -> {
+            if (region.getRedoPointsCount() == 1 && serverId != region.getOwnerId()) {
+              sendRequest(metadata.createMoveRequest(region, serverId));
+            }
+          }
           case 6 -> metadata.putRegion(RecordTransitions.raiseEpoch(region));
           case 7 -> {
             barredIds.add(serverId);
@@ -144,7 +148,11 @@ class MetadataStateTest {
     }
 
     private void sendRequest(RegionRecord expected, List<RegionRecord> replacements) {
-      sentRequests.add(metadata.createRequest(expected, replacements));
+      sendRequest(metadata.createRequest(expected, replacements));
+    }
+
+    private void sendRequest(CommitRequest request) {
+      sentRequests.add(request);
       if (random.nextInt(5) > 0) {
         deliverRequest(sentRequests.getLast());
       }

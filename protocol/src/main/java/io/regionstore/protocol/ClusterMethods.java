@@ -5,7 +5,7 @@ import com.google.protobuf.Parser;
 import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
 
-/** The calls between the active master and region servers. */
+/** The calls among the active master and the region servers. */
 public final class ClusterMethods {
   // Served by the active master.
   public static final RpcMethod<RegisterRequest, RegisterResponse> REGISTER =
@@ -28,6 +28,10 @@ public final class ClusterMethods {
       defineMethod(213, "SplitAtKey", SplitAtKeyRequest.parser(), Empty.parser());
   public static final RpcMethod<MaintainTableRequest, Empty> MAINTAIN_TABLE =
       defineMethod(214, "MaintainTable", MaintainTableRequest.parser(), Empty.parser());
+  public static final RpcMethod<PrefetchRegionsRequest, Empty> PREFETCH_REGIONS =
+      defineMethod(215, "PrefetchRegions", PrefetchRegionsRequest.parser(), Empty.parser());
+  public static final RpcMethod<HandOverRequest, Empty> HAND_OVER =
+      defineMethod(216, "HandOver", HandOverRequest.parser(), Empty.parser());
 
   private ClusterMethods() {}
 

@@ -92,11 +92,14 @@ public final class RegionServer implements Service {
     transport.serve(ClusterMethods.OPEN_REGIONS, request -> replyEmpty(openRegions(request)));
     transport.serve(
         ClusterMethods.RELEASE_REGION,
+        request -> replyEmpty(getHost(request.getServerId()).releaseRegion(request)));
+    transport.serve(
+        ClusterMethods.PREFETCH_REGIONS,
         request ->
-            replyEmpty(
-                getIncarnation(request.getServerId())
-                    .host
-                    .releaseRegion(request.getRegionId(), request.getTargetServerId())));
+            replyEmpty(getHost(request.getServerId()).prefetchRegions(request.getRecordsList())));
+    transport.serve(
+        ClusterMethods.HAND_OVER,
+        request -> replyEmpty(getHost(request.getServerId()).acceptRegions(request)));
     serveOnHost(
         ClusterMethods.SPLIT_AT_KEY,
         (host, request) -> replyEmpty(host.splitAtKey(request.getTableId(), request.getKey())));
@@ -227,7 +230,7 @@ public final class RegionServer implements Service {
   }
 
   private CompletableFuture<Void> openRegions(OpenRegionsRequest request) {
-    RegionHost host = getIncarnation(request.getServerId()).host;
+    RegionHost host = getHost(request.getServerId());
     Map<Boolean, List<RegionRecord>> recordsBySchemaPresence =
         request.getRecordsList().stream()
             .collect(
@@ -268,6 +271,10 @@ public final class RegionServer implements Service {
           throw new StoreException(
               ErrorCode.NOT_FOUND, "this server is not incarnation " + serverId);
     };
+  }
+
+  private RegionHost getHost(long serverId) {
+    return getIncarnation(serverId).host;
   }
 
   private <Q, R> void serveOnHost(

@@ -64,8 +64,10 @@ final class Compactor {
           host.regions().listOverlapping(region.getTableId(), region.getRange());
       return Futures.awaitAll(descendants.stream().map(this::compactAllFiles).toList());
     }
-    if (region.getLastCompaction().isRunning()) {
-      return region.getLastCompaction().awaitEnd().thenCompose(_ -> compactAllFiles(region));
+    Job conflictingJob =
+        region.isOpening() ? region.getLastTransition() : region.getLastCompaction();
+    if (conflictingJob.isRunning()) {
+      return conflictingJob.awaitEnd().thenCompose(_ -> compactAllFiles(region));
     }
     List<FileReference> files = region.getRecord().getFilesList();
     return files.isEmpty()

@@ -119,9 +119,13 @@ public final class RecordTransitions {
             .build());
   }
 
-  /** Hands a region whose rows are all in files to {@code newOwnerId}, with no log to replay. */
-  public static RegionRecord release(RegionRecord record, long newOwnerId) {
-    return startNextEpoch(record).setOwnerId(newOwnerId).clearRedoPoints().build();
+  /** Gives the region to a server whose log, after {@code fromLsn}, has all that the files lack. */
+  public static RegionRecord move(RegionRecord record, long newOwnerId, long fromLsn) {
+    return startNextEpoch(record)
+        .setOwnerId(newOwnerId)
+        .clearRedoPoints()
+        .addRedoPoints(RedoPoint.newBuilder().setLogId(newOwnerId).setFromLsn(fromLsn))
+        .build();
   }
 
   /** Returns whether the records differ at most by rollbacks. */

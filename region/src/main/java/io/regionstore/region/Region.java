@@ -1,10 +1,13 @@
 package io.regionstore.region;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionReport;
 import io.regionstore.protocol.RegionState;
+import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.storage.Memtable;
 import io.regionstore.storage.RegionStore;
 import io.regionstore.storage.StorageEngine;
@@ -59,6 +62,9 @@ final class Region {
   private Memtable activeMemtable;
   private long activeFirstLsn = NO_LSN;
   private long activeRowBytes;
+
+  /** Present while the region moves away. */
+  private @Nullable EntryCopy entryCopy;
 
   /** Created on demand after each change of the record or the memtables. */
   private @Nullable RegionStore store;
@@ -185,10 +191,34 @@ final class Region {
     }
   }
 
-  /** Takes note that the active memtable holds an entry of {@code lsn}. */
-  void recordWrite(long lsn, int rowBytes) {
-    activeRowBytes += rowBytes;
+  /** Takes note that the active memtable holds the current entry of {@code entry}. */
+  void recordWrite(long lsn, RowEntryCursor entry) {
+    activeRowBytes += entry.getKeyLength() + entry.getMutationsLength();
     activeFirstLsn = Math.min(activeFirstLsn, lsn);
+    if (entryCopy != null) {
+      entryCopy.addEntry(entry);
+    }
+  }
+
+  /** Keeps a copy of up to {@code maxBytes} of the entries in each active memtable. */
+  void startEntryCopy(int maxBytes) {
+    entryCopy = new EntryCopy(getTableId(), maxBytes);
+    if (!hasActiveRows()) {
+      entryCopy.restart();
+    }
+  }
+
+  void stopEntryCopy() {
+    entryCopy = null;
+  }
+
+  /** Returns whether each of the region's entries is in its files or in its copy. */
+  boolean hasCopyOfUnflushedEntries() {
+    return frozenMemtables.isEmpty() && getEntryCopy().isComplete();
+  }
+
+  EntryCopy getEntryCopy() {
+    return requireNonNull(entryCopy);
   }
 
   RegionLoad getLoad() {
@@ -212,6 +242,9 @@ final class Region {
     activeFirstLsn = NO_LSN;
     activeRowBytes = 0;
     store = null;
+    if (entryCopy != null) {
+      entryCopy.restart();
+    }
   }
 
   /** Takes over the caller's hold on {@code memtable}. See {@link FrozenMemtable}. */
@@ -244,10 +277,6 @@ final class Region {
 
   boolean hasActiveRows() {
     return activeFirstLsn != NO_LSN;
-  }
-
-  boolean hasUnflushedRows() {
-    return !frozenMemtables.isEmpty() || hasActiveRows();
   }
 
   /** Returns the oldest entry of this host's log that the region needs, or {@link #NO_LSN}. */

@@ -8,9 +8,11 @@ import io.regionstore.log.WriteAheadLog;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.HandOverRequest;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionReport;
+import io.regionstore.protocol.ReleaseRegionRequest;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SplitReport;
@@ -42,6 +44,7 @@ public final class RegionHost {
   private final UpdateHandler updateHandler;
   private final RegionOpener opener;
   private final RegionReleaser releaser;
+  private final RegionAcceptor acceptor;
   private final Splitter splitter;
   private final Flusher flusher;
   private final Compactor compactor;
@@ -78,8 +81,11 @@ public final class RegionHost {
     flusher = new Flusher(host, jobCommitter);
     compactor = new Compactor(host, jobCommitter);
     splitter = new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue);
-    opener = new RegionOpener(host, commitQueue, new LogReplayer(host, logService), heldRefusals);
-    releaser = new RegionReleaser(host, flusher, commitQueue, fileAccess);
+    opener =
+        new RegionOpener(
+            host, commitQueue, new LogReplayer(host, logService), flusher, heldRefusals);
+    releaser = new RegionReleaser(host, process.transport(), flusher, commitQueue);
+    acceptor = new RegionAcceptor(host, opener, commitQueue);
 
     Futures.logFailure(log.awaitFenced().thenRun(engine::freeNativeMemory), "Freeing the cache");
     new FlushScheduler(host, flusher).start();
@@ -122,15 +128,25 @@ public final class RegionHost {
     return opener.openRegions(records).thenRun(() -> records.forEach(this::checkIsHosted));
   }
 
-  /** Flushes a region and commits {@code targetServerId} as its owner. */
-  public CompletableFuture<Void> releaseRegion(long regionId, long targetServerId) {
+  /** Moves a region to the target of {@code request}. */
+  public CompletableFuture<Void> releaseRegion(ReleaseRegionRequest request) {
     return runTransition(
-        () -> host.regions().findById(regionId),
-        "regionId=" + regionId,
+        () -> host.regions().findById(request.getRegionId()),
+        "regionId=" + request.getRegionId(),
         region ->
-            targetServerId == host.getServerId()
+            request.getTargetServerId() == host.getServerId()
                 ? Futures.completedVoid()
-                : releaser.releaseRegion(region, targetServerId));
+                : releaser.releaseRegion(region, request));
+  }
+
+  /** Loads the indexes of regions that are about to move here. */
+  public CompletableFuture<Void> prefetchRegions(List<RegionRecord> records) {
+    return acceptor.prefetchRegions(records);
+  }
+
+  /** Takes over the regions that their owner hands to this host. */
+  public CompletableFuture<Void> acceptRegions(HandOverRequest request) {
+    return Futures.invoke(() -> acceptor.acceptRegions(request));
   }
 
   /** Makes {@code key} the start of a region. */

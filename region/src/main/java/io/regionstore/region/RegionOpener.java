@@ -2,7 +2,6 @@ package io.regionstore.region;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
@@ -26,21 +25,26 @@ final class RegionOpener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegionOpener.class);
 
   private static final int MAX_CLAIMS_PER_COMMIT = 256;
-  private static final int PREFETCHED_FILE_COUNT = 32;
 
   private final HostContext host;
   private final CommitQueue commitQueue;
   private final LogReplayer replayer;
+  private final Flusher flusher;
   private final HeldRefusals heldRefusals;
 
   /** One commit at a time, so that all servers together cannot stall the master's event loop. */
   private final SerialExecutor claimExecutor;
 
   RegionOpener(
-      HostContext host, CommitQueue commitQueue, LogReplayer replayer, HeldRefusals heldRefusals) {
+      HostContext host,
+      CommitQueue commitQueue,
+      LogReplayer replayer,
+      Flusher flusher,
+      HeldRefusals heldRefusals) {
     this.host = host;
     this.commitQueue = commitQueue;
     this.replayer = replayer;
+    this.flusher = flusher;
     this.heldRefusals = heldRefusals;
     claimExecutor = new SerialExecutor(host.environment().getEventLoop());
   }
@@ -56,10 +60,7 @@ final class RegionOpener {
       if (!hosted.isEmpty()) {
         hosted.forEach(region -> completions.add(region.getLastTransition().awaitEnd()));
       } else if (record.getOwnerId() == host.getServerId()) {
-        Region region = createRegion(record);
-        region.beginTransition(RegionState.OPENING, job);
-        host.regions().add(region);
-        prefetchIfMoved(record);
+        Region region = addOpeningRegion(record, job);
         newRegionsByTableId
             .computeIfAbsent(region.getTableId(), _ -> new ArrayList<>())
             .add(region);
@@ -86,15 +87,26 @@ final class RegionOpener {
     return Futures.awaitAll(completions);
   }
 
-  /** Warms the cache for a moved region, newest file first. A failure ends that and is ignored. */
-  private void prefetchIfMoved(RegionRecord record) {
-    if (record.getRedoPointsCount() > 0) {
-      return;
+  /** Adds a region that overlaps no hosted one, and stays offline during {@code job}. */
+  Region addOpeningRegion(RegionRecord record, Job job) {
+    Memtable activeMemtable = host.regions().findActiveMemtable(record.getTableId());
+    if (activeMemtable != null && activeMemtable.hasRowIn(KeyRange.of(record))) {
+      // The range has moved away from here, and these rows would hide what was written since.
+      flusher.freezeTable(record.getTableId());
     }
-    CompletableFuture<?> prefetch = Futures.completedVoid();
-    for (FileReference file :
-        record.getFilesList().reversed().stream().limit(PREFETCHED_FILE_COUNT).toList()) {
-      prefetch = prefetch.thenCompose(_ -> host.engine().prefetchFile(file));
+    Region region = createRegion(record);
+    region.beginTransition(RegionState.OPENING, job);
+    host.regions().add(region);
+    return region;
+  }
+
+  /** Lets opened regions serve. */
+  void markOnline(List<Region> regions) {
+    if (!regions.isEmpty()) {
+      host.environment().reachFailpoint(Failpoint.OPEN_REPLAYED);
+      LOGGER.info("Opened {} regions", regions.size());
+      regions.forEach(Region::markOnline);
+      heldRefusals.releaseAll();
     }
   }
 
@@ -181,14 +193,5 @@ final class RegionOpener {
   private CompletableFuture<Optional<Region>> discardRegion(Region region) {
     host.regions().remove(region);
     return completedFuture(Optional.empty());
-  }
-
-  private void markOnline(List<Region> regions) {
-    if (!regions.isEmpty()) {
-      host.environment().reachFailpoint(Failpoint.OPEN_REPLAYED);
-      LOGGER.info("Opened {} regions", regions.size());
-      regions.forEach(Region::markOnline);
-      heldRefusals.releaseAll();
-    }
   }
 }

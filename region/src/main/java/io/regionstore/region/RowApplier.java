@@ -46,7 +46,7 @@ final class RowApplier {
               && region.getStore().applyOnce(resolvedEntry, lsn, schema, context);
     } finally {
       if (isApplied) {
-        region.recordWrite(lsn, entry.getKeyLength() + entry.getMutationsLength());
+        region.recordWrite(lsn, resolvedEntry);
         region
             .getLoad()
             .recordOperation(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());

@@ -1,19 +1,15 @@
 package io.regionstore.region;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileWriter;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.FileAccess;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps the storage engine's files in the file service. */
 final class StoreFileAccess implements FileAccess {
   private final FileService fileService;
   private final long creatorId;
-  private @Nullable FileOutput spareFile;
 
   StoreFileAccess(FileService fileService, long creatorId) {
     this.fileService = fileService;
@@ -27,26 +23,9 @@ final class StoreFileAccess implements FileAccess {
 
   @Override
   public CompletableFuture<FileOutput> createFile() {
-    FileOutput file = spareFile;
-    spareFile = null;
-    if (file != null) {
-      return completedFuture(file);
-    }
     return fileService
         .createFile(FileService.FileKind.STORE_FILE, creatorId)
         .thenApply(Output::new);
-  }
-
-  /** Creates the file that the next call of {@link #createFile} returns at once. */
-  CompletableFuture<Void> createSpareFile() {
-    return createFile().thenAccept(file -> spareFile = file);
-  }
-
-  void discardSpareFile() {
-    if (spareFile != null) {
-      spareFile.abandon();
-      spareFile = null;
-    }
   }
 
   private final class Output implements FileOutput {

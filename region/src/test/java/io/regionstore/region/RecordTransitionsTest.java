@@ -88,11 +88,12 @@ class RecordTransitionsTest {
   }
 
   @Test
-  void leavesNoLogToReplayAfterAMove() {
+  void leavesOnlyTheLogOfTheTargetToReplayAfterAMove() {
     RegionRecord opened =
         RecordTransitions.open(RecordTransitions.createRegion(1, 1, KeyRange.ALL, 7), 10);
 
-    assertThat(RecordTransitions.release(opened, 8).getRedoPointsList()).isEmpty();
+    assertThat(RecordTransitions.move(opened, 8, 25).getRedoPointsList())
+        .containsExactly(createRedoPoint(8, 25));
   }
 
   @Test
@@ -128,7 +129,7 @@ class RecordTransitionsTest {
     return switch (random.nextInt(isSplitKeyInside ? 9 : 5)) {
       case 0 -> List.of(RecordTransitions.takeOver(record, newOwnerId));
       case 1 -> List.of(RecordTransitions.raiseEpoch(record));
-      case 2 -> List.of(RecordTransitions.release(record, newOwnerId));
+      case 2 -> List.of(RecordTransitions.move(record, newOwnerId, step));
       case 3 -> List.of(RecordTransitions.flush(record, output, step, random.nextInt(1_000)));
       case 4 ->
           List.of(

@@ -3,6 +3,7 @@ package io.regionstore.storage;
 import static io.regionstore.storage.Arena.NULL_ADDRESS;
 
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
 import java.util.ArrayList;
@@ -86,6 +87,12 @@ final class ArenaMemtable implements Memtable {
       addDelta(entryKey, canonicalizer.canonicalize(entryValue), lsn, schema);
     }
     return true;
+  }
+
+  @Override
+  public boolean hasRowIn(KeyRange range) {
+    return openRows(SourceQuery.forFirstRows(KeyBounds.of(range)), null).advance()
+        == SourceCursor.Step.ENTRY;
   }
 
   /** Returns the result in the receipt, or null if there is none. */

@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
 
@@ -18,6 +19,8 @@ public interface Memtable {
   void prefetchKeys(RowEntryCursor entries, int maxCount);
 
   boolean isEmpty();
+
+  boolean hasRowIn(KeyRange range);
 
   /** Returns the memory that this memtable occupies. */
   long getSizeBytes();

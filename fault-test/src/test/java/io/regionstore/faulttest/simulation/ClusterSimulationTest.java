@@ -40,7 +40,7 @@ class ClusterSimulationTest {
     for (Failpoint failpoint :
         List.of(
             Failpoint.SPLIT_PARENT_OFFLINE,
-            Failpoint.MOVE_FLUSHED_OFFLINE,
+            Failpoint.MOVE_LOGGED,
             Failpoint.FLUSH_WRITTEN,
             Failpoint.COMPACTION_WRITTEN)) {
       for (CommitFault fault : CommitFault.values()) {

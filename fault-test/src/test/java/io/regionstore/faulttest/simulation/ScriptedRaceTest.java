@@ -103,10 +103,11 @@ class ScriptedRaceTest {
     CompletableFuture<Void> offline =
         script.runAtFailpoint(
             firstOwner,
-            Failpoint.MOVE_FLUSHED_OFFLINE,
+            Failpoint.MOVE_OFFLINE,
             () ->
                 network.delayMessages(
                     NetworkRule.matchReplies(ClusterMethods.COMMIT)
+                        .or(NetworkRule.matchReplies(ClusterMethods.HAND_OVER))
                         .and(message -> message.destination().equals(firstOwner.getAddress())),
                     Duration.ofSeconds(20)));
     CompletableFuture<Void> _ = startMove();
@@ -266,15 +267,17 @@ class ScriptedRaceTest {
         "COMPACTION_WRITTEN",
         "SPLIT_JOURNALED",
         "SPLIT_PARENT_OFFLINE",
+        "MOVE_FLUSHED_ONLINE",
         "MOVE_OFFLINE",
-        "MOVE_FLUSHED_OFFLINE"
+        "MOVE_LOGGED"
       })
   void dropAtAnyStepLeavesNoGarbageAndRestartsNoServer(Failpoint failpoint) {
     script.put("a", "value");
     script.put("z", "value");
     List<String> logIds = script.simulation.getCoordination().listChildren("/logs");
+    Node server = failpoint == Failpoint.MOVE_LOGGED ? otherServer : firstOwner;
     CompletableFuture<Void> paused =
-        script.runAtFailpoint(firstOwner, failpoint, firstOwner.getProcess()::pause);
+        script.runAtFailpoint(server, failpoint, server.getProcess()::pause);
     CompletableFuture<Void> work =
         script
             .admin
@@ -287,7 +290,7 @@ class ScriptedRaceTest {
     CompletableFuture<Void> drop = script.admin.dropTable(TABLE);
     script.simulation.runFor(Duration.ofMillis(200));
 
-    firstOwner.getProcess().resume();
+    server.getProcess().resume();
     script.await(drop.thenCompose(_ -> Futures.awaitEnd(work)));
     runForSeconds(3);
 
