@@ -97,6 +97,14 @@ final class BenchmarkRun implements AutoCloseable {
     }
   }
 
+  /** Creates a table of the fleet's vehicles in equal regions, with equally many rows for each. */
+  void createPreloadedFleetTable(int regionCount, int rowsPerVehicle) throws InterruptedException {
+    int vehicleCount = table.getLedger().getSeriesCount();
+    createTable(
+        SplitStorm.listFirstVehicles(vehicleCount, regionCount), TelemetryFormat.PREFIX_LENGTH);
+    preloadRows(new Popularity(vehicleCount, 0), rank -> rowsPerVehicle);
+  }
+
   /** Writes the first rows of every series, in the order of rank, and flushes them. */
   void preloadRows(Popularity popularity, IntUnaryOperator rowCountByRank)
       throws InterruptedException {

@@ -33,10 +33,7 @@ public final class DebtBenchmark implements Benchmark {
     try (BenchmarkRun run = new BenchmarkRun(driver, options, table, listener)) {
       Report report = run.getReport();
       report.addText("workload", "debt");
-      run.createTable(
-          SplitStorm.listFirstVehicles(options.vehicleCount, options.regionCount),
-          TelemetryFormat.PREFIX_LENGTH);
-      run.preloadRows(new Popularity(options.vehicleCount, 0), rank -> PRELOADED_ROWS_PER_VEHICLE);
+      run.createPreloadedFleetTable(options.regionCount, PRELOADED_ROWS_PER_VEHICLE);
       driver.compactTable(options.tableName);
       runPhase(run, "warmup", this::waitForDuration);
       runPhase(run, "before", this::waitForDuration);

@@ -32,10 +32,7 @@ public final class MoveBenchmark implements Benchmark {
     try (BenchmarkRun run = new BenchmarkRun(driver, options, table, listener)) {
       Report report = run.getReport();
       report.addText("workload", "moves");
-      run.createTable(
-          SplitStorm.listFirstVehicles(options.vehicleCount, options.regionCount),
-          TelemetryFormat.PREFIX_LENGTH);
-      run.preloadRows(new Popularity(options.vehicleCount, 0), rank -> PRELOADED_ROWS_PER_VEHICLE);
+      run.createPreloadedFleetTable(options.regionCount, PRELOADED_ROWS_PER_VEHICLE);
       Latencies stalls = new Latencies();
       run.runFleetLoadDuring("warmup", options.rowsPerSecond, () -> warmUp(run.getThreads()));
       run.runFleetLoadDuring(

@@ -36,10 +36,7 @@ public final class StampedeBenchmark implements Benchmark {
       Report report = run.getReport();
       report.addText("workload", "stampede");
       report.addCount("client_count", options.vehicleCount);
-      run.createTable(
-          SplitStorm.listFirstVehicles(options.vehicleCount, options.regionCount),
-          TelemetryFormat.PREFIX_LENGTH);
-      run.preloadRows(new Popularity(options.vehicleCount, 0), rank -> 1);
+      run.createPreloadedFleetTable(options.regionCount, /* rowsPerVehicle= */ 1);
       try (ClientGroup warmClients = openClients()) {
         for (int round = 1; round <= WARMUP_ROUND_COUNT; round++) {
           listener.printProgress("warm-up round " + round);
