@@ -102,6 +102,9 @@ final class Compactor {
         .compact(
             region.getStore(),
             plan,
+            () ->
+                host.regions().getRanges(region.getTableId()).getValues().stream()
+                    .flatMap(hosted -> hosted.getRecord().getFilesList().stream()),
             host.getSchema(region.getTableId()),
             host.cluster().getClusterTimeMicros());
   }

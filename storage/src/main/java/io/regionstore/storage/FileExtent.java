@@ -59,6 +59,11 @@ record FileExtent(
         fileAccess, file.getFileId(), startOffset, endOffset, KeyBounds.of(file));
   }
 
+  /** Returns the stored size of all receipts of the file. */
+  long getReceiptBytes() {
+    return summary.summaryOffset() - summary.receiptsOffset();
+  }
+
   /** Returns all receipts of the file, whatever their row keys. */
   SourceCursor streamReceipts(FileAccess fileAccess) {
     return new StreamingCursor(

@@ -20,6 +20,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The log-structured {@link StorageEngine}. */
 public final class LsmStorageEngine implements StorageEngine {
@@ -32,6 +34,7 @@ public final class LsmStorageEngine implements StorageEngine {
   private final MergeJob.Resources jobResources;
   private final CompactionPacer compactionPacer;
   private final BlockLoader loader;
+  private final ReceiptSplitter receiptSplitter;
   private final RowReader rowReader;
   private final RowSizeLimit rowSizeLimit;
   private final Duration receiptRetention;
@@ -61,6 +64,7 @@ public final class LsmStorageEngine implements StorageEngine {
             compactionPacer.getThrottle(),
             /* cachesDataBlocks= */ false);
     loader = new BlockLoader(fileAccess, cache);
+    receiptSplitter = new ReceiptSplitter(jobResources);
     rowReader =
         new RowReader(
             settings.get(StorageSettings.SCAN_PAGE_SIZE),
@@ -147,7 +151,11 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public CompletableFuture<JobOutput> compact(
-      RegionStore store, CompactionPlan plan, TableSchema schema, long nowMicros) {
+      RegionStore store,
+      CompactionPlan plan,
+      Supplier<Stream<FileReference>> hostedFiles,
+      TableSchema schema,
+      long nowMicros) {
     // A generation is resolved only by a merge that sees all of it.
     boolean keepsDeletes =
         !plan.includesOldestFile()
@@ -168,31 +176,31 @@ public final class LsmStorageEngine implements StorageEngine {
             .filter(file -> !policy.hasLiveReceipts(file))
             .mapToLong(FileReference::getMaxOperationTimeNanos)
             .reduce(0, Math::max);
-    return Futures.collectAll(
-            files.stream().map(file -> FileExtent.locateRows(loader, file)).toList())
-        .thenCompose(extents -> awaitReceiptPermit(extents, policy).thenApply(_ -> extents))
-        .thenCompose(
-            extents -> {
-              var input =
-                  new MergeJob.Input(
-                      extents.stream()
-                          .map(extent -> extent.streamRows(jobResources.fileAccess()))
-                          .toList(),
-                      () ->
-                          extents.stream()
-                              .filter(extent -> policy.hasLiveReceipts(extent.file()))
-                              .map(extent -> extent.streamReceipts(jobResources.fileAccess()))
-                              .toList(),
-                      files.stream()
-                          .map(KeyBounds::of)
-                          .reduce(KeyBounds::span)
-                          .orElse(KeyBounds.ALL),
-                      CellFilter.forRewrite(schema, retention.nowMicros()),
-                      keepsDeletes,
-                      policy.minOperationTimeNanos());
-              return new MergeJob(selectResources(plan), input, discardedOperationTimeNanos)
-                  .runJob();
-            });
+    List<CompletableFuture<FileExtent>> extents =
+        files.stream().map(file -> FileExtent.locateRows(loader, file)).toList();
+    CompletableFuture<List<Supplier<SourceCursor>>> receipts =
+        Futures.collectAll(extents)
+            .thenCompose(
+                located ->
+                    Futures.collectAll(
+                        located.stream()
+                            .filter(extent -> policy.hasLiveReceipts(extent.file()))
+                            .map(extent -> receiptSplitter.loadReceipts(extent, hostedFiles))
+                            .toList()));
+    return receipts.thenCompose(
+        receiptCursors -> {
+          var input =
+              new MergeJob.Input(
+                  extents.stream()
+                      .map(extent -> extent.join().streamRows(jobResources.fileAccess()))
+                      .toList(),
+                  () -> receiptCursors.stream().map(Supplier::get).toList(),
+                  files.stream().map(KeyBounds::of).reduce(KeyBounds::span).orElse(KeyBounds.ALL),
+                  CellFilter.forRewrite(schema, retention.nowMicros()),
+                  keepsDeletes,
+                  policy.minOperationTimeNanos());
+          return new MergeJob(selectResources(plan), input, discardedOperationTimeNanos).runJob();
+        });
   }
 
   @Override
@@ -225,20 +233,6 @@ public final class LsmStorageEngine implements StorageEngine {
             .min()
             .orElse(1);
     return new SplitKeyFinder(sources, ratio).findSplitKey();
-  }
-
-  /** A partial reference reads all receipts of its file, which can far exceed its output. */
-  private CompletableFuture<Void> awaitReceiptPermit(
-      List<FileExtent> extents, CompactionPolicy policy) {
-    long receiptBytes =
-        extents.stream()
-            .filter(extent -> extent.file().getIsPartial() && policy.hasLiveReceipts(extent.file()))
-            .mapToLong(
-                extent -> extent.summary().summaryOffset() - extent.summary().receiptsOffset())
-            .sum();
-    return receiptBytes == 0
-        ? Futures.completedVoid()
-        : compactionPacer.getThrottle().awaitPermit(Math.clamp(receiptBytes, 0, Integer.MAX_VALUE));
   }
 
   private CompletableFuture<FileReference> narrowReference(FileReference file, KeyRange range) {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One process's storage engine: its memtable memory, block cache and file metadata. Calls are made,
@@ -52,9 +54,16 @@ public interface StorageEngine {
   /**
    * Merges the plan's inputs, within their bounds, into files that take their position in {@code
    * store}.
+   *
+   * @param hostedFiles lists the references of the table's regions on this server, in key order.
+   *     Those to one file share the reading of its receipts
    */
   CompletableFuture<JobOutput> compact(
-      RegionStore store, CompactionPlan plan, TableSchema schema, long nowMicros);
+      RegionStore store,
+      CompactionPlan plan,
+      Supplier<Stream<FileReference>> hostedFiles,
+      TableSchema schema,
+      long nowMicros);
 
   /**
    * Returns references to the parts of {@code files} in {@code range}, in the same order, with new

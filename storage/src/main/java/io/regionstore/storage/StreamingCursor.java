@@ -1,6 +1,7 @@
 package io.regionstore.storage;
 
 import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.runtime.Futures;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,13 @@ final class StreamingCursor extends SourceCursor {
     this.blockOffset = startOffset;
     this.endOffset = endOffset;
     this.bounds = bounds;
+  }
+
+  /** Returns a cursor over {@code entries}, which were copied from data blocks of the file. */
+  static StreamingCursor overEntries(FileAccess fileAccess, long fileId, ByteWriter entries) {
+    var cursor = new StreamingCursor(fileAccess, fileId, 0, 0, KeyBounds.ALL);
+    cursor.entries.reset(entries.getArray(), 0, entries.getLength());
+    return cursor;
   }
 
   @Override

@@ -18,6 +18,10 @@ final class EngineFixture {
   static final long START_MICROS = 1_800_000_000_000_000L;
 
   final MemoryFileAccess fileAccess;
+
+  /** The regions whose references a compaction is told about. */
+  List<TestRegion> hostedRegions = List.of();
+
   StorageEngine engine;
   TableSchema schema;
   long nowMicros = START_MICROS;

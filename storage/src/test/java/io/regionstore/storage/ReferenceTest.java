@@ -4,6 +4,8 @@ import static io.regionstore.storage.TestData.createRange;
 import static io.regionstore.storage.TestData.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.storage.TestData.Cell;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,13 +31,7 @@ final class ReferenceTest {
     List<String> expectedKeys = writeRows(shuffleIndexes(4000), 20);
     parent.flushMemtables();
 
-    List<TestRegion> regions = List.of(parent);
-    for (int generation = 0; generation < 5; generation++) {
-      regions =
-          regions.stream()
-              .flatMap(region -> region.splitAt(region.findSplitKey().orElseThrow()).stream())
-              .toList();
-    }
+    List<TestRegion> regions = splitForGenerations(5);
     fixture.restartEngine();
 
     assertThat(regions.stream().flatMap(region -> region.scanKeys().stream()))
@@ -52,6 +49,42 @@ final class ReferenceTest {
     }
     assertThat(regions.stream().flatMap(region -> region.scanKeys().stream()))
         .isEqualTo(expectedKeys);
+  }
+
+  @Test
+  void readsTheReceiptsOfAFileOnceForAllItsReferences() {
+    List<Integer> indexes = shuffleIndexes(4000);
+    for (int index : indexes) {
+      parent.applyEntry(
+          TestData.createEntry(
+              formatKey(index), 7, getOperationTimeNanos(index), createResult(index), List.of()));
+    }
+    writeRows(indexes, 20);
+    parent.flushMemtables();
+    long fileBytes = parent.files.getFirst().getFileSizeBytes();
+    fixture.hostedRegions = splitForGenerations(5);
+    fixture.fileAccess.readBytes = 0;
+
+    fixture.hostedRegions.reversed().forEach(TestRegion::drainCompactions);
+
+    assertThat(fixture.fileAccess.readBytes).isLessThan(2 * fileBytes);
+    for (int index : indexes) {
+      byte[] key = TestData.toBytes(formatKey(index));
+      TestRegion owner =
+          fixture.hostedRegions.stream()
+              .filter(region -> region.range.contains(ByteString.copyFrom(key)))
+              .findAny()
+              .orElseThrow();
+      assertThat(owner.files).noneMatch(FileReference::getIsPartial);
+      assertThat(
+              fixture.<Optional<byte[]>>runRead(
+                  context ->
+                      Optional.ofNullable(
+                          owner
+                              .openStore()
+                              .findReceipt(key, 7, getOperationTimeNanos(index), context))))
+          .contains(TestData.toBytes(createResult(index)));
+    }
   }
 
   @Test
@@ -147,6 +180,27 @@ final class ReferenceTest {
   }
 
   /** Returns the keys in ascending order. */
+  private List<TestRegion> splitForGenerations(int generationCount) {
+    List<TestRegion> regions = List.of(parent);
+    for (int generation = 0; generation < generationCount; generation++) {
+      regions =
+          regions.stream()
+              .flatMap(region -> region.splitAt(region.findSplitKey().orElseThrow()).stream())
+              .toList();
+    }
+    return regions;
+  }
+
+  /** The order of the times is unrelated to that of the keys. */
+  private static long getOperationTimeNanos(int index) {
+    return EngineFixture.START_MICROS * 1000 + index * 7919L % 4000;
+  }
+
+  /** One result is too large for a data block. */
+  private static String createResult(int index) {
+    return ("result" + index).repeat(index == 1000 ? 30_000 : 1);
+  }
+
   private List<String> writeRows(List<Integer> indexes, int valueLength) {
     indexes.forEach(
         index -> parent.writeRow(formatKey(index), new Cell(1, "q", 1, "v".repeat(valueLength))));

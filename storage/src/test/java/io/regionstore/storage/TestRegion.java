@@ -235,7 +235,12 @@ final class TestRegion {
     replaceFiles(
         startIndex,
         startIndex + plan.inputs().size(),
-        fixture.engine.compact(openStore(), plan, fixture.schema, fixture.nowMicros));
+        fixture.engine.compact(
+            openStore(),
+            plan,
+            () -> fixture.hostedRegions.stream().flatMap(region -> region.files.stream()),
+            fixture.schema,
+            fixture.nowMicros));
   }
 
   private void replaceFiles(int startIndex, int endIndex, CompletableFuture<JobOutput> job) {
