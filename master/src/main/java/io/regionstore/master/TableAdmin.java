@@ -10,6 +10,7 @@ import io.regionstore.protocol.TableList;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.RecordTransitions;
+import io.regionstore.region.RegionIds;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -18,9 +19,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Creates, alters, drops and describes tables. */
 final class TableAdmin {
-  /** A region id is an incarnation id in its high bits, and that incarnation's counter in these. */
-  private static final int REGION_COUNTER_BITS = 24;
-
   private static final int RETAINED_ALTER_REQUEST_IDS = 64;
 
   /** The regions and file references that one transaction of a drop removes. */
@@ -118,7 +116,7 @@ final class TableAdmin {
                 .setSchema(schema)
                 .setCreateRequestId(request.getRequestId())
                 .build()));
-    long regionId = reservedId << REGION_COUNTER_BITS;
+    long regionId = RegionIds.createId(reservedId, /* counter= */ 0);
     for (KeyRange range : ranges) {
       edit.putRow(
           MetadataRows.of(

@@ -1,7 +1,5 @@
 package io.regionstore.region;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
@@ -20,7 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The split protocol, in the order of its eight steps.
+ * The split protocol. {@link #runSplit} and {@link #replaceParent} give the order of its eight
+ * steps, and one method per step follows them.
  *
  * <p>The range is offline from step 4 to step 7, for one metadata commit: nothing in between reads
  * a file, creates one, or calls the coordination store. A crash before the commit point leaves the
@@ -30,8 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Splitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Splitter.class);
 
-  /** A daughter's id is its server's incarnation id, followed by this many bits of a counter. */
-  private static final int DAUGHTER_COUNTER_BITS = 24;
+  private record DaughterFiles(List<FileReference> lower, List<FileReference> upper) {}
 
   private final HostContext host;
   private final SplitJournal journal;
@@ -57,31 +55,51 @@ final class Splitter {
 
   /** Splits an online region near its size median. Fails if it has fewer than two rows. */
   CompletableFuture<Void> splitAtMedian(Region parent) {
-    return split(parent, () -> chooseSplitKey(parent));
+    return runTransition(
+        parent, () -> chooseSplitKey(parent).thenCompose(key -> runSplit(parent, key)));
   }
 
   /** Splits an online region at a key above its start key. */
   CompletableFuture<Void> splitAtKey(Region parent, ByteString splitKey) {
-    return split(parent, () -> completedFuture(splitKey));
+    return runTransition(parent, () -> runSplit(parent, splitKey));
   }
 
-  private CompletableFuture<Void> split(
-      Region parent, Supplier<CompletableFuture<ByteString>> splitKey) {
+  /** Keeps {@code parent} out of any other transition while {@code protocol} runs. */
+  private CompletableFuture<Void> runTransition(
+      Region parent, Supplier<CompletableFuture<Void>> protocol) {
     var job = new Job();
     parent.beginTransition(RegionState.SPLITTING, job);
     runningCount++;
     tracker.recordStart(parent);
     return job.endWith(
-        Futures.invoke(splitKey)
-            .thenCompose(key -> runJournaledSplit(parent, describeSplit(parent, key)))
+        Futures.invoke(protocol)
             .whenComplete(
                 (_, failure) -> {
-                  // After a commit or an unknown outcome the parent is closed or lost, and stays
-                  // so.
+                  // This has no effect after a commit or an unknown outcome.
                   parent.markOnline();
                   runningCount--;
                   tracker.recordEnd(parent, failure == null);
                 }));
+  }
+
+  /** Steps 2 to 8. The probe keeps the parent online unless the master answers. */
+  private CompletableFuture<Void> runSplit(Region parent, ByteString splitKey) {
+    SplitInTransition split = describeSplit(parent, splitKey);
+    return addJournalRecord(parent, split)
+        .thenCompose(_ -> commitQueue.probe())
+        .thenCompose(_ -> commitQueue.runExclusively(() -> replaceParent(parent, split)))
+        .whenComplete((_, _) -> deleteJournalRecord(parent, split));
+  }
+
+  /** Steps 3 to 7. No other commit is in flight, so the parent's file list is final. */
+  private CompletableFuture<Void> replaceParent(Region parent, SplitInTransition split) {
+    return narrowReferences(parent, split)
+        .thenCompose(
+            files -> {
+              takeParentOffline(parent, split);
+              return commitDaughters(parent, buildDaughters(parent, split, files));
+            })
+        .thenAccept(daughters -> openDaughters(parent, daughters));
   }
 
   /** Step 1. */
@@ -96,79 +114,77 @@ final class Splitter {
                             ErrorCode.INVALID_ARGUMENT, parent + " has fewer than two rows")));
   }
 
-  /** Step 2, and the first half of step 3: do not go offline unless the master answers. */
-  private CompletableFuture<Void> runJournaledSplit(Region parent, SplitInTransition split) {
+  /** Step 2. */
+  private CompletableFuture<Void> addJournalRecord(Region parent, SplitInTransition split) {
     tracker.recordPlan(split);
-    reach(Failpoint.SPLIT_KEY_CHOSEN);
+    reachFailpoint(Failpoint.SPLIT_KEY_CHOSEN);
     return journal
         .add(split)
         .thenRun(() -> tracker.recordStep(parent, SplitStep.PREPARING))
-        .thenRun(() -> reach(Failpoint.SPLIT_JOURNALED))
-        .thenCompose(_ -> commitQueue.probe())
-        .thenCompose(_ -> commitQueue.runExclusively(() -> prepareDaughters(parent, split)))
-        .whenComplete((_, failure) -> deleteJournalRecord(parent, split));
+        .thenRun(() -> reachFailpoint(Failpoint.SPLIT_JOURNALED));
   }
 
-  /** Step 3: no other commit is in flight, so the parent's file list is final. */
-  private CompletableFuture<Void> prepareDaughters(Region parent, SplitInTransition split) {
+  /** Step 3. */
+  private CompletableFuture<DaughterFiles> narrowReferences(
+      Region parent, SplitInTransition split) {
     List<FileReference> files = parent.getRecord().getFilesList();
     var lowerRange = new KeyRange(parent.getRange().start(), split.getSplitKey());
     var upperRange = new KeyRange(split.getSplitKey(), parent.getRange().end());
-    return Futures.collectAll(
-            List.of(
-                host.engine().narrowReferences(files, lowerRange),
-                host.engine().narrowReferences(files, upperRange)))
-        .thenCompose(halves -> commitDaughters(parent, split, halves.getFirst(), halves.getLast()));
+    return host.engine()
+        .narrowReferences(files, lowerRange)
+        .thenCombine(host.engine().narrowReferences(files, upperRange), DaughterFiles::new);
   }
 
-  /** Steps 4 to 6. */
-  private CompletableFuture<Void> commitDaughters(
-      Region parent,
-      SplitInTransition split,
-      List<FileReference> lowerFiles,
-      List<FileReference> upperFiles) {
-    reach(Failpoint.SPLIT_PREPARED);
+  /**
+   * Step 4. Every admitted write is in the memtable and the log buffer, so nothing has to drain.
+   */
+  private void takeParentOffline(Region parent, SplitInTransition split) {
+    reachFailpoint(Failpoint.SPLIT_PREPARED);
     if (!parent.isOwned() || parent.getRecord().getEpoch() != split.getParentEpoch()) {
-      return failAsRolledBack(parent);
+      throw createRollbackError(parent);
     }
-    // Every admitted write is in the memtable and the log buffer already, so nothing has to drain.
     parent.markOffline();
     tracker.recordStep(parent, SplitStep.COMMITTING);
-    reach(Failpoint.SPLIT_PARENT_OFFLINE);
-    List<RegionRecord> daughters =
-        RecordTransitions.split(parent.getRecord(), split, lowerFiles, upperFiles);
-    // The commit point. The parent stays offline until the outcome is definite, however long it
-    // takes.
+    reachFailpoint(Failpoint.SPLIT_PARENT_OFFLINE);
+  }
+
+  /** Step 5. Both daughters inherit the parent's redo points. */
+  private List<RegionRecord> buildDaughters(
+      Region parent, SplitInTransition split, DaughterFiles files) {
+    return RecordTransitions.split(parent.getRecord(), split, files.lower(), files.upper());
+  }
+
+  /** Step 6, the commit point. The parent stays offline until the outcome is definite. */
+  private CompletableFuture<List<RegionRecord>> commitDaughters(
+      Region parent, List<RegionRecord> daughters) {
     return commitQueue
         .commit(List.of(parent), daughters)
-        .thenCompose(
+        .thenApply(
             outcome ->
                 switch (outcome) {
-                  case CommitQueue.Committed(var records) -> openDaughters(parent, records);
-                  case CommitQueue.Superseded _ -> failAsRolledBack(parent);
+                  case CommitQueue.Committed(var records) -> records;
+                  case CommitQueue.Superseded _ -> throw createRollbackError(parent);
                   case CommitQueue.Lost _ ->
-                      Futures.fail(
+                      throw new StoreException(
                           ErrorCode.OUTCOME_UNKNOWN, parent + " was lost during its split");
                 });
   }
 
   /** Step 7. */
-  private CompletableFuture<Void> openDaughters(Region parent, List<RegionRecord> records) {
-    reach(Failpoint.SPLIT_COMMITTED);
-
+  private void openDaughters(Region parent, List<RegionRecord> records) {
+    reachFailpoint(Failpoint.SPLIT_COMMITTED);
     List<Region> daughters = records.stream().map(parent::createDaughter).toList();
     host.regions().remove(parent);
     daughters.forEach(host.regions()::add);
-    reach(Failpoint.SPLIT_DAUGHTERS_OPEN);
+    reachFailpoint(Failpoint.SPLIT_DAUGHTERS_OPEN);
     LOGGER.debug("Split {} into {}", parent, daughters);
-    return Futures.completedVoid();
   }
 
   /** Step 8. The master resolves a record that is left behind. */
   private void deleteJournalRecord(Region parent, SplitInTransition split) {
     if (parent.getState() != Region.State.LOST) {
       Futures.logFailure(
-          journal.delete(split).thenRun(() -> reach(Failpoint.SPLIT_JOURNAL_DELETED)),
+          journal.delete(split).thenRun(() -> reachFailpoint(Failpoint.SPLIT_JOURNAL_DELETED)),
           "Deleting the split journal record of " + parent);
     }
   }
@@ -186,19 +202,19 @@ final class Splitter {
   }
 
   private long allocateDaughterId() {
-    if (++daughterCount >> DAUGHTER_COUNTER_BITS != 0) {
+    if (++daughterCount > RegionIds.MAX_COUNTER) {
       host.log().close();
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "this incarnation has used up its region ids");
     }
-    return host.getServerId() << DAUGHTER_COUNTER_BITS | daughterCount;
+    return RegionIds.createId(host.getServerId(), daughterCount);
   }
 
-  private static CompletableFuture<Void> failAsRolledBack(Region parent) {
-    return Futures.fail(ErrorCode.UNAVAILABLE, "the split of " + parent + " was rolled back");
+  private static StoreException createRollbackError(Region parent) {
+    return new StoreException(ErrorCode.UNAVAILABLE, "the split of " + parent + " was rolled back");
   }
 
-  private void reach(Failpoint failpoint) {
+  private void reachFailpoint(Failpoint failpoint) {
     host.environment().reachFailpoint(failpoint);
   }
 }
