@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The asynchronous operations on one table. Thread-safe.
@@ -86,9 +88,8 @@ public interface AsyncTable {
   /** Adds {@code amount} to an 8-byte big-endian counter, and returns its new value. */
   default CompletableFuture<Long> increment(
       byte[] key, String family, byte[] qualifier, long amount) {
-    return Futures.invoke(
-            () -> update(RowUpdate.create(key).withIncrement(family, qualifier, amount)))
-        .thenApply(row -> row.getCells().get(0).getValueAsLong());
+    return updateCell(
+        () -> RowUpdate.create(key).withIncrement(family, qualifier, amount), Cell::getValueAsLong);
   }
 
   default CompletableFuture<Long> increment(
@@ -99,8 +100,8 @@ public interface AsyncTable {
   /** Appends {@code suffix} to a column's newest value, and returns the new value. */
   default CompletableFuture<byte[]> append(
       byte[] key, String family, byte[] qualifier, byte[] suffix) {
-    return Futures.invoke(() -> update(RowUpdate.create(key).withAppend(family, qualifier, suffix)))
-        .thenApply(row -> row.getCells().get(0).value());
+    return updateCell(
+        () -> RowUpdate.create(key).withAppend(family, qualifier, suffix), Cell::value);
   }
 
   /** Returns a scanner that has not sent a request yet. */
@@ -114,4 +115,13 @@ public interface AsyncTable {
 
   /** Counts the rows of {@code scan} without transferring their cells. */
   CompletableFuture<Long> countRows(Scan scan);
+
+  /** Runs an update of one column. Cancelling the result also cancels the update. */
+  private <T> CompletableFuture<T> updateCell(
+      Supplier<RowUpdate> updateFactory, Function<Cell, T> decoder) {
+    CompletableFuture<Row> write = Futures.invoke(() -> update(updateFactory.get()));
+    CompletableFuture<T> result = write.thenApply(row -> decoder.apply(row.getCells().get(0)));
+    Futures.handleOutcome(result, value -> {}, failure -> write.cancel(false));
+    return result;
+  }
 }

@@ -27,7 +27,9 @@ class RetryTest extends SimulatedClientTest {
         List.of(
             putValue("row", "single"),
             table.mutateBatch(List.of(createMutation("row", "batched"))),
-            table.update(RowUpdate.create("row").withIncrement("f", encodeUtf8("q"), 1)));
+            table.update(RowUpdate.create("row").withIncrement("f", encodeUtf8("q"), 1)),
+            table.increment("row", "f", "q", 1),
+            table.append(encodeUtf8("row"), "f", encodeUtf8("q"), encodeUtf8("suffix")));
     runForMillis(100);
     writes.forEach(write -> write.cancel(false));
     runForMillis(100);
