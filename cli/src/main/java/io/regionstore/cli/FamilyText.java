@@ -4,28 +4,33 @@ import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.Retention;
 import io.regionstore.runtime.Units;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** A family as text: {@code NAME[:max-versions=N|all][:max-age=DURATION]}. */
+/**
+ * A family as text. {@link #parse} accepts every rule that {@link #formatRetention} prints.
+ *
+ * <pre>
+ * family = NAME [":" any]
+ * any    = all {":" all}      expires a cell when one operand does
+ * all    = rule {"&amp;" rule}    expires a cell when every operand does
+ * rule   = "max-versions=" (N | "all") | "max-age=" DURATION | "(" any ")"
+ * </pre>
+ */
 final class FamilyText {
   static final String LABEL = "NAME[:RULE]";
   static final String RULE_DESCRIPTION =
-      "A rule is max-versions=N, max-versions=all or max-age=100d. With two rules, a cell expires"
-          + " when either applies. With none, the family keeps one version.";
+      "A rule is max-versions=N, max-versions=all or max-age=100d. A cell expires when either of"
+          + " RULE:RULE applies, or both of 'RULE&RULE'. With none, the family keeps one version.";
 
   private FamilyText() {}
 
   static FamilyDefinition parse(String text) {
-    List<String> parts = List.of(text.split(":", -1));
-    List<Retention> rules = parts.stream().skip(1).map(FamilyText::parseRule).toList();
+    String[] nameAndRules = text.split(":", 2);
     return new FamilyDefinition(
-        parts.getFirst(),
-        switch (rules.size()) {
-          case 0 -> Retention.DEFAULT;
-          case 1 -> rules.getFirst();
-          default -> new Retention.AnyOf(rules);
-        });
+        nameAndRules[0], nameAndRules.length == 1 ? Retention.DEFAULT : parseAny(nameAndRules[1]));
   }
 
   /** Refuses a bare name, whose default rule would discard an existing family's old versions. */
@@ -36,7 +41,6 @@ final class FamilyText {
     return parse(text);
   }
 
-  /** Only the Java client creates rules that must all apply. They are shown joined by {@code &}. */
   static String formatRetention(Retention retention) {
     return switch (retention) {
       case Retention.KeepAll _ -> "max-versions=all";
@@ -47,7 +51,41 @@ final class FamilyText {
     };
   }
 
+  private static Retention parseAny(String text) {
+    Retention[] operands = parseOperands(text, ':', FamilyText::parseAll);
+    return operands.length == 1 ? operands[0] : Retention.expireOnAny(operands);
+  }
+
+  private static Retention parseAll(String text) {
+    Retention[] operands = parseOperands(text, '&', FamilyText::parseRule);
+    return operands.length == 1 ? operands[0] : Retention.expireOnAll(operands);
+  }
+
+  /** Splits {@code text} at each {@code separator} outside parentheses. */
+  private static Retention[] parseOperands(
+      String text, char separator, Function<String, Retention> parser) {
+    var operands = new ArrayList<Retention>();
+    int startIndex = 0;
+    int depth = 0;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character == '(') {
+        depth++;
+      } else if (character == ')') {
+        depth--;
+      } else if (character == separator && depth == 0) {
+        operands.add(parser.apply(text.substring(startIndex, index)));
+        startIndex = index + 1;
+      }
+    }
+    operands.add(parser.apply(text.substring(startIndex)));
+    return operands.toArray(Retention[]::new);
+  }
+
   private static Retention parseRule(String text) {
+    if (text.startsWith("(") && text.endsWith(")")) {
+      return parseAny(text.substring(1, text.length() - 1));
+    }
     String[] nameAndValue = text.split("=", 2);
     String value = nameAndValue.length == 2 ? nameAndValue[1] : "";
     return switch (nameAndValue[0]) {

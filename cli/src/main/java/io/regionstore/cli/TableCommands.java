@@ -74,13 +74,24 @@ final class TableCommands {
                 + " scans within one series.")
     private int seriesPrefixLength;
 
+    @Option(
+        names = "--millisecond-timestamps",
+        description =
+            "Round assigned timestamps down to milliseconds, and refuse finer ones, as Cloud Bigtable does.")
+    private boolean hasMillisecondTimestamps;
+
     @Override
     void execute(RegionStoreClient client) {
       printTable(
           client
               .getAdmin()
               .createTable(
-                  new TableDefinition(tableName, families, maxRegionSizeBytes, seriesPrefixLength),
+                  new TableDefinition(
+                      tableName,
+                      families,
+                      maxRegionSizeBytes,
+                      seriesPrefixLength,
+                      hasMillisecondTimestamps),
                   splitKeys.stream().map(ByteText::parse).toList()),
           output);
     }
@@ -215,7 +226,11 @@ final class TableCommands {
   record FamilyResult(String name, String retention) {}
 
   record TableResult(
-      String name, List<FamilyResult> families, long maxRegionSizeBytes, int seriesPrefixLength) {
+      String name,
+      List<FamilyResult> families,
+      long maxRegionSizeBytes,
+      int seriesPrefixLength,
+      boolean millisecondTimestamps) {
     static TableResult fromDefinition(TableDefinition table) {
       return new TableResult(
           table.name(),
@@ -226,15 +241,17 @@ final class TableCommands {
                           family.name(), FamilyText.formatRetention(family.retention())))
               .toList(),
           table.maxRegionSizeBytes(),
-          table.seriesPrefixLength());
+          table.seriesPrefixLength(),
+          table.hasMillisecondTimestamps());
     }
 
     String formatText() {
       return """
-      name                   %s
-      families               %s
-      max_region_size_bytes  %d
-      series_prefix_length   %d\
+      name                    %s
+      families                %s
+      max_region_size_bytes   %d
+      series_prefix_length    %d
+      millisecond_timestamps  %b\
       """
           .formatted(
               name,
@@ -242,7 +259,8 @@ final class TableCommands {
                   .map(family -> family.name() + ":" + family.retention())
                   .collect(Collectors.joining(" ")),
               maxRegionSizeBytes,
-              seriesPrefixLength);
+              seriesPrefixLength,
+              millisecondTimestamps);
     }
   }
 

@@ -126,7 +126,8 @@ class ClientCommandsTest {
             """
             {"name":"schema","families":[{"name":"b","retention":"max-age=90m"},
             {"name":"c","retention":"max-versions=all"}],
-            "max_region_size_bytes":2147483648,"series_prefix_length":0}
+            "max_region_size_bytes":2147483648,"series_prefix_length":0,
+            "millisecond_timestamps":false}
             """);
     assertThat(getValues("schema row")).containsExactly("kept");
     cluster.execute("table alter schema").expectError(2, "--add-family");
@@ -134,6 +135,23 @@ class ClientCommandsTest {
     run("table drop schema --yes");
     assertThat(cluster.queryField("table list", "name")).doesNotContain("schema");
     cluster.execute("get schema row").expectError(1, "schema");
+  }
+
+  @Test
+  void createsEveryDefinitionThatDescribePrints() {
+    String family = "f:max-age=100d:(max-versions=3&(max-age=1h:max-versions=9))";
+    run(
+        "table create restored --millisecond-timestamps --family "
+            + family
+            + " g:max-versions=all:max-age=1d h:max-versions=all&max-age=1d");
+    assertThat(run("table describe restored"))
+        .contains(family + " g:max-age=1d h:max-versions=all\n", "millisecond_timestamps  true");
+    cluster
+        .execute("put restored row h:q=value --timestamp 1001")
+        .expectError(1, "multiple of 1000");
+    cluster
+        .execute("table create unclosed --family f:(max-age=1d:max-versions=1")
+        .expectError(2, "expected max-versions=N");
   }
 
   @Test

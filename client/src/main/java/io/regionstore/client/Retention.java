@@ -23,12 +23,14 @@ public sealed interface Retention {
 
   /** Expires a cell as soon as one of {@code rules} does. */
   static Retention expireOnAny(Retention... rules) {
-    return new AnyOf(List.of(rules));
+    List<Retention> expiringRules =
+        copyRules(List.of(rules)).stream().filter(rule -> !rule.equals(KEEP_ALL)).toList();
+    return expiringRules.isEmpty() ? KEEP_ALL : new AnyOf(expiringRules);
   }
 
   /** Expires a cell only when all of {@code rules} do. */
   static Retention expireOnAll(Retention... rules) {
-    return new AllOf(List.of(rules));
+    return List.of(rules).contains(KEEP_ALL) ? KEEP_ALL : new AllOf(List.of(rules));
   }
 
   /** Expires no cell. */

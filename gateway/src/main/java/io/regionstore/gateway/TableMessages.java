@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /** Converts between the messages of the table service and the classes of the Java client. */
 final class TableMessages {
@@ -101,30 +101,26 @@ final class TableMessages {
     return decodeRule(family.getGcRule());
   }
 
-  /** An empty rule expires nothing. The store accepts it only at the root, so it is folded away. */
   private static Retention decodeRule(GcRule rule) {
     return switch (rule.getRuleCase()) {
       case MAX_NUM_VERSIONS -> Retention.keepVersions(rule.getMaxNumVersions());
       case MAX_AGE ->
           Retention.keepFor(
               Duration.ofSeconds(rule.getMaxAge().getSeconds(), rule.getMaxAge().getNanos()));
-      case UNION -> {
-        List<Retention> operands =
-            rule.getUnion().getRulesList().stream()
-                .map(TableMessages::decodeRule)
-                .filter(Predicate.not(Retention.KEEP_ALL::equals))
-                .toList();
-        yield operands.isEmpty() ? Retention.KEEP_ALL : new Retention.AnyOf(operands);
-      }
-      case INTERSECTION -> {
-        List<Retention> operands =
-            rule.getIntersection().getRulesList().stream().map(TableMessages::decodeRule).toList();
-        yield operands.isEmpty() || operands.contains(Retention.KEEP_ALL)
-            ? Retention.KEEP_ALL
-            : new Retention.AllOf(operands);
-      }
+      case UNION -> decodeOperands(rule.getUnion().getRulesList(), Retention::expireOnAny);
+      case INTERSECTION ->
+          decodeOperands(rule.getIntersection().getRulesList(), Retention::expireOnAll);
       case RULE_NOT_SET -> Retention.KEEP_ALL;
     };
+  }
+
+  /** A union or intersection with no operand expires nothing. */
+  private static Retention decodeOperands(
+      List<GcRule> operands, Function<Retention[], Retention> combiner) {
+    return operands.isEmpty()
+        ? Retention.KEEP_ALL
+        : combiner.apply(
+            operands.stream().map(TableMessages::decodeRule).toArray(Retention[]::new));
   }
 
   private static GcRule encodeRule(Retention retention) {

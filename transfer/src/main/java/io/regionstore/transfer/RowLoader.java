@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * that have timestamps form one mutation, because mutations of one row wait for each other.
  */
 final class RowLoader implements RowConsumer, AutoCloseable {
-  /** A larger row is written in several mutations, since a stored row has no size limit. */
+  /** A larger row is written in several mutations, since it may exceed the limit of one. */
   private static final int MUTATION_TARGET_BYTES = 8 << 20;
 
   private static final int CELL_OVERHEAD_BYTES = 32;
