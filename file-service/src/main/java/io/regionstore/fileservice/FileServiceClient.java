@@ -22,9 +22,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A process's access to the file service. It talks to the file servers directly. */
 public final class FileServiceClient implements FileService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileServiceClient.class);
+
   /** How long a call keeps trying before it reports what it needs. */
   private static final Duration RETRY_TIME = Duration.ofSeconds(5);
 
@@ -73,7 +77,14 @@ public final class FileServiceClient implements FileService {
   public CompletableFuture<FileWriter> createFile(FileKind kind, long creatorId) {
     return directory
         .awaitDiscovery()
-        .thenCompose(_ -> retryBriefly(() -> tryCreateFile(kind, creatorId)));
+        .thenCompose(_ -> retryBriefly(() -> tryCreateFile(kind, creatorId)))
+        .whenComplete(
+            (_, failure) -> {
+              // A log retries without end, so its process would otherwise wait in silence.
+              if (failure != null) {
+                LOGGER.warn("cannot create a file: {}", Futures.unwrap(failure).getMessage());
+              }
+            });
   }
 
   @Override

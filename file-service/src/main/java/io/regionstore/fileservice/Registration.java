@@ -54,7 +54,11 @@ final class Registration {
                 .establishClusterId(proposedClusterId)
                 .thenCompose(this::loadIdentity)
                 .thenCompose(_ -> catalog.readServer(context.name()))
-                .thenCompose(stored -> publishGeneration(stored, createIncarnation(stored))));
+                .thenCompose(
+                    stored ->
+                        checkNameIsUnused(stored)
+                            .thenCompose(
+                                _ -> publishGeneration(stored, createIncarnation(stored)))));
   }
 
   /** Publishes the next generation. Fails with {@code FENCED} if another process has this name. */
@@ -93,6 +97,26 @@ final class Registration {
               }
               identity = stored;
             });
+  }
+
+  /**
+   * Fails if the published server answers at another address. A copied configuration would
+   * otherwise stop that server, and declare its disk lost.
+   */
+  private CompletableFuture<Void> checkNameIsUnused(Optional<Versioned<ServerRecord>> stored) {
+    if (stored.isEmpty()
+        || stored.get().value().getAddress().equals(context.address().toString())) {
+      return Futures.completedVoid();
+    }
+    var publishedServer = new RemoteServer(context, catalog, context.name());
+    return publishedServer
+        .probeStatus()
+        .thenRun(
+            () ->
+                StoreException.checkArgument(
+                    !publishedServer.isResponsive(),
+                    "file server %s is running at %s: give this process another server.name"
+                        .formatted(context.name(), stored.get().value().getAddress())));
   }
 
   private ServerRecord.Builder createIncarnation(Optional<Versioned<ServerRecord>> stored) {

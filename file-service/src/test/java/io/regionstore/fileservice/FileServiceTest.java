@@ -13,6 +13,7 @@ import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedDisk;
 import io.regionstore.simulation.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -347,6 +349,28 @@ class FileServiceTest {
 
     assertThat(cluster.awaitFailure(node.beginStart()))
         .hasMessageContaining("belongs to file server server-2");
+  }
+
+  @Test
+  void refusesNameOfRunningServerAndTakesThatOfDeadOne() {
+    Node node = cluster.nodes.getFirst();
+    Function<String, CompletableFuture<Void>> startNamesake =
+        host ->
+            new FileServer(
+                    cluster
+                        .simulation
+                        .startProcess(node.name, new Address(host, 1), node.settings)
+                        .getContext(),
+                    new SimulatedDisk(cluster.simulation.getRandom()))
+                .start();
+
+    assertThat(cluster.awaitFailure(startNamesake.apply("second-host")))
+        .hasMessageContaining("server-0 is running at server-0:1");
+
+    node.process.kill();
+    cluster.await(startNamesake.apply("third-host"));
+    assertThat(cluster.startClient().files().listFileServers().getFirst().address())
+        .isEqualTo("third-host:1");
   }
 
   @Test
