@@ -29,25 +29,6 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   private static final long FILE_SERVER_USUAL_HEAP_BYTES = 80 * MIB;
   private static final long OTHER_HEAP_BYTES = 768 * MIB;
 
-  private static final List<String> COMMON_JVM_OPTIONS =
-      List.of(
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+ExitOnOutOfMemoryError",
-          // A write to the memory-mapped counters file can block a safepoint behind disk writeback.
-          "-XX:+PerfDisableSharedMem",
-          "-Djava.net.preferIPv4Stack=true");
-
-  /**
-   * Gives background and compiler threads the nice value 12, so that they delay the event loop
-   * less. SCHED_IDLE would starve them and delay safepoints. See journal/background-pacing.md.
-   */
-  private static final List<String> THREAD_PRIORITY_OPTIONS =
-      List.of(
-          "-XX:ThreadPriorityPolicy=1",
-          "-XX:JavaPriority1_To_OSPriority=12",
-          "-XX:CompilerThreadPriority=12");
-
   static ResourcePlan createForMachine(ClusterDefinition cluster) {
     return new ResourcePlan(
         cluster.cpuList().countCpus(),
@@ -97,7 +78,8 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
         role.hostsRegions()
             ? getRegionMemoryBytes(settings) * 9 / 8 + REGION_BASE_HEAP_BYTES
             : OTHER_HEAP_BYTES;
-    var options = new ArrayList<>(COMMON_JVM_OPTIONS);
+    var options = new ArrayList<>(JvmOptionFile.COMMON.readOptions());
+    options.add("-Djava.net.preferIPv4Stack=true");
     options.add("-Xmx" + heapBytes / MIB + "m");
     options.add(
         "-XX:ActiveProcessorCount=" + Math.min(cpuCount, role == Role.REGION_SERVER ? 4 : 2));
@@ -111,7 +93,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
         });
     if (role == Role.FILE_SERVER || role == Role.REGION_SERVER) {
-      options.addAll(THREAD_PRIORITY_OPTIONS);
+      options.addAll(JvmOptionFile.THREAD_PRIORITY.readOptions());
     }
     if ((role == Role.FILE_SERVER || role == Role.REGION_SERVER) && hasTransparentHugePages()) {
       options.add("-XX:+UseTransparentHugePages");
@@ -124,22 +106,16 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     return options;
   }
 
-  /**
-   * Shenandoah evacuates concurrently and, unlike ZGC, can use transparent huge pages. See
-   * journal/read-path.md.
-   */
   private static List<String> getLowPauseCollectorOptions(long usualHeapBytes) {
-    String initialHeapOption = "-Xms" + usualHeapBytes / MIB + "m";
-    return hasShenandoah()
-        ? List.of(
-            initialHeapOption,
-            "-XX:SoftMaxHeapSize=" + usualHeapBytes / MIB + "m",
-            "-XX:+UseShenandoahGC",
-            "-XX:ShenandoahGCMode=generational",
-            // By default, two of its threads wake every millisecond.
-            "-XX:+UnlockExperimentalVMOptions",
-            "-XX:ShenandoahControlIntervalMin=10")
-        : List.of(initialHeapOption, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
+    var options = new ArrayList<>(List.of("-Xms" + usualHeapBytes / MIB + "m"));
+    if (hasShenandoah()) {
+      options.add("-XX:SoftMaxHeapSize=" + usualHeapBytes / MIB + "m");
+      options.addAll(JvmOptionFile.SHENANDOAH.readOptions());
+    } else {
+      options.add("-XX:+UseG1GC");
+      options.addAll(JvmOptionFile.G1.readOptions());
+    }
+    return options;
   }
 
   /** Some vendors build the JDK without Shenandoah, and so without its options. */
