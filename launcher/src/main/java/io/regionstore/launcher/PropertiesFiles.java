@@ -4,7 +4,7 @@ import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,8 +20,9 @@ final class PropertiesFiles {
   /** Returns the entries of {@code file}, without white space around the values. */
   static Map<String, String> readFile(Path file) {
     var properties = new Properties();
-    try (Reader reader = Files.newBufferedReader(file)) {
-      properties.load(reader);
+    try {
+      // Some editors start a UTF-8 file with a byte order mark.
+      properties.load(new StringReader(Files.readString(file).replaceFirst("^\\uFEFF", "")));
     } catch (IOException | IllegalArgumentException exception) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, "cannot read %s: %s".formatted(file, exception), exception);

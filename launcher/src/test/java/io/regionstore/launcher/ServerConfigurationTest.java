@@ -3,6 +3,7 @@ package io.regionstore.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.security.SecurityDirectory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -73,6 +74,17 @@ class ServerConfigurationTest {
   void requiresDataDirectoryForCoordinator() {
     assertThatThrownBy(() -> load(Role.COORDINATOR, ""))
         .hasMessage("a coordinator requires the setting server.data-directory");
+  }
+
+  @Test
+  void namesRequiredSettingThatIsAbsent() {
+    assertThatThrownBy(() -> load(Role.MASTER, "").settings().get(CoordinatorSettings.COORDINATORS))
+        .hasMessageStartingWith("the setting coordinators is required. The client addresses");
+  }
+
+  @Test
+  void ignoresByteOrderMark() throws IOException {
+    assertThat(load(Role.MASTER, "\uFEFFserver.name=first\r\n").name()).isEqualTo("first");
   }
 
   @Test

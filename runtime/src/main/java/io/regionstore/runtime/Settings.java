@@ -18,7 +18,9 @@ public record Settings(Map<String, String> values) {
     } catch (IllegalArgumentException exception) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
-          "invalid setting %s=%s: %s".formatted(setting.key(), text, exception.getMessage()));
+          values.containsKey(setting.key()) || !text.isEmpty()
+              ? "invalid setting %s=%s: %s".formatted(setting.key(), text, exception.getMessage())
+              : "the setting %s is required. %s".formatted(setting.key(), setting.description()));
     }
   }
 

@@ -47,7 +47,7 @@ final class CertificateAuthority {
   /** A machine whose clock is behind, even reset by a power loss, must accept a certificate. */
   private static final Instant VALIDITY_START = Instant.EPOCH;
 
-  private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
+  static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
   private static final int SERIAL_NUMBER_BITS = 127;
 
   private final Identity identity;

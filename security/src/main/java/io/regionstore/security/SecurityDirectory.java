@@ -73,6 +73,10 @@ public final class SecurityDirectory {
               .formatted(directory));
     }
     hosts.forEach(SecurityDirectory::checkHost);
+    StoreException.checkArgument(
+        validity.compareTo(CertificateAuthority.AUTHORITY_VALIDITY) < 0,
+        "the validity is %d days, and must be below the %d days of an authority"
+            .formatted(validity.toDays(), CertificateAuthority.AUTHORITY_VALIDITY.toDays()));
     String clusterId = UUID.randomUUID().toString();
 
     // The server authority comes last, because hasAuthorities tests for it.

@@ -167,6 +167,14 @@ class TlsTransportTest {
   }
 
   @Test
+  void createsNoAuthorityForValidityThatItCannotIssue() {
+    var newDirectory = new SecurityDirectory(root.resolve("too-long"));
+    assertThatThrownBy(() -> newDirectory.initialize(List.of(), Duration.ofDays(9_000)))
+        .hasMessageContaining("below the 7300 days");
+    assertThat(newDirectory.hasAuthorities()).isFalse();
+  }
+
+  @Test
   void refusesNamesThatAreNotDirectoryNames() {
     assertThatThrownBy(() -> directory.issueClient("../reader", VALIDITY))
         .hasMessageContaining("invalid client name");
