@@ -11,7 +11,8 @@ public interface FileWriter {
 
   /**
    * Appends a copy of the given bytes. Appends may be pipelined, and complete in order: in a log
-   * segment, once two replicas have fsynced; in a store file, once the writer has room for more.
+   * segment, once two replicas have fsynced; in a store file, once the writer and the file servers
+   * have room for more.
    */
   CompletableFuture<Void> append(byte[] bytes, int offset, int length);
 

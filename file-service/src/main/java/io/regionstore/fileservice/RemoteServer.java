@@ -25,6 +25,7 @@ final class RemoteServer {
   private final EventLoop loop;
   private final Catalog catalog;
   private final String name;
+  private final StoreFilePacer storeFilePacer;
   private @Nullable ServerRecord published;
   private @Nullable CompletableFuture<ServerRecord> recordLoad;
   private @Nullable Address address;
@@ -44,6 +45,7 @@ final class RemoteServer {
     this.loop = context.environment().getEventLoop();
     this.catalog = catalog;
     this.name = name;
+    this.storeFilePacer = new StoreFilePacer(loop);
     lastResponsiveNanos = loop.getMonotonicNanos();
     writePenaltyEndNanos = lastResponsiveNanos;
     readPenaltyEndNanos = lastResponsiveNanos;
@@ -51,6 +53,10 @@ final class RemoteServer {
 
   String getName() {
     return name;
+  }
+
+  StoreFilePacer getStoreFilePacer() {
+    return storeFilePacer;
   }
 
   Optional<Address> getAddress() {

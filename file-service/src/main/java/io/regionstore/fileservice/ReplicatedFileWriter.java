@@ -31,13 +31,19 @@ import org.slf4j.LoggerFactory;
  * Fans a file's appends and barriers out to its replicas, and completes them on two.
  *
  * <p>Memory is bounded twice: at most {@link #WINDOW_BYTES} are sent beyond what two replicas have
- * synced, and the third replica is dropped when it falls too far behind them.
+ * synced, and the third replica is dropped when it falls too far behind them. The writer of a store
+ * file first waits for the {@link StoreFilePacer} of each replica, so that only a failed or very
+ * slow server falls that far behind.
  */
 final class ReplicatedFileWriter implements FileWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedFileWriter.class);
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int MAX_LAG_BYTES = 32 << 20;
   private static final int MAX_LAG_CALL_COUNT = 8192;
+
+  /** A region is offline while a move flushes its last rows, so a small file is never paced. */
+  private static final int MAX_UNPACED_FILE_BYTES = 1 << 20;
+
   private static final Duration LOG_CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration STORE_FILE_CALL_TIMEOUT = Duration.ofSeconds(20);
 
@@ -50,8 +56,8 @@ final class ReplicatedFileWriter implements FileWriter {
     void onClosed(long durableLength);
   }
 
-  /** A future that completes when two replicas have synced {@code length} bytes. */
-  private record Waiter(long length, CompletableFuture<Void> future) {}
+  /** A future that completes after {@code permit}, once two replicas have {@code length} bytes. */
+  private record Waiter(long length, CompletableFuture<?> permit, CompletableFuture<Void> future) {}
 
   private final long fileId;
   private final FileKind kind;
@@ -129,7 +135,9 @@ final class ReplicatedFileWriter implements FileWriter {
     }
     long endOffset = sentLength + unsentBytes.readableBytes() + length;
     CompletableFuture<Void> result =
-        awaitDurableLength(kind == FileKind.LOG_SEGMENT ? endOffset : endOffset - WINDOW_BYTES);
+        kind == FileKind.LOG_SEGMENT
+            ? awaitDurableLength(endOffset, Futures.completedVoid())
+            : awaitRoom(endOffset, length);
     ByteBuf remainder = Unpooled.wrappedBuffer(bytes, offset, length);
     if (!unsentBytes.isReadable()) {
       sendChunks(remainder);
@@ -178,7 +186,7 @@ final class ReplicatedFileWriter implements FileWriter {
     var result = new CompletableFuture<Void>();
     sealResult = result;
     Futures.forward(
-        awaitDurableLength(length)
+        awaitDurableLength(length, Futures.completedVoid())
             .thenCompose(
                 _ -> {
                   abandon();
@@ -231,13 +239,42 @@ final class ReplicatedFileWriter implements FileWriter {
         : Futures.fail(ErrorCode.UNAVAILABLE, "fileId=%d is being sealed".formatted(fileId));
   }
 
-  private CompletableFuture<Void> awaitDurableLength(long length) {
-    if (length <= durableLength && waiters.isEmpty()) {
+  /**
+   * Completes when a store file may take the append after the one that ends at {@code endOffset}.
+   */
+  private CompletableFuture<Void> awaitRoom(long endOffset, int length) {
+    if (endOffset <= MAX_UNPACED_FILE_BYTES) {
+      return awaitDurableLength(0, Futures.completedVoid());
+    }
+    List<StoreFilePacer> pacers =
+        replicas.stream().map(replica -> replica.getServer().getStoreFilePacer()).toList();
+    // If all disks are slow, all pacers are suspended. Full windows would overflow the servers.
+    boolean hasQuorumRoom =
+        pacers.stream().filter(StoreFilePacer::hasRoom).count() >= FileRecords.WRITE_QUORUM;
+    return awaitDurableLength(
+        endOffset - (hasQuorumRoom ? WINDOW_BYTES : FileMethods.CHUNK_BYTES),
+        Futures.awaitAll(pacers.stream().map(pacer -> pacer.awaitPermit(length)).toList()));
+  }
+
+  private CompletableFuture<Void> awaitDurableLength(long length, CompletableFuture<?> permit) {
+    if (length <= durableLength && permit.isDone() && waiters.isEmpty()) {
       return Futures.completedVoid();
     }
-    var waiter = new Waiter(length, new CompletableFuture<>());
+    var waiter = new Waiter(length, permit, new CompletableFuture<>());
     waiters.add(waiter);
+    if (!permit.isDone()) {
+      AsyncLoops.observe(permit, (_, _) -> completeWaiters());
+    }
     return waiter.future();
+  }
+
+  private void completeWaiters() {
+    while (closeReason == null
+        && !waiters.isEmpty()
+        && waiters.element().length() <= durableLength
+        && waiters.element().permit().isDone()) {
+      waiters.remove().future().complete(null);
+    }
   }
 
   /** Sends as much of {@code source} as the window allows. Store files keep their pages full. */
@@ -258,8 +295,12 @@ final class ReplicatedFileWriter implements FileWriter {
     sentLength = endOffset;
     for (ReplicaStream replica : List.copyOf(replicas)) {
       var request = new AppendRequest(fileId, replica.getIncarnation(), offset, bytes, checksum);
+      CompletableFuture<NoContent> call = replica.call(methods.append(), request);
+      if (kind == FileKind.STORE_FILE) {
+        replica.getServer().getStoreFilePacer().trackAppend((int) (endOffset - offset), call);
+      }
       AsyncLoops.observe(
-          replica.call(methods.append(), request),
+          call,
           (response, failure) -> {
             if (failure != null) {
               dropReplica(replica, failure);
@@ -282,9 +323,7 @@ final class ReplicatedFileWriter implements FileWriter {
       durableLength = secondLongest;
       dropLaggingReplica();
       sendChunks(unsentBytes);
-      while (!waiters.isEmpty() && waiters.element().length() <= durableLength) {
-        waiters.remove().future().complete(null);
-      }
+      completeWaiters();
     }
   }
 
@@ -332,7 +371,7 @@ final class ReplicatedFileWriter implements FileWriter {
     if (StoreException.getCode(failure) == ErrorCode.FENCED) {
       close(ErrorCode.FENCED, message);
     } else if (closeReason == null && replicas.remove(replica)) {
-      LOGGER.info("dropping a replica of fileId={}: {}", fileId, message);
+      LOGGER.info("dropping a replica of fileId={} with kind={}: {}", fileId, kind, message);
       replica.getServer().reportWriteFailure(replica.getIncarnation());
       replicaFailures.add(message);
       if (replicas.size() < FileRecords.WRITE_QUORUM) {
