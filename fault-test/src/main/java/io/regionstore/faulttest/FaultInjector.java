@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,23 +26,29 @@ final class FaultInjector {
 
   private final FaultyCluster cluster;
   private final RandomGenerator random;
+  private final BiPredicate<FaultKind, ProcessStatus> isExempt;
   private final DiskFaults diskFaults;
 
-  FaultInjector(FaultyCluster cluster, Admin admin, RandomGenerator random) {
+  FaultInjector(
+      FaultyCluster cluster,
+      Admin admin,
+      RandomGenerator random,
+      BiPredicate<FaultKind, ProcessStatus> isExempt) {
+    this.isExempt = isExempt;
     this.cluster = cluster;
     this.random = random;
     this.diskFaults = new DiskFaults(cluster, admin, random);
   }
 
   /**
-   * Returns a description of the target, or empty if it is down already or no process reached the
-   * failpoint.
+   * Returns a description of the target, or empty if it is down already or exempt, or if no process
+   * reached the failpoint.
    */
   Optional<String> injectFault(FaultKind kind, String masterName)
       throws IOException, InterruptedException {
     ProcessStatus target = chooseTarget(kind, masterName);
     String name = target.name();
-    if (!target.isRunning()) {
+    if (!target.isRunning() || isExempt.test(kind, target)) {
       return Optional.empty();
     }
     switch (kind) {

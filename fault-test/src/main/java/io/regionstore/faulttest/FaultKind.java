@@ -51,6 +51,22 @@ enum FaultKind {
     };
   }
 
+  /** Returns whether this fault can end a process. */
+  boolean endsProcess() {
+    return switch (this) {
+      case PAUSE,
+          FULL_PARTITION,
+          PARTIAL_PARTITION,
+          ONE_WAY_PARTITION,
+          SLOW_LINKS,
+          CLOCK_JUMP,
+          SLOW_DISK,
+          FULL_DISK ->
+          false;
+      default -> true;
+    };
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -3,6 +3,7 @@ package io.regionstore.faulttest;
 import io.regionstore.faulttest.history.Event;
 import io.regionstore.faulttest.history.History;
 import io.regionstore.launcher.ClusterOptions;
+import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
@@ -11,8 +12,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +22,8 @@ import java.util.random.RandomGenerator;
  * are undone, and the cluster must settle with no manual step.
  */
 final class FaultRun {
+  static final String TABLE_NAME = "fault-test";
+
   private static final int MAX_FAULTS_PER_ROUND = 3;
   private static final int MAX_FAULT_GAP_MILLIS = 1500;
   private static final int MAX_HOLD_MILLIS = 2500;
@@ -29,7 +32,22 @@ final class FaultRun {
   /** One round in 30 lasts this long, which exceeds sessions and the delay before repair. */
   private static final Duration LONG_HOLD_TIME = Duration.ofSeconds(18);
 
+  /**
+   * The faults that a run draws.
+   *
+   * @param isExempt whether a fault that was drawn for a process is skipped
+   */
+  record Faults(
+      List<FaultKind> kinds,
+      RandomGenerator random,
+      BiPredicate<FaultKind, ProcessStatus> isExempt) {}
+
+  interface Step {
+    void run() throws IOException;
+  }
+
   private final FaultyCluster cluster;
+  private final List<FaultKind> kinds;
   private final ClientRuntime runtime;
   private final History history;
   private final RandomGenerator random;
@@ -41,21 +59,25 @@ final class FaultRun {
       FaultyCluster cluster,
       ClientRuntime runtime,
       History history,
-      long seed,
+      Faults faults,
       Consumer<String> progressListener) {
     this.cluster = cluster;
     this.runtime = runtime;
     this.history = history;
-    this.random = new SplittableRandom(seed);
+    this.random = faults.random();
+    this.kinds = faults.kinds();
     this.progressListener = progressListener;
-    this.workload = new WorkloadRun(runtime, history, "fault-test");
-    this.injector = new FaultInjector(cluster, runtime.getAdmin(), random);
+    this.workload = new WorkloadRun(runtime, history, TABLE_NAME);
+    this.injector = new FaultInjector(cluster, runtime.getAdmin(), random, faults.isExempt());
   }
 
   /** Returns options under which flushes, log rolls and deletions happen every second or so. */
-  static ClusterOptions createClusterOptions() {
+  static ClusterOptions createClusterOptions(String... extraJvmOptions) {
+    var jvmOptions =
+        new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:-UseTransparentHugePages"));
+    jvmOptions.addAll(List.of(extraJvmOptions));
     return new ClusterOptions()
-        .setJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:-UseTransparentHugePages"))
+        .setJvmOptions(jvmOptions)
         .putSetting("region.memtable-memory", "128MiB")
         .putSetting("region.flush-size", "128KiB")
         .putSetting("region.log-max-size", "16MiB")
@@ -65,23 +87,44 @@ final class FaultRun {
         .putSetting("file-server.scrub-rate", "32MiB");
   }
 
-  /** Starts rounds for {@code duration}. A cluster that does not recover ends the run early. */
-  void runRounds(Duration duration, List<FaultKind> kinds)
+  /**
+   * Starts rounds for {@code duration}, and audits the table after a power loss of all processes.
+   */
+  void runWithPowerLoss(Duration duration) throws IOException, InterruptedException {
+    runAndAudit(
+        duration,
+        () -> {},
+        () -> {
+          workload.awaitCleanup();
+          CoordinatorComparison.awaitEqualData(cluster.listProcesses(Role.COORDINATOR));
+          checkForCrashes();
+          // The audit then reads from the disks alone, after all deletions.
+          cluster.cutPower(cluster.listProcesses(), random.nextLong());
+          cluster.undoFaults();
+        });
+  }
+
+  /**
+   * Starts rounds for {@code duration}, runs {@code afterRound} after each, and audits the table.
+   */
+  void runWithoutPowerLoss(Duration duration, Step afterRound)
+      throws IOException, InterruptedException {
+    runAndAudit(duration, afterRound, this::checkForCrashes);
+  }
+
+  /** A cluster that does not recover ends the run early. */
+  private void runAndAudit(Duration duration, Step afterRound, Step beforeAudit)
       throws IOException, InterruptedException {
     workload.start();
     long endNanos = history.getNanos() + duration.toNanos();
     try {
       do {
         Thread.sleep(ROUND_INTERVAL);
-        runRound(kinds);
+        runRound();
+        afterRound.run();
       } while (history.getNanos() < endNanos);
       workload.stop();
-      workload.awaitCleanup();
-      CoordinatorComparison.awaitEqualData(cluster.listProcesses(Role.COORDINATOR));
-      // The audit then reads from the disks alone, after all deletions.
-      checkForCrashes();
-      cluster.cutPower(cluster.listProcesses(), random.nextLong());
-      cluster.undoFaults();
+      beforeAudit.run();
       workload.auditTable();
     } catch (StoreException failure) {
       history.addAnomaly("the cluster did not recover: " + failure.getMessage());
@@ -89,7 +132,7 @@ final class FaultRun {
     }
   }
 
-  private void runRound(List<FaultKind> kinds) throws IOException, InterruptedException {
+  private void runRound() throws IOException, InterruptedException {
     String masterName = runtime.getAdmin().getClusterStatus().masterName();
     checkForCrashes();
     var faults = new ArrayList<Event.Fault>();

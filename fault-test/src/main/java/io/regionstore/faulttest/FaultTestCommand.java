@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Parameters;
       "Start a cluster, inject faults while clients work and regions split, and check the history.",
       "Writes history.jsonl, verdict.json and timeline.svg to the output directory."
     },
-    subcommands = RecoveryCommand.class,
+    subcommands = {RecoveryCommand.class, SoakCommand.class},
     footer = "%nExample:%n  regionstore fault-test --duration 2m --seed 7")
 public final class FaultTestCommand implements Callable<Integer> {
   @Mixin private HarnessArguments harness = new HarnessArguments();
@@ -69,14 +70,16 @@ public final class FaultTestCommand implements Callable<Integer> {
     var history = new History(System::nanoTime);
     if (!seeds.isEmpty()) {
       runOnExistingCluster(history);
-      return writeResults(history.getEvents(), directory);
+      return printVerdict(writeResults(history.getEvents(), directory), output);
     }
     try (FaultyCluster cluster = harness.startCluster(directory, FaultRun.createClusterOptions())) {
       try (var runtime = new ClientRuntime(cluster.getSeeds(), cluster::getPlan)) {
-        new FaultRun(cluster, runtime, history, harness.seed, output::printProgress)
-            .runRounds(duration, kinds);
+        var faults =
+            new FaultRun.Faults(kinds, new SplittableRandom(harness.seed), (_, _) -> false);
+        new FaultRun(cluster, runtime, history, faults, output::printProgress)
+            .runWithPowerLoss(duration);
       }
-      int exitStatus = writeResults(history.getEvents(), directory);
+      int exitStatus = printVerdict(writeResults(history.getEvents(), directory), output);
       if (exitStatus == ExitCode.OK) {
         cluster.deleteData();
       }
@@ -106,12 +109,15 @@ public final class FaultTestCommand implements Callable<Integer> {
     }
   }
 
-  private int writeResults(List<Event> events, Path directory) throws IOException {
+  /**
+   * Checks {@code events}, and writes them, their timeline and the verdict to {@code directory}.
+   */
+  static Verdict writeResults(List<Event> events, Path directory) throws IOException {
     History.writeEvents(events, directory.resolve("history.jsonl"));
     Files.writeString(directory.resolve("timeline.svg"), Timeline.renderSvg(events));
     Verdict verdict = HistoryChecker.checkHistory(events);
     Files.writeString(directory.resolve("verdict.json"), ResultFormats.formatJson(verdict) + "\n");
-    return printVerdict(verdict, output);
+    return verdict;
   }
 
   private static int printVerdict(Verdict verdict, OutputArguments output) {

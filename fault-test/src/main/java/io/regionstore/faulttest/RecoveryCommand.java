@@ -1,6 +1,7 @@
 package io.regionstore.faulttest;
 
 import io.regionstore.client.Admin;
+import io.regionstore.client.Retention;
 import io.regionstore.client.ServerInfo;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.faulttest.RecoveryLoad.Stall;
@@ -111,7 +112,7 @@ final class RecoveryCommand implements Callable<Integer> {
     try (FaultyCluster cluster = harness.startCluster(directory, new ClusterOptions())) {
       try (var loadRuntime = new ClientRuntime(cluster.getSeeds(), cluster::getPlan);
           var probeRuntime = new ClientRuntime(cluster.getSeeds(), cluster::getPlan)) {
-        var load = new RecoveryLoad(loadRuntime, probeRuntime, rowsPerSecond);
+        var load = new RecoveryLoad(loadRuntime, probeRuntime, rowsPerSecond, Retention.DEFAULT);
         var trials = new Trials(cluster, probeRuntime.getAdmin(), load, random);
         Thread.sleep(WARMUP_TIME);
         for (Scenario scenario : scenarios) {

@@ -2,6 +2,7 @@ package io.regionstore.faulttest;
 
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
+import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.runtime.Environment;
@@ -26,7 +27,8 @@ import java.util.stream.Stream;
  * Both run on their event loops until those are closed. Thread-safe.
  */
 final class RecoveryLoad {
-  private static final String TABLE_NAME = "recovery";
+  static final String TABLE_NAME = "recovery";
+
   private static final String FAMILY = "data";
   private static final int REGION_COUNT = 48;
   private static final int KEYS_PER_REGION = 8_000;
@@ -49,12 +51,16 @@ final class RecoveryLoad {
   private final AsyncAdmin admin;
 
   /** Creates the table, and starts the load on one runtime and the probes on the other. */
-  RecoveryLoad(ClientRuntime loadRuntime, ClientRuntime probeRuntime, int rowsPerSecond) {
+  RecoveryLoad(
+      ClientRuntime loadRuntime,
+      ClientRuntime probeRuntime,
+      int rowsPerSecond,
+      Retention retention) {
     List<byte[]> splitKeys =
         IntStream.range(1, REGION_COUNT).mapToObj(region -> createKey(region, "")).toList();
     loadRuntime
         .getAdmin()
-        .createTable(TableDefinition.create(TABLE_NAME).withFamily(FAMILY), splitKeys);
+        .createTable(TableDefinition.create(TABLE_NAME).withFamily(FAMILY, retention), splitKeys);
     admin = loadRuntime.createClient().getAsyncAdmin();
     Environment environment = loadRuntime.getEnvironment();
     AsyncTable table = loadRuntime.createClient().getAsyncTable(TABLE_NAME);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -29,6 +30,17 @@ class FaultTestCommandTest {
     assertThat(verdict.scanCount()).isPositive();
     assertThat(directory.resolve("timeline.svg")).content().contains("<circle");
     assertSuccess("verify", historyFile);
+  }
+
+  @Test
+  void shortSoakSamplesEveryResource(@TempDir Path directory) throws IOException {
+    assertSuccess(
+        "soak", "--duration=1s", "--cycle=10s", "--rate=100", "--output-directory=" + directory);
+
+    assertThat(directory.resolve("cycle-1/verdict.json")).isNotEmptyFile();
+    assertThat(directory.resolve("resources.csv"))
+        .content()
+        .contains(Arrays.stream(Resource.values()).map(Resource::toString).toList());
   }
 
   private static void assertSuccess(String... arguments) {

@@ -61,7 +61,7 @@ public final class FileServer implements Service {
                       disk,
                       scheduler,
                       registration.getPublishedRecord().getIncarnation(),
-                      context.settings().get(FileServiceSettings.RESERVED_SPACE),
+                      context.settings(),
                       fileNames);
               return store.measureFreeSpace().thenRun(() -> startServing(store));
             });

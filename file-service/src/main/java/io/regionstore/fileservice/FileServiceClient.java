@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -71,6 +72,18 @@ public final class FileServiceClient implements FileService {
   /** Returns how many file servers answered their last probe. */
   public int getLiveFileServerCount() {
     return (int) directory.getServers().stream().filter(RemoteServer::isResponsive).count();
+  }
+
+  /**
+   * Names the files that this process may still read. The catalog record of any other file leaves
+   * the cache if the previous call did not name it either.
+   */
+  public void retainCachedFiles(Set<Long> usedFileIds) {
+    cache.retainFiles(usedFileIds);
+  }
+
+  public int getCachedFileCount() {
+    return cache.getFileCount();
   }
 
   @Override

@@ -23,6 +23,11 @@ public final class FileServiceSettings {
           "512MiB",
           "A file server refuses store files when less disk space than this is free, and log"
               + " segments below a quarter of it.");
+  public static final Setting<Long> RECYCLED_SPACE =
+      Setting.ofSize(
+          "file-server.recycled-space",
+          "1GiB",
+          "The most disk space in deleted log segments that a file server keeps for reuse.");
   public static final Setting<Long> MAX_QUEUED_SIZE =
       Setting.ofSize(
           "file-server.max-queued-size",
@@ -38,6 +43,11 @@ public final class FileServiceSettings {
           "file-server.scrub-rate",
           "4MiB",
           "Bytes a second that a file server reads in search of silent corruption.");
+  public static final Setting<Long> MIN_REPLICA_RATE =
+      Setting.ofSize(
+          "file-service.min-replica-rate",
+          "4MiB",
+          "A server's flushes and compactions wait for a file server that takes this many bytes a second from them. They leave a slower one's replicas to repair.");
   public static final Setting<Duration> REPAIR_DELAY =
       Setting.ofDuration(
           "file-service.repair-delay",
@@ -55,9 +65,11 @@ public final class FileServiceSettings {
           FAILURE_DOMAIN,
           DECOMMISSION,
           RESERVED_SPACE,
+          RECYCLED_SPACE,
           MAX_QUEUED_SIZE,
           REPAIR_RATE,
           SCRUB_RATE,
+          MIN_REPLICA_RATE,
           REPAIR_DELAY,
           LOST_REPLICA_TIMEOUT);
 

@@ -45,7 +45,8 @@ final class RemoteServer {
     this.loop = context.environment().getEventLoop();
     this.catalog = catalog;
     this.name = name;
-    this.storeFilePacer = new StoreFilePacer(loop);
+    this.storeFilePacer =
+        new StoreFilePacer(loop, context.settings().get(FileServiceSettings.MIN_REPLICA_RATE));
     lastResponsiveNanos = loop.getMonotonicNanos();
     writePenaltyEndNanos = lastResponsiveNanos;
     readPenaltyEndNanos = lastResponsiveNanos;

@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
-  private static final int MAX_RECYCLED_PAGE_COUNT = (128 << 20) / Page.BYTES;
 
   private enum State {
     WRITABLE,
@@ -92,10 +91,12 @@ final class Replica {
 
   /** Returns whether the disk file is worth keeping for another log segment. */
   boolean isRecyclable() {
-    return isLogSegment
-        && extent != null
-        && !extent.isDamaged()
-        && extent.pageCount() <= MAX_RECYCLED_PAGE_COUNT;
+    return isLogSegment && extent != null && !extent.isDamaged();
+  }
+
+  /** Returns the size of the pages that are known to hold data. */
+  long getUsedBytes() {
+    return extent == null ? 0 : (long) extent.pageCount() * Page.BYTES;
   }
 
   /** Returns whether this incarnation created the replica for a log's writer. */

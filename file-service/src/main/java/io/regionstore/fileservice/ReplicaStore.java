@@ -4,11 +4,10 @@ import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -16,21 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas on one disk: their creation, replacement and deletion, and the disk's space. */
 final class ReplicaStore {
-  /** Logs release many segments at once after a flush, and then need as many again. */
-  private static final int MAX_RECYCLED_FILE_COUNT = 32;
-
   private final Disk disk;
   private final DiskScheduler scheduler;
   private final long incarnation;
   private final long reservedBytes;
   private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
-
-  /**
-   * Disk files of deleted log segments. A sync of an overwritten block changes no file system
-   * metadata, so it is cheaper than that of a growing file.
-   */
-  private final Queue<String> recycledFileNames = new ArrayDeque<>();
-
+  private final RecycledFiles recycledFiles;
   private long nextSequence;
 
   /** The last measurement, less the bytes admitted since. */
@@ -41,12 +31,14 @@ final class ReplicaStore {
       Disk disk,
       DiskScheduler scheduler,
       long incarnation,
-      long reservedBytes,
+      Settings settings,
       List<String> fileNames) {
     this.disk = disk;
     this.scheduler = scheduler;
     this.incarnation = incarnation;
-    this.reservedBytes = reservedBytes;
+    this.reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);
+    this.recycledFiles =
+        new RecycledFiles(disk, scheduler, settings.get(FileServiceSettings.RECYCLED_SPACE));
     fileNames.stream()
         .flatMap(fileName -> ReplicaName.parse(fileName).stream())
         .sorted(ReplicaName.CREATION_ORDER)
@@ -83,7 +75,7 @@ final class ReplicaStore {
     ReplicaName name = createName(fileId, false);
     Replica replica = Replica.forWriter(scheduler, new ReplicaFile(disk, name), isLogSegment);
     replicas.put(fileId, replica);
-    String recycledFileName = isLogSegment ? recycledFileNames.poll() : null;
+    String recycledFileName = isLogSegment ? recycledFiles.takeFile() : null;
     return replica.createOnDisk(
         () -> {
           if (recycledFileName == null) {
@@ -162,8 +154,8 @@ final class ReplicaStore {
         .thenAccept(
             measuredBytes -> {
               freeBytes = measuredBytes;
-              while (!hasSpace(false) && !recycledFileNames.isEmpty()) {
-                deleteDiskFile(recycledFileNames.remove());
+              if (!hasSpace(false)) {
+                recycledFiles.deleteAllFiles();
               }
             });
   }
@@ -179,26 +171,15 @@ final class ReplicaStore {
 
   private void discardReplica(Replica replica) {
     String fileName = replica.getName().toString();
-    String recycledFileName = replica.getName().withTemporary(true).toString();
     Futures.logFailure(
         replica
             .retire()
             .thenCompose(
                 _ ->
                     replica.isRecyclable()
-                        ? scheduler
-                            .run(
-                                Priority.CLEANUP, () -> disk.renameFile(fileName, recycledFileName))
-                            .thenRun(() -> recycleDiskFile(recycledFileName))
+                        ? recycledFiles.recycleFile(replica.getName(), replica.getUsedBytes())
                         : scheduler.run(Priority.CLEANUP, () -> disk.deleteFile(fileName))),
         "deleting replica " + fileName);
-  }
-
-  private void recycleDiskFile(String fileName) {
-    recycledFileNames.add(fileName);
-    if (recycledFileNames.size() > MAX_RECYCLED_FILE_COUNT) {
-      deleteDiskFile(recycledFileNames.remove());
-    }
   }
 
   private void deleteDiskFile(String fileName) {

@@ -9,14 +9,19 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The records of sealed files that one client has read. A length never changes. A replica set may
  * be stale, so a user that finds it wrong calls {@link #reloadFile}.
+ *
+ * <p>Other processes delete most files. {@link #listFiles} and {@link #retainFiles} remove their
+ * records, so that the size follows the number of files in use.
  */
 final class SealedFileCache {
   /** Concurrent reads share one quorum write, so a listing's duration falls with this number. */
@@ -35,6 +40,9 @@ final class SealedFileCache {
 
   private final Map<Long, CompletableFuture<FileRecord>> loadsByFileId = new HashMap<>();
   private int capacity = MIN_CAPACITY;
+
+  /** The cached files that the last call of {@link #retainFiles} did not name. */
+  private Set<Long> unusedFileIds = Set.of();
 
   SealedFileCache(EventLoop loop, Catalog catalog) {
     this.loop = loop;
@@ -86,6 +94,20 @@ final class SealedFileCache {
     sealedFiles.remove(fileId);
   }
 
+  int getFileCount() {
+    return sealedFiles.size();
+  }
+
+  /**
+   * Removes the records that neither this call nor the previous one names. One call does not
+   * suffice, because a file is sealed before its user knows it.
+   */
+  void retainFiles(Set<Long> usedFileIds) {
+    sealedFiles.keySet().removeIf(id -> unusedFileIds.contains(id) && !usedFileIds.contains(id));
+    unusedFileIds = new HashSet<>(sealedFiles.keySet());
+    usedFileIds.forEach(unusedFileIds::remove);
+  }
+
   /** Returns every record in the catalog. Only new and open files cost a read. */
   CompletableFuture<Map<Long, FileRecord>> listFiles() {
     var files = new LinkedHashMap<Long, FileRecord>();
@@ -101,7 +123,15 @@ final class SealedFileCache {
                         catalog
                             .listFileIds(bucket)
                             .thenCompose(fileIds -> loadInto(files, fileIds))))
-        .thenApply(_ -> files);
+        .thenApply(
+            _ -> {
+              // The listing has used the record of every file that exists, so the others are first.
+              while (!sealedFiles.isEmpty()
+                  && !files.containsKey(sealedFiles.firstEntry().getKey())) {
+                sealedFiles.pollFirstEntry();
+              }
+              return files;
+            });
   }
 
   private CompletableFuture<Void> loadInto(Map<Long, FileRecord> files, List<Long> fileIds) {

@@ -12,15 +12,14 @@ import java.util.concurrent.CompletableFuture;
  * no file its third replica. Owned by the event loop.
  *
  * <p>The backlog is the bytes of all store file appends that the server has not answered, those of
- * sealed files included. A server that syncs less than {@link #MIN_BYTES_PER_INTERVAL} while
- * writers wait may have failed, so they ignore it for {@link #SUSPENSION}. If the other replicas
- * are much faster, it then lags until its replicas are dropped.
+ * sealed files included. A server that syncs less than the minimum rate while writers wait may have
+ * failed, so they ignore it for {@link #SUSPENSION}. If the other replicas are much faster, it then
+ * lags until its replicas are dropped.
  */
 final class StoreFilePacer {
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
-  private static final long MIN_BYTES_PER_INTERVAL = 8 << 20;
-  private static final Duration INTERVAL = Duration.ofMillis(500);
-  private static final Duration SUSPENSION = Duration.ofSeconds(1);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SUSPENSION = Duration.ofSeconds(2);
 
   private enum State {
     IDLE,
@@ -33,6 +32,7 @@ final class StoreFilePacer {
   private record Waiter(long answeredBytes, CompletableFuture<Void> permit) {}
 
   private final EventLoop loop;
+  private final long minBytesPerInterval;
 
   /** At most one element for each append in progress. */
   private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -43,8 +43,9 @@ final class StoreFilePacer {
   private long syncedBytes;
   private long lastRequiredBytes;
 
-  StoreFilePacer(EventLoop loop) {
+  StoreFilePacer(EventLoop loop, long minBytesPerSecond) {
     this.loop = loop;
+    this.minBytesPerInterval = minBytesPerSecond * INTERVAL.toSeconds();
   }
 
   boolean hasRoom() {
@@ -91,7 +92,7 @@ final class StoreFilePacer {
   private void endInterval(long intervalBytes) {
     if (waiters.isEmpty()) {
       state = State.IDLE;
-    } else if (intervalBytes >= MIN_BYTES_PER_INTERVAL) {
+    } else if (intervalBytes >= minBytesPerInterval) {
       startInterval();
     } else {
       state = State.SUSPENDED;

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -125,6 +126,58 @@ class FileServiceTest {
         .isGreaterThan(CONTENT.length);
     assertThat(cluster.await(cluster.startClient().files().fenceAndSeal(second.getFileId())))
         .isEqualTo(content.length);
+  }
+
+  @Test
+  void removesCachedRecordsOfFilesThatListingLacks() {
+    long keptFileId = cluster.writeStoreFile(client, CONTENT);
+    long deletedFileId = cluster.writeStoreFile(client, CONTENT);
+    FileServiceClient lister = cluster.startClient().files();
+    cluster.await(lister.listFiles());
+
+    cluster.await(client.files().deleteFile(deletedFileId));
+    cluster.await(lister.listFiles());
+
+    assertThat(lister.getCachedFileCount()).isEqualTo(1);
+    assertThat(lister.getCache().getFile(keptFileId)).isCompleted();
+  }
+
+  @Test
+  void removesCachedRecordThatTwoConsecutiveCallsDoNotRetain() {
+    long usedFileId = cluster.writeStoreFile(client, CONTENT);
+    long committedLaterFileId = cluster.writeStoreFile(client, CONTENT);
+    cluster.writeStoreFile(client, CONTENT);
+
+    client.files().retainCachedFiles(Set.of(usedFileId));
+    assertThat(client.files().getCachedFileCount()).isEqualTo(3);
+    client.files().retainCachedFiles(Set.of(usedFileId, committedLaterFileId));
+
+    assertThat(client.files().getCachedFileCount()).isEqualTo(2);
+    cluster.simulation.getCoordination().setAvailable(false);
+    cluster.assertContent(client, usedFileId, CONTENT, 100);
+    cluster.assertContent(client, committedLaterFileId, CONTENT, 100);
+  }
+
+  @Test
+  void boundsSpaceOfRecycledLogSegments() {
+    Node node = cluster.nodes.getFirst();
+    node.settings = node.settings.withValue(FileServiceSettings.RECYCLED_SPACE, "3MiB");
+    node.restartAfter(() -> {});
+    cluster.runForSeconds(2);
+
+    writeAndDeleteLogSegments(/* segmentCount= */ 5, CONTENT.length);
+
+    assertThat(node.disk.getUsedBytes()).isBetween(2L * CONTENT.length, 3L << 20);
+  }
+
+  @Test
+  void deletesRecycledFileThatItsLastSegmentUsedLessThanHalfOf() {
+    writeAndDeleteLogSegments(/* segmentCount= */ 1, CONTENT.length);
+    assertThat(cluster.nodes).allMatch(node -> node.disk.getUsedBytes() > CONTENT.length);
+
+    writeAndDeleteLogSegments(/* segmentCount= */ 1, CONTENT.length / 3);
+
+    assertThat(cluster.nodes).allMatch(node -> node.disk.getUsedBytes() < CONTENT.length / 3);
   }
 
   @Test
@@ -381,6 +434,17 @@ class FileServiceTest {
 
     assertThat(cluster.awaitFailure(node.beginStart()).getCode())
         .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  private void writeAndDeleteLogSegments(int segmentCount, int length) {
+    for (FileWriter writer :
+        Stream.generate(() -> cluster.createLogSegment(client)).limit(segmentCount).toList()) {
+      cluster.append(writer, CONTENT, 0, length);
+      cluster.await(writer.seal());
+      cluster.runForSeconds(1);
+      cluster.await(client.files().deleteFile(writer.getFileId()));
+    }
+    cluster.runForSeconds(1);
   }
 
   private void assertRandomRanges(Client reader, long fileId, byte[] expectedContent) {

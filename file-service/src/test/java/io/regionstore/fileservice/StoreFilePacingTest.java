@@ -66,7 +66,7 @@ class StoreFilePacingTest {
     slowNode.process.pause();
 
     assertThat(cluster.measureTime(() -> writeFile(/* chunkCount= */ 120)))
-        .isLessThan(Duration.ofMillis(600));
+        .isLessThan(Duration.ofMillis(1100));
   }
 
   @Test
@@ -79,10 +79,10 @@ class StoreFilePacingTest {
 
   @Test
   void leavesReplicaOfVerySlowServerToRepair() {
-    slowNode.process.setDiskLatency(Duration.ofMillis(700));
+    slowNode.process.setDiskLatency(Duration.ofMillis(1500));
 
     assertThat(cluster.measureTime(() -> writeFile(/* chunkCount= */ 120)))
-        .isLessThan(Duration.ofMillis(600));
+        .isLessThan(Duration.ofMillis(1100));
 
     slowNode.process.setDiskLatency(Duration.ofMillis(1));
     assertThat(countUnderReplicatedFiles()).isEqualTo(1);

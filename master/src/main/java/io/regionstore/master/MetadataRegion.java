@@ -31,6 +31,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.StorageSettings;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +52,9 @@ final class MetadataRegion implements MetadataStorage {
 
   /** Bounds the log that the next master replays before it is active. */
   private static final long MAX_FLUSH_SIZE_BYTES = 16 << 20;
+
+  /** Every row is also in the {@link MetadataState}, so a larger cache would only fill the heap. */
+  private static final long MAX_BLOCK_CACHE_BYTES = 32 << 20;
 
   static final TableSchema SCHEMA =
       TableSchema.newBuilder()
@@ -79,7 +83,7 @@ final class MetadataRegion implements MetadataStorage {
     this.rootStore = rootStore;
     host =
         new RegionHost(
-            limitFlushSize(term.getContext()),
+            limitMemory(term.getContext()),
             log,
             logService,
             fileService,
@@ -161,11 +165,15 @@ final class MetadataRegion implements MetadataStorage {
     return log.awaitReadBarrier();
   }
 
-  private static ProcessContext limitFlushSize(ProcessContext context) {
+  private static ProcessContext limitMemory(ProcessContext context) {
     Settings settings = context.settings();
     long flushSizeBytes = Math.min(settings.get(RegionSettings.FLUSH_SIZE), MAX_FLUSH_SIZE_BYTES);
+    long cacheBytes =
+        Math.min(settings.get(StorageSettings.BLOCK_CACHE_SIZE), MAX_BLOCK_CACHE_BYTES);
     return context.withSettings(
-        settings.withValue(RegionSettings.FLUSH_SIZE, Long.toString(flushSizeBytes)));
+        settings
+            .withValue(RegionSettings.FLUSH_SIZE, Long.toString(flushSizeBytes))
+            .withValue(StorageSettings.BLOCK_CACHE_SIZE, Long.toString(cacheBytes)));
   }
 
   /**

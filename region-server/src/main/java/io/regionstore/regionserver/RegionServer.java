@@ -26,6 +26,7 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
@@ -46,6 +47,7 @@ import org.slf4j.LoggerFactory;
 public final class RegionServer implements Service {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegionServer.class);
   private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
+  private static final Duration FILE_CACHE_TRIM_INTERVAL = Duration.ofSeconds(30);
 
   /** How long the JIT needs for the hot paths of a loaded server that shares a small machine. */
   private static final Duration NEW_PROCESS_TIME = Duration.ofSeconds(30);
@@ -81,6 +83,11 @@ public final class RegionServer implements Service {
 
   @Override
   public CompletableFuture<Void> start() {
+    PeriodicTasks.repeatAtInterval(
+        process.environment().getEventLoop(),
+        FILE_CACHE_TRIM_INTERVAL,
+        () -> !isDraining,
+        this::trimFileCache);
     Transport transport = process.transport();
     transport.serve(DataMethods.GET_CLUSTER_INFO, request -> completedFuture(describeCluster()));
     transport.serve(DataMethods.LOCATE, this::locate);
@@ -154,6 +161,14 @@ public final class RegionServer implements Service {
   public void reportMetrics(MetricSink sink) {
     if (membership instanceof Joined joined) {
       joined.host.reportMetrics(sink);
+    }
+    sink.addGauge(
+        "cached.file.records", "Catalog records in memory", fileService.getCachedFileCount());
+  }
+
+  private void trimFileCache() {
+    if (membership instanceof Joined joined) {
+      fileService.retainCachedFiles(joined.host.listFileIds());
     }
   }
 

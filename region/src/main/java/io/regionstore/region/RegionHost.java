@@ -6,6 +6,7 @@ import io.regionstore.fileservice.FileService;
 import io.regionstore.log.LogService;
 import io.regionstore.log.WriteAheadLog;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.HandOverRequest;
@@ -27,9 +28,11 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.LsmStorageEngine;
 import io.regionstore.storage.StorageSettings;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,6 +187,14 @@ public final class RegionHost {
         .filter(Region::isOwned)
         .map(Region::createReport)
         .toList();
+  }
+
+  /** Returns the ids of the files that this host's regions name. */
+  public Set<Long> listFileIds() {
+    return host.regions().listAll().stream()
+        .flatMap(region -> region.getRecord().getFilesList().stream())
+        .map(FileReference::getFileId)
+        .collect(Collectors.toSet());
   }
 
   public List<SplitReport> reportSplits() {

@@ -54,6 +54,7 @@ public final class FaultyServer implements ProcessHooks {
   public static void main(String[] arguments) throws IOException {
     var server = new FaultyServer(ServerConfiguration.parseArguments(arguments), Path.of(".."));
     Thread.ofPlatform().name("fault-plan").daemon().start(server::pollPlan);
+    JvmUsage.startReportsIfEnabled();
     ServerConfiguration configuration = server.configuration;
     if (configuration.role() == Role.COORDINATOR) {
       ProxySelector.setDefault(
