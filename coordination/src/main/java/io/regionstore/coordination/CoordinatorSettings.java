@@ -33,7 +33,8 @@ public final class CoordinatorSettings {
           "coordinator.absent-member-timeout",
           "15s",
           "How long a restarted coordinator waits for a member that might know its disk to be old."
-              + " After that, the absent member counts as the ensemble's one lost disk.");
+              + " After that, the absent member counts as the ensemble's one lost disk, unless the coordinator"
+              + " was last in a quorum with that member alone.");
 
   public static final List<Setting<?>> ALL =
       List.of(COORDINATORS, FAILURE_TIMEOUT, JOIN_TIMEOUT, ABSENT_MEMBER_TIMEOUT);

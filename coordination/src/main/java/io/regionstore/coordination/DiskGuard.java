@@ -88,6 +88,12 @@ final class DiskGuard {
   CompletableFuture<Void> stop() {
     isStopped = true;
     return currentStep
+        // A member that has just joined would otherwise have no record of that.
+        .thenCompose(
+            _ ->
+                zooKeeper.isServing()
+                    ? Futures.awaitEnd(advanceGeneration())
+                    : Futures.completedVoid())
         .thenCompose(_ -> peers.close())
         .thenCompose(_ -> DiskTasks.runOnDisk(environment, zooKeeper::stop));
   }
@@ -143,7 +149,7 @@ final class DiskGuard {
       case AWAITING_QUORUM -> renewOldDisk();
       case PUBLISHING -> startZooKeeper();
       case JOINING -> approveLeaders();
-      case RUNNING -> generations.advanceGeneration().thenCompose(_ -> purgeSnapshotsIfDue());
+      case RUNNING -> advanceGeneration().thenCompose(_ -> purgeSnapshotsIfDue());
     };
   }
 
@@ -153,13 +159,15 @@ final class DiskGuard {
       return reportWait("every other coordinator, because this disk is empty");
     }
     return DiskTasks.runOnDisk(environment, zooKeeper::initializeData)
-        .thenCompose(_ -> generations.advanceGeneration())
+        .thenCompose(_ -> advanceGeneration())
         .thenRun(() -> enterPhase(Phase.PUBLISHING));
   }
 
   /**
    * Every quorum that this member was in includes a peer from any majority that excludes it. After
-   * the timeout, a smaller set suffices: an old disk beside a lost one is outside the fault model.
+   * the timeout, a smaller set suffices, if one of them was in the last quorum that this disk
+   * shares with each absent peer. A rollback to any earlier moment shows in that one's generations,
+   * and a disk from a later moment waits here.
    */
   private CompletableFuture<Void> admitUsedDisk() {
     int requiredAnswerCount =
@@ -168,7 +176,12 @@ final class DiskGuard {
       return reportWait(
           requiredAnswerCount + " other coordinators to confirm this disk is current");
     }
-    return generations.advanceGeneration().thenRun(() -> enterPhase(Phase.PUBLISHING));
+    if (peers.countAnsweredPeers() == ensemble.getQuorumPeerCount() && peers.needsAbsentPeer()) {
+      return reportWait(
+          "the absent coordinator, or an empty one in its place, because this disk was last in a"
+              + " quorum with it alone");
+    }
+    return advanceGeneration().thenRun(() -> enterPhase(Phase.PUBLISHING));
   }
 
   /** The data stays in place until a quorum without this member shows that it is not needed. */
@@ -198,7 +211,7 @@ final class DiskGuard {
     if (zooKeeper.isServing()) {
       isApprovedLeader = _ -> true;
       enterPhase(Phase.RUNNING);
-      return Futures.completedVoid();
+      return advanceGeneration();
     }
     zooKeeper
         .findLogPosition()
@@ -213,6 +226,10 @@ final class DiskGuard {
             : Set.of();
     isApprovedLeader = leaders::contains;
     return reportWait("a leader that has all that the other coordinators have logged");
+  }
+
+  private CompletableFuture<Void> advanceGeneration() {
+    return generations.advanceGeneration(zooKeeper.isServing());
   }
 
   private MemberStatus.Builder describeMember() {

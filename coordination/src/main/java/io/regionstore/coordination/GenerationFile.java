@@ -84,6 +84,10 @@ final class GenerationFile {
     return record.getKnownGenerationsList();
   }
 
+  List<Long> getServedGenerations() {
+    return record.getServedGenerationsList();
+  }
+
   /** Returns whether this member is known to have reached a generation that its disk lacks. */
   boolean isDiskOld() {
     return record.getKnownGenerations(record.getMemberIndex()) > record.getDiskGeneration();
@@ -100,12 +104,21 @@ final class GenerationFile {
         });
   }
 
-  /** Starts the next generation, unless the disk has turned out to be old. */
-  CompletableFuture<Void> advanceGeneration() {
+  /**
+   * Starts the next generation, unless the disk has turned out to be old.
+   *
+   * @param isServing whether this member is in a quorum
+   */
+  CompletableFuture<Void> advanceGeneration(boolean isServing) {
     return updateRecord(
         builder -> {
           if (!isDiskOld()) {
             passKnownGeneration(builder);
+          }
+          if (isServing) {
+            builder
+                .clearServedGenerations()
+                .addAllServedGenerations(builder.getKnownGenerationsList());
           }
         });
   }
@@ -156,7 +169,7 @@ final class GenerationFile {
     return buffer.putInt(0, computeChecksum(buffer.array())).array();
   }
 
-  private static Optional<GenerationRecord> readRecord(Path file) throws IOException {
+  static Optional<GenerationRecord> readRecord(Path file) throws IOException {
     if (Files.notExists(file)) {
       return Optional.empty();
     }

@@ -26,6 +26,9 @@ final class PeerExchange {
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Members that stop together differ by up to this many generations of a third. */
+  private static final int MAX_GENERATION_SKEW = 5;
+
   private static final class Peer {
     final int index;
     boolean isCallPending;
@@ -83,6 +86,14 @@ final class PeerExchange {
     return countPeers(_ -> true);
   }
 
+  /**
+   * Returns whether this member was in a quorum with a peer that has not answered, after all that
+   * have answered had left it. Only that peer can tell whether this disk was rolled back since.
+   */
+  boolean needsAbsentPeer() {
+    return peers.stream().filter(peer -> peer.status == null).anyMatch(this::isOnlyWitness);
+  }
+
   /** Counts the peers that have stored this disk's generation. */
   int countInformedPeers() {
     return countPeers(
@@ -103,6 +114,18 @@ final class PeerExchange {
 
   List<String> listErrors() {
     return peers.stream().map(peer -> peer.error).filter(Objects::nonNull).toList();
+  }
+
+  private boolean isOnlyWitness(Peer absent) {
+    long minGeneration =
+        getGeneration(generations.getServedGenerations(), absent) - MAX_GENERATION_SKEW;
+    return countPeers(
+            status -> getGeneration(status.getServedGenerationsList(), absent) >= minGeneration)
+        == 0;
+  }
+
+  private static long getGeneration(List<Long> servedGenerations, Peer peer) {
+    return servedGenerations.isEmpty() ? 0 : servedGenerations.get(peer.index);
   }
 
   private int countPeers(Predicate<MemberStatus> condition) {
@@ -150,6 +173,7 @@ final class PeerExchange {
         .get()
         .setCoordinators(ensemble.formatMembers())
         .addAllKnownGenerations(generations.getKnownGenerations())
+        .addAllServedGenerations(generations.getServedGenerations())
         .build();
   }
 }

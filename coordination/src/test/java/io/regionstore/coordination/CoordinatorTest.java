@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.regionstore.coordination.CoordinatorMessages.GenerationRecord;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -117,6 +118,38 @@ class CoordinatorTest {
   }
 
   @Test
+  void waitsPastTheTimeoutForTheOnlyMemberOfItsLastQuorum() throws IOException {
+    formEnsemble();
+    serveWithoutMemberZero();
+    ensemble.stopMembers(2);
+    ensemble.saveDisk(2);
+    ensemble.startMembers(2);
+    createRecord("/record");
+    ensemble.stopMembers(1, 2);
+    ensemble.restoreDisk(2);
+    assertMemberTwoSynchronizesBeforeVoting();
+  }
+
+  @Test
+  void servesOnceAnEmptyMemberReplacesTheOnlyMemberOfItsLastQuorum() throws IOException {
+    formEnsemble();
+    serveWithoutMemberZero();
+    createRecord("/record");
+    ensemble.stopMembers(1, 2);
+    ensemble.wipeDisk(1);
+    assertMembersZeroAndTwoStartWithoutServing();
+
+    ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
+    assertRecordExists("/record");
+
+    // Member 0 has caught up, so member 2 no longer depends on member 1.
+    ensemble.stopMembers(1, 2);
+    ensemble.startMembers(2);
+    assertRecordExists("/record");
+  }
+
+  @Test
   void keepsARecordAcrossARollbackWithinOneGeneration() throws IOException {
     formEnsemble();
     ensemble.stopMembers(0, 2);
@@ -199,6 +232,21 @@ class CoordinatorTest {
   private void formEnsemble() {
     ensemble.startMembers(0, 1, 2);
     ensemble.waitUntilAllServe();
+  }
+
+  /** Stops member 0, and returns once the other two have served for six further generations. */
+  private void serveWithoutMemberZero() throws IOException {
+    ensemble.stopMembers(0);
+    long lastKnownGeneration = readGenerations(0).getKnownGenerations(1);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreException(IndexOutOfBoundsException.class)
+        .until(() -> readGenerations(2).getServedGenerations(1) > lastKnownGeneration + 5);
+  }
+
+  private GenerationRecord readGenerations(int index) throws IOException {
+    return GenerationFile.readRecord(ensemble.getDirectory(index).resolve(GenerationFile.FILE_NAME))
+        .orElseThrow();
   }
 
   /** Leaves all members stopped, and the record on the disks of members 1 and 2 only. */
