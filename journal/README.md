@@ -12,6 +12,8 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [coordinator-disk-guard](coordinator-disk-guard.md) | Keeping a coordinator with an empty or old disk from voting |
 | [replica-format](replica-format.md) | Pages, checksums and disk I/O of a replica |
 | [file-fencing](file-fencing.md) | Fencing, sealing and repair of replicated files |
+| [replica-pacing](replica-pacing.md) | Slowing flushes and compactions to the third replica |
+| [resource-plateaus](resource-plateaus.md) | What grew in the soak, and the bounds that replaced it |
 | [write-ahead-log](write-ahead-log.md) | Group commit, read barriers and segment rolls |
 | [log-speed](log-speed.md) | The CPU and I/O cost of the log and the file service, against their roofline |
 | [log-overload](log-overload.md) | Distinguishing an overloaded log from a failed one |

@@ -31,6 +31,14 @@ on, and B was rolled back to the moment of C's stop. The disks of B and C are th
 no rule is both safe and available. As for file replicas, A counts as the one lost disk after
 `coordinator.absent-member-timeout`. A very long timeout chooses safety.
 
+The timeout at first covered more than that case: C stops, A and B go on, and B is rolled back to any later moment. B's disk then shows
+that it was in a quorum with A after C had left, so B is the only witness of that time. Each member now stores the generations that
+it knew when it last served, and such a B waits for A with no timeout. An empty machine in A's place ends the wait.
+What remains is a rollback to between 1 s before and about 5 s after C's stop.
+
+Waiting in every case was rejected again. It would stop the cluster after one destroyed machine and one restart.
+File servers could bear witness, since their generations pass through ZooKeeper, but a coordinator would have to find and ask them before it votes. That was not built.
+
 A new ensemble needs all its members once.
 
 ## A rollback within one generation
@@ -53,6 +61,7 @@ machine plus one restart, both plain crashes, would stop the affected ranges unt
 | --- | --- |
 | Comparing generations | `keepsARolledBackMemberFromVoting`, `neverMistakesTwoWipedMembersForANewEnsemble` |
 | Waiting for the absent member | `waitsForTheOnlyMemberThatKnowsOfARollback` |
+| Waiting beyond the timeout | `waitsPastTheTimeoutForTheOnlyMemberOfItsLastQuorum` |
 
 The test with one wiped member passed without the comparison, because an empty disk also waits for
 every peer. The test with two was added for that reason.

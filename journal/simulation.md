@@ -73,6 +73,9 @@ had the simulation's smallest file size, 4 KiB, so the flush wrote many files, e
 flushes online first if its rows exceed one file. One of the 450 still fails (5411), with 103 ms, of which 85 ms are the offline
 flush. No trace shows a wait for the failed file server; a simulated coordinator takes up to 40 ms each way in one call of 50.
 
+That diagnosis was incomplete. In a trace of 5411, the online flush wrote eleven files in 148 ms, and the rows that arrived meanwhile
+again needed several files, now offline. A move now hands those rows to its target and flushes nothing offline, and the seed passes.
+
 ## Full disks and several wrong clocks
 
 Both were added later. Of 400 schedules, one failed: a file server with a wiped and full disk could not write its

@@ -22,7 +22,7 @@ import java.util.TreeMap;
 
 /** Samples the resources of some processes, and appends the values to a CSV file. One thread. */
 final class ResourceSampler {
-  private static final int HTTP_TIMEOUT_MILLIS = 5000;
+  private static final int HTTP_TIMEOUT_MILLIS = 60_000;
 
   /** The start of each resource's line in {@code /metrics}. Only some roles have each. */
   private static final Map<Resource, String> METRIC_PREFIXES =

@@ -29,20 +29,24 @@ record ResourceTrend(
     int count = samples.size();
     int thirdCount = Math.ceilDiv(count, 3);
     int middleStart = (count - thirdCount) / 2;
-    long middleMedian = computeMedian(samples.subList(middleStart, middleStart + thirdCount));
-    long lastMedian = computeMedian(samples.subList(count - thirdCount, count));
-    boolean isGrowing = lastMedian > middleMedian * MAX_GROWTH_FACTOR + resource.getNoise();
+    List<Long> middle = samples.subList(middleStart, middleStart + thirdCount);
+    long middleMedian = computeQuartile(middle, 2);
+    long lastMedian = computeQuartile(samples.subList(count - thirdCount, count), 2);
+    // Most resources rise and fall with each cycle, which makes their medians uncertain.
+    long spread = (computeQuartile(middle, 3) - computeQuartile(middle, 1)) / 2;
+    boolean isGrowing =
+        lastMedian > middleMedian * MAX_GROWTH_FACTOR + spread + resource.getNoise();
     return new ResourceTrend(
         process,
         resource.toString(),
-        computeMedian(samples.subList(0, thirdCount)),
+        computeQuartile(samples.subList(0, thirdCount), 2),
         middleMedian,
         lastMedian,
         Collections.max(samples),
         count < MIN_SAMPLE_COUNT ? TOO_SHORT : isGrowing ? GROWING : PLATEAU);
   }
 
-  private static long computeMedian(List<Long> samples) {
-    return samples.stream().sorted().toList().get(samples.size() / 2);
+  private static long computeQuartile(List<Long> samples, int quartile) {
+    return samples.stream().sorted().toList().get(samples.size() * quartile / 4);
   }
 }

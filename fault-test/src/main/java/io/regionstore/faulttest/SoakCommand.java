@@ -88,7 +88,7 @@ final class SoakCommand implements Callable<Integer> {
     }
   }
 
-  /** With these options, every cache, pool and history fills within the first ten minutes. */
+  /** With these options, every cache, pool and history fills within the first third of an hour. */
   private static ClusterOptions createClusterOptions() {
     return FaultRun.createClusterOptions(
             "-D%s=true".formatted(JvmUsage.ENABLING_PROPERTY), "-Dzookeeper.snapCount=10000")
@@ -107,6 +107,7 @@ final class SoakCommand implements Callable<Integer> {
               cluster.listProcesses(Role.FILE_SERVER).getFirst(),
               cluster.listProcesses(Role.COORDINATOR).getFirst());
       var sampler = new ResourceSampler(sampled, directory.resolve("resources.csv"));
+      sampler.sampleIfDue();
       // A restart would hide a leak, and so would a new term of the master.
       var faults =
           new FaultRun.Faults(
