@@ -33,6 +33,9 @@ standby claimed the term in 105 ms and was active after 700 ms. That activation 
   repeated real failures are still detected in 1 s.
 - *Sending the cluster time in the first heartbeat.* A new master has then read no clock but its own,
   and one wrong clock would reach every server. Time and map now wait for two servers' clocks.
+- *One vote per process.* The fault tests step the clock of one process, so they missed that processes share their
+  machine's clock. A machine with a master and two of three region servers held the majority, and its clock a year ahead
+  became the cluster time, at which compaction discards every cell with a shorter age limit. Each host now has one vote.
 
 **Balancer cooldown.** The first version kept a moved region in place for 60 s. Twelve new daughters on
 one server, with a fourth server joining, stayed at 2, 4, 4, 2 for that long, because the early moves

@@ -79,7 +79,8 @@ final class ActiveMaster {
     var fileService = new FileServiceClient(term.getContext());
     term.addCleanup(fileService::close);
     var logService = new ReplicatedLogService(term.getContext(), fileService);
-    var clock = new ClusterClock(term.getContext().environment());
+    var clock =
+        new ClusterClock(term.getContext().environment(), term.getContext().address().host());
     return RootStorage.takeOver(term, logService)
         .thenCombine(
             createLog(term, logService),

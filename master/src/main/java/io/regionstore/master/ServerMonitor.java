@@ -60,6 +60,7 @@ final class ServerMonitor {
 
   private long mapBytesInFlight;
   private long lastJoinNanos;
+  private boolean wasTimeConfirmed;
 
   ServerMonitor(MasterTerm term, MetadataStore store, MapPublisher publisher, ClusterClock clock) {
     this.term = term;
@@ -260,11 +261,14 @@ final class ServerMonitor {
     return clock.getTimeMicros();
   }
 
-  /** The median outvotes one wrong clock, which may be this master's, only with two more clocks. */
   private boolean isTimeConfirmed() {
-    return clock.getSampleCount() >= 2
-        || sessionsById.values().stream()
-            .allMatch(other -> other.hasAnswered || !mayBeServing(other));
+    wasTimeConfirmed =
+        wasTimeConfirmed
+            || clock.isConfirmed(
+                sessionsById.values().stream()
+                    .filter(session -> !session.hasAnswered && mayBeServing(session))
+                    .map(session -> session.address.host()));
+    return wasTimeConfirmed;
   }
 
   private boolean canSendTime(ServerSession session) {
@@ -336,7 +340,7 @@ final class ServerMonitor {
       lastJoinNanos = nowNanos;
     }
     detector.recordResponse(session.getId(), Duration.ofMillis(response.getLogStallMillis()));
-    clock.recordSample(session.getId(), response.getWallClockMicros(), roundTripNanos);
+    clock.recordSample(session, response.getWallClockMicros(), roundTripNanos);
     session.isDraining |= response.getIsDraining();
     session.isNewProcess = response.getIsNewProcess();
     session.mapDigest = response.getMapDigest();

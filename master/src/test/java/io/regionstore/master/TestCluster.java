@@ -85,7 +85,11 @@ final class TestCluster {
 
   /** Starts the process whose role its name gives. */
   void start(String name) {
-    SimulatedProcess process = simulation.startProcess(name, settings);
+    start(name, getAddress(name));
+  }
+
+  void start(String name, Address address) {
+    SimulatedProcess process = simulation.startProcess(name, address, settings);
     ProcessContext context = process.getContext();
     Service service =
         switch (name.substring(0, name.indexOf('-'))) {
