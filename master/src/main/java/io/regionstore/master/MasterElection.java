@@ -3,19 +3,16 @@ package io.regionstore.master;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.FileServiceClient;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.MasterRecord;
 import io.regionstore.region.MasterRegistry;
-import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,11 +25,11 @@ import org.slf4j.LoggerFactory;
  * Alternates between watching the holder of the newest term and holding a term. Two masters may
  * both believe that they are active; fencing, not this class, keeps the older one from committing.
  *
- * <p>A standby claims the next term when the holder refuses its probe, or is silent while the file
- * servers answer. A holder resigns when it is fenced or superseded, or when it is impaired and a
- * standby may do better. Two rules stop flapping when the standby is no better: a process resigns
- * as impaired at most once per {@link #RESIGNATION_COOLDOWN}, and it doubles its timeout after each
- * of its terms until a holder has been active for {@link #STABLE_TERM_DURATION}.
+ * <p>A standby claims the next term when its {@link HolderWatch} ends. A holder resigns when it is
+ * fenced or superseded, or when it is impaired and a standby may do better. Two rules stop flapping
+ * when the standby is no better: a process resigns as impaired at most once per {@link
+ * #RESIGNATION_COOLDOWN}, and it doubles its timeout after each of its terms until a holder is
+ * stable.
  */
 final class MasterElection {
   /** Succeeds while the callee holds or is claiming a term, and fails with NOT_FOUND otherwise. */
@@ -50,14 +47,8 @@ final class MasterElection {
   /** Longer than a leader election among the coordinators, which no change of master speeds up. */
   private static final Duration MAX_COORDINATION_OUTAGE = Duration.ofSeconds(10);
 
-  /** A master is busiest just after its activation, and is then most easily taken for dead. */
-  private static final Duration STABLE_TERM_DURATION = Duration.ofSeconds(3);
-
   private static final Duration MAX_ACTIVATION_TIME = Duration.ofSeconds(20);
   private static final int MAX_TIMEOUT_DOUBLINGS = 6;
-
-  /** The file servers that a master needs to write its log. */
-  private static final int MIN_FILE_SERVER_COUNT = 2;
 
   private sealed interface Role {}
 
@@ -155,9 +146,7 @@ final class MasterElection {
       // An earlier term of this process, or an earlier process at its address.
       return timeoutDoublings == 0 ? Futures.completedVoid() : Futures.sleep(loop, HANDOVER_DELAY);
     }
-    var watch = new HolderWatch(holder);
-    watch.sendProbe();
-    return watch.failed;
+    return HolderWatch.awaitFailure(context, holder, new WatchListener());
   }
 
   private CompletableFuture<Void> claimTerm(long termNumber) {
@@ -169,7 +158,6 @@ final class MasterElection {
             .setTerm(termNumber)
             .setName(context.name())
             .setAddress(context.address().toString())
-            .setClaimId(context.environment().getRandom().nextLong())
             .build();
     // A claim whose outcome is unknown is not repeated: the holder may have recovered meanwhile. If
     // it did succeed, the next round finds this process's own address and claims the next term.
@@ -270,86 +258,23 @@ final class MasterElection {
         attempt);
   }
 
-  /** Probes one holder until it fails. */
-  private final class HolderWatch {
-    final CompletableFuture<Void> failed = new CompletableFuture<>();
-    private final MasterRecord holder;
-    private FailureDetector detector;
-    private long activeAnswerCount;
-    private boolean isSilent;
-
-    /** Exists only while the holder is suspect, so that its view of the file servers is fresh. */
-    private @Nullable FileServiceClient fileService;
-
-    HolderWatch(MasterRecord holder) {
-      this.holder = holder;
-      detector = createDetector();
-    }
-
-    void sendProbe() {
-      isSilent |= !detector.detectFailures(loop.getMonotonicNanos()).isEmpty();
-      if (role instanceof Stopped || (isSilent && canReachFileServers())) {
-        failed.complete(null);
-      }
-      if (failed.isDone()) {
-        closeFileService();
-        return;
-      }
-      if (fileService == null && !detector.isHealthy(holder.getTerm())) {
-        fileService = new FileServiceClient(context);
-      }
-      loop.schedule(probeInterval, this::sendProbe);
-      context
-          .transport()
-          .call(
-              Address.parse(holder.getAddress()),
-              WATCH_MASTER,
-              Empty.getDefaultInstance(),
-              failureTimeout)
-          .thenAccept(this::processAnswer)
-          .exceptionally(
-              failure -> {
-                ErrorCode code = StoreException.getCode(failure);
-                if (code == ErrorCode.CONNECTION_REFUSED || code == ErrorCode.NOT_FOUND) {
-                  failed.complete(null);
-                }
-                return null;
-              });
-    }
-
-    private void processAnswer(ClusterInfo clusterInfo) {
-      if (!failed.isDone()) {
-        changeRole(new Standby(clusterInfo));
-        if (!clusterInfo.getMasterAddress().isEmpty()
-            && ++activeAnswerCount >= STABLE_TERM_DURATION.dividedBy(probeInterval)) {
-          timeoutDoublings = 0;
-        }
-        detector = createDetector();
-        isSilent = false;
-        closeFileService();
+  private final class WatchListener implements HolderWatch.Listener {
+    @Override
+    public void handleAnswer(ClusterInfo clusterInfo, boolean isStable) {
+      changeRole(new Standby(clusterInfo));
+      if (isStable) {
+        timeoutDoublings = 0;
       }
     }
 
-    /** A standby that is itself cut off would depose a healthy holder and then fail to activate. */
-    private boolean canReachFileServers() {
-      return fileService != null && fileService.getLiveFileServerCount() >= MIN_FILE_SERVER_COUNT;
+    @Override
+    public Duration getSilenceTimeout() {
+      return failureTimeout.multipliedBy(1L << timeoutDoublings);
     }
 
-    private void closeFileService() {
-      if (fileService != null) {
-        fileService.close();
-        fileService = null;
-      }
-    }
-
-    private FailureDetector createDetector() {
-      var newDetector =
-          new FailureDetector(
-              probeInterval,
-              failureTimeout.multipliedBy(1L << timeoutDoublings),
-              loop.getMonotonicNanos());
-      newDetector.addPeer(holder.getTerm(), /* isJoined= */ true);
-      return newDetector;
+    @Override
+    public boolean isStopped() {
+      return role instanceof Stopped;
     }
   }
 }

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * MetadataRow}. The root record carries the format version.
  */
 final class MetadataRegion implements MetadataStorage {
-  static final long TABLE_ID = 0;
+  static final long TABLE_ID = DataMethods.METADATA_TABLE_ID;
   static final long REGION_ID = 1;
   private static final int FAMILY_ID = 1;
   private static final byte[] QUALIFIER = "row".getBytes(StandardCharsets.UTF_8);

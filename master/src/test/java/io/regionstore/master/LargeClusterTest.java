@@ -41,6 +41,14 @@ class LargeClusterTest {
   void finishesDropOfLargeTableAfterFailover() {
     var cluster = new TestCluster(1, 2, Map.of());
     long tableId = cluster.createTable(16_000).getTableId();
+    // Slow log writes keep the whole drop from fitting between two of the polls below.
+    cluster
+        .simulation
+        .getNetwork()
+        .delayMessages(
+            message -> !message.isReply() && message.method().name().contains("Append"),
+            Duration.ofMillis(10));
+
     CompletableFuture<Empty> drop =
         cluster.sendToMaster(
             AdminMethods.DROP_TABLE,

@@ -6,6 +6,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -70,6 +71,6 @@ public final class ByteText {
   }
 
   private static String escapeBytes(byte... bytes) {
-    return java.util.HexFormat.of().withPrefix("\\x").formatHex(bytes);
+    return HexFormat.of().withPrefix("\\x").formatHex(bytes);
   }
 }

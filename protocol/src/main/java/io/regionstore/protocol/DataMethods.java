@@ -9,6 +9,8 @@ public final class DataMethods {
   /** The table that the master hosts. It describes all other tables. */
   public static final String METADATA_TABLE_NAME = "regionstore.metadata";
 
+  public static final long METADATA_TABLE_ID = 0;
+
   /** Served by every region server and master, active or not. Also a probe for liveness. */
   public static final RpcMethod<Empty, ClusterInfo> GET_CLUSTER_INFO =
       RpcMethod.ofProtobuf(1, "GetClusterInfo", Lane.DATA, Empty.parser(), ClusterInfo.parser());

@@ -1,6 +1,7 @@
 package io.regionstore.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.regionstore.rpc.Codec;
 
 /**
@@ -22,7 +23,7 @@ public record WriteRequest(long tableId, int schemaVersion, byte[] entries, int 
         public WriteRequest decode(ByteBuf input) {
           long tableId = input.readLong();
           int schemaVersion = input.readInt();
-          byte[] entries = io.netty.buffer.ByteBufUtil.getBytes(input);
+          byte[] entries = ByteBufUtil.getBytes(input);
           return new WriteRequest(tableId, schemaVersion, entries, entries.length);
         }
       };

@@ -29,10 +29,7 @@ public final class MasterRegistry {
                     record -> StoredMessages.parse(MasterRecord.parser(), record.value(), PATH)));
   }
 
-  /**
-   * Stores {@code claim} if its term follows the stored one; the first term is 1. After an unknown
-   * outcome, {@link #read} and compare the claim id.
-   */
+  /** Stores {@code claim} if its term follows the stored one; the first term is 1. */
   public CompletableFuture<Boolean> claimTerm(MasterRecord claim) {
     // Term N is stored at version N - 1.
     return claim.getTerm() == 1

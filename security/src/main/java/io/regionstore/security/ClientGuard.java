@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * covers the internal protocols and every new method.
  */
 final class ClientGuard implements CallGuard {
-  private static final long METADATA_TABLE_ID = 0;
 
   /** Throws unless {@code rights} allow {@code request}. */
   private interface Rule<Q> {
@@ -109,7 +108,7 @@ final class ClientGuard implements CallGuard {
   }
 
   private void checkRight(ClientRights rights, Right right, long tableId) {
-    if (tableId == METADATA_TABLE_ID) {
+    if (tableId == DataMethods.METADATA_TABLE_ID) {
       rights.checkRight(Right.ADMIN, ALL_TABLES);
     } else if (!rights.hasRight(right, ALL_TABLES)) {
       String tableName = tableNameFinder.apply(tableId);
