@@ -40,4 +40,7 @@ The same run with three spinning processes, twice each. Other work shared the ma
 The price is that of any overload of flushes: full memtables refuse writes until a flush ends. The third replica was judged to be worth it.
 `file-service.min-replica-rate` moves that choice. This server also fell behind the logs, which still dropped it 6 to 8 times a run.
 
+With no slow server, three alternating runs gave 250,000, 287,000 and 234,000 rows/s without pacing, and 244,000, 271,000 and 254,000 with it.
+With twelve spinning processes and `bench fleet --rate 40000`, the rate held, and the longest write took 0.8 s without pacing and 0.5 s with it.
+
 In `StoreFilePacingTest`, five of eight tests fail without the change, and one without the smaller window alone.

@@ -74,7 +74,7 @@ flushes online first if its rows exceed one file. One of the 450 still fails (54
 flush. No trace shows a wait for the failed file server; a simulated coordinator takes up to 40 ms each way in one call of 50.
 
 That diagnosis was incomplete. In a trace of 5411, the online flush wrote eleven files in 148 ms, and the rows that arrived meanwhile
-again needed several files, now offline. A move now hands those rows to its target and flushes nothing offline, and the seed passes.
+again needed several files, now offline. A move now hands those rows to its target and flushes offline only as a last resort. Seeds 5300 to 5524 pass.
 
 ## Full disks and several wrong clocks
 
