@@ -1,6 +1,7 @@
 package io.regionstore.client;
 
 import io.regionstore.client.OperationIdGenerator.OperationId;
+import io.regionstore.protocol.ByteText;
 import io.regionstore.rpc.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +78,19 @@ abstract class Operation {
 
   final void replaceId(OperationId newId) {
     if (mayHaveTakenEffect()) {
-      throw new IllegalStateException("id=" + id + " may have been applied, and must not change");
+      throw new IllegalStateException(
+          "the operation on key="
+              + ByteText.format(key)
+              + " may have been applied, so its id must not change");
     }
+    retireId();
     id = newId;
+  }
+
+  /** Records that no further attempt will use the id, if there is one. */
+  final void retireId() {
+    if (id != null) {
+      id.period().retireId(/* hasUnansweredAttempt= */ mayHaveTakenEffect());
+    }
   }
 }

@@ -5,6 +5,7 @@ import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Issues operation ids: a random client id and strictly increasing nanoseconds of cluster time.
@@ -12,13 +13,14 @@ import java.util.random.RandomGenerator;
  */
 final class OperationIdGenerator {
   /** Identifies an operation in all its attempts. */
-  record OperationId(long clientId, long timeNanos) {}
+  record OperationId(long clientId, long timeNanos, SettlementTracker.Period period) {}
 
   /** The lead over cluster time at which the ids restart from it, under a new client id. */
   private static final long MAX_LEAD_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final EventLoop loop;
   private final RandomGenerator random;
+  private final SettlementTracker settlement = new SettlementTracker();
   private long clientId = RowEntryCursor.NO_CLIENT_ID;
   private long clusterTimeOffsetNanos;
   private long lastTimeNanos;
@@ -47,6 +49,10 @@ final class OperationIdGenerator {
     }
     long clusterTimeNanos = loop.getMonotonicNanos() + clusterTimeOffsetNanos;
     lastTimeNanos = Math.max(clusterTimeNanos, Math.max(lastTimeNanos, discardedTimeNanos) + 1);
-    return new OperationId(clientId, lastTimeNanos);
+    return new OperationId(clientId, lastTimeNanos, settlement.addId(clientId, lastTimeNanos));
+  }
+
+  SettlementTracker.@Nullable Range getSettledRange() {
+    return settlement.getSettledRange();
   }
 }

@@ -20,6 +20,7 @@ final class TableRouter {
   final TableLocator locator;
   final CallTracker calls;
   final RetryPolicy retryPolicy;
+  final SettlementReporter settlementReporter;
 
   private final OperationList unfinishedOperations = new OperationList();
   private final long timeoutNanos;
@@ -31,6 +32,7 @@ final class TableRouter {
     this.locator = new TableLocator(context, this);
     this.calls = new CallTracker(context, this);
     this.retryPolicy = new RetryPolicy(context, this);
+    this.settlementReporter = new SettlementReporter(context);
   }
 
   void start(Operation operation) {
@@ -69,6 +71,7 @@ final class TableRouter {
           "the operation on key=" + ByteText.format(operation.key) + " has finished before");
     }
     operation.isFinished = true;
+    operation.retireId();
     operation.call = null;
     unfinishedOperations.remove(operation);
   }

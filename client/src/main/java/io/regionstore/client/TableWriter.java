@@ -108,6 +108,7 @@ final class TableWriter {
         new WriteRequest(
             schema.getTableId(), schema.getVersion(), entries.getArray(), entries.getLength());
     router.calls.sendCall(server, DataMethods.WRITE, request, writes, this::handleResponse);
+    router.settlementReporter.recordWrites(server, schema.getTableId(), writes.size());
   }
 
   private void handleResponse(Call<RowWrite> call, WriteResponse response) {

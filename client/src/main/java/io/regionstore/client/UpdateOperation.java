@@ -110,6 +110,7 @@ final class UpdateOperation<T> extends Operation {
         request.build(),
         List.of(this),
         (call, response) -> handleResponse(schema, call, response));
+    router.settlementReporter.recordWrites(owner, schema.getTableId(), 1);
   }
 
   @Override
@@ -128,6 +129,7 @@ final class UpdateOperation<T> extends Operation {
       router.retryPolicy.handleRefusal(call, response.getRefusal());
     } else if (call.holds(this)) {
       T value = resultDecoder.apply(schema, response.getResult());
+      call.tryRelease(this);
       router.finish(this);
       result.complete(value);
     }

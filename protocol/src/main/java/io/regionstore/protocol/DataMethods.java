@@ -29,5 +29,9 @@ public final class DataMethods {
   public static final RpcMethod<ScanRequest, ScanResponse> SCAN =
       RpcMethod.ofProtobuf(6, "Scan", Lane.DATA, ScanRequest.parser(), ScanResponse.parser());
 
+  public static final RpcMethod<SettledOperations, Empty> SETTLE_OPERATIONS =
+      RpcMethod.ofProtobuf(
+          7, "SettleOperations", Lane.DATA, SettledOperations.parser(), Empty.parser());
+
   private DataMethods() {}
 }

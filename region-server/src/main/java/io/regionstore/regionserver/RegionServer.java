@@ -93,6 +93,7 @@ public final class RegionServer implements Service {
     transport.serve(DataMethods.LOCATE, this::locate);
     serveOnHost(DataMethods.WRITE, RegionHost::write);
     serveOnHost(DataMethods.UPDATE, RegionHost::update);
+    serveOnHost(DataMethods.SETTLE_OPERATIONS, RegionHost::settleOperations);
     serveOnHost(DataMethods.GET, RegionHost::get);
     serveOnHost(DataMethods.SCAN, RegionHost::scan);
     transport.serve(ClusterMethods.HEARTBEAT, this::answerHeartbeat);

@@ -1,5 +1,7 @@
 package io.regionstore.region;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileService;
@@ -7,6 +9,7 @@ import io.regionstore.log.LogService;
 import io.regionstore.log.WriteAheadLog;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.HandOverRequest;
@@ -16,6 +19,7 @@ import io.regionstore.protocol.RegionReport;
 import io.regionstore.protocol.ReleaseRegionRequest;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.UpdateResponse;
@@ -109,6 +113,11 @@ public final class RegionHost {
   /** Applies the accepted rows in order. Those that need no file read form one log entry. */
   public CompletableFuture<WriteResponse> write(WriteRequest request) {
     return Futures.invoke(() -> writeHandler.write(request));
+  }
+
+  public CompletableFuture<Empty> settleOperations(SettledOperations settled) {
+    writeHandler.settleOperations(settled);
+    return completedFuture(Empty.getDefaultInstance());
   }
 
   public CompletableFuture<UpdateResponse> update(UpdateRequest request) {

@@ -3,6 +3,7 @@ package io.regionstore.region;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.runtime.Futures;
@@ -68,6 +69,13 @@ final class WriteHandler {
               ? router.refuseRequest(response, response.getRefusalsList())
               : applier.respondWhenDurable(response);
         });
+  }
+
+  void settleOperations(SettledOperations settled) {
+    Memtable memtable = host.regions().findActiveMemtable(settled.getTableId());
+    if (memtable != null) {
+      memtable.settleOperations(settled);
+    }
   }
 
   private int countEntries(WriteRequest request) {

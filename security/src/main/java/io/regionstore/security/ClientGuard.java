@@ -10,6 +10,7 @@ import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.SplitRegionRequest;
 import io.regionstore.protocol.TableList;
 import io.regionstore.protocol.TableRequest;
@@ -44,6 +45,7 @@ final class ClientGuard implements CallGuard {
           requireById(DataMethods.GET, GetRequest::getTableId, Right.READ),
           requireById(DataMethods.SCAN, ScanRequest::getTableId, Right.READ),
           requireById(DataMethods.WRITE, WriteRequest::tableId, Right.WRITE),
+          requireById(DataMethods.SETTLE_OPERATIONS, SettledOperations::getTableId, Right.WRITE),
           // Its result reveals the row's content.
           requireById(DataMethods.UPDATE, UpdateRequest::getTableId, Right.READ, Right.WRITE),
           defineRule(AdminMethods.LIST_TABLES, (_, _, _) -> {}), // Filtered by invokeHandler.

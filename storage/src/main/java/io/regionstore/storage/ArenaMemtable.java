@@ -2,9 +2,9 @@ package io.regionstore.storage;
 
 import static io.regionstore.storage.Arena.NULL_ADDRESS;
 
-import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.TableSchema;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,15 +13,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A memtable of two trees: rows by key, and receipts by {@link ReceiptKeys receipt key}.
+ * A memtable: a tree of rows by key, and their {@link MemtableReceipts receipts}.
  *
  * <pre>
  * record = olderRecord:8 lsn:8 unmergedCount:4 length:4 bytes
  * </pre>
  *
- * <p>A receipt is one record that holds the result. A row is a chain of records, newest first, that
- * each hold a delta. Every few writes, the newest records are merged with the older ones of similar
- * size, so the length of a chain and the copies of a cell are both logarithmic.
+ * <p>A row is a chain of records, newest first, that each hold a delta. Every few writes, the
+ * newest records are merged with the older ones of similar size, so the length of a chain and the
+ * copies of a cell are both logarithmic.
  */
 final class ArenaMemtable implements Memtable {
   private static final int LSN_OFFSET = 8;
@@ -41,11 +41,8 @@ final class ArenaMemtable implements Memtable {
   private final AtomicInteger holderCount = new AtomicInteger(1);
   private final Arena arena;
 
-  /** Apart from the rows, so that a flush reads the receipts from consecutive memory. */
-  private final Arena receiptArena;
-
   private final ArenaTree rows;
-  private final ArenaTree receipts;
+  private final MemtableReceipts receipts;
 
   /** The indexes of large deltas by record address, created by reads on the event loop. */
   private final Map<Long, CellIndex> cellIndexes = new HashMap<>();
@@ -53,19 +50,17 @@ final class ArenaMemtable implements Memtable {
   private long tableId;
   private long maxChainBytes;
   private int minGeneration = Integer.MAX_VALUE;
-  private long maxOperationTimeNanos = Long.MIN_VALUE;
 
   // Scratch state of the thread that fills the memtable.
   private final Canonicalizer canonicalizer = new Canonicalizer();
-  private final ByteWriter receiptKeyBuffer = new ByteWriter(0);
+
   private final Slice entryKey = new Slice();
   private final Slice entryValue = new Slice();
 
   ArenaMemtable(ChunkPool pool) {
     arena = new Arena(pool);
     rows = new ArenaTree(arena);
-    receiptArena = new Arena(pool);
-    receipts = new ArenaTree(receiptArena);
+    receipts = new MemtableReceipts(pool);
   }
 
   @Override
@@ -76,7 +71,7 @@ final class ArenaMemtable implements Memtable {
   /** Adds the current entry, or returns false if this memtable has its receipt. */
   boolean addEntry(RowEntryCursor entry, long lsn, TableSchema schema) {
     checkHeld(holderCount.get());
-    if (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID && !addReceipt(entry, lsn)) {
+    if (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID && !receipts.addReceipt(entry, lsn)) {
       return false;
     }
     if (entry.getMutationsLength() > 0) {
@@ -95,21 +90,15 @@ final class ArenaMemtable implements Memtable {
         == SourceCursor.Step.ENTRY;
   }
 
-  /** Returns the result in the receipt, or null if there is none. */
-  byte @Nullable [] findReceipt(byte[] receiptKey, RequestContext context) {
-    long record = receipts.findValue(Slice.wrap(receiptKey));
-    if (record == NULL_ADDRESS) {
-      return null;
+  @Override
+  public void settleOperations(SettledOperations settled) {
+    if (!receipts.isEmpty()) {
+      receipts.settleOperations(settled);
     }
-    context.observeLsn(receiptArena.getLong(record + LSN_OFFSET));
-    var result = new Slice();
-    receiptArena.readSlice(record + HEADER_BYTES, result);
-    return result.toByteArray();
   }
 
-  /** Returns the newest operation time among the receipts, or {@link Long#MIN_VALUE}. */
-  long getMaxOperationTimeNanos() {
-    return maxOperationTimeNanos;
+  MemtableReceipts getReceipts() {
+    return receipts;
   }
 
   /** Returns the earliest of the {@link Generations} in which its rows were written. */
@@ -136,26 +125,6 @@ final class ArenaMemtable implements Memtable {
     return new Cursor(query, context);
   }
 
-  SourceCursor openReceipts() {
-    ArenaTree.Position position = receipts.openPosition(KeyBounds.ALL, /* isReverse= */ false);
-    return new SourceCursor() {
-      @Override
-      Step advance() {
-        if (!position.advance()) {
-          return Step.END;
-        }
-        receiptArena.readSlice(position.getKeyAddress(0), key);
-        return Step.ENTRY;
-      }
-
-      @Override
-      void emitValues(ValueSink sink) {
-        receiptArena.readSlice(position.getValue(0) + HEADER_BYTES, value);
-        sink.addOlderValue(value, null);
-      }
-    };
-  }
-
   @Override
   public void prefetchKeys(RowEntryCursor entries, int maxCount) {
     var keys = new ArrayList<Slice>(maxCount);
@@ -174,7 +143,7 @@ final class ArenaMemtable implements Memtable {
 
   @Override
   public long getSizeBytes() {
-    return arena.getSizeBytes() + receiptArena.getSizeBytes();
+    return arena.getSizeBytes() + receipts.getSizeBytes();
   }
 
   @Override
@@ -188,7 +157,7 @@ final class ArenaMemtable implements Memtable {
     checkHeld(previousCount);
     if (previousCount == 1) {
       arena.freeAllChunks();
-      receiptArena.freeAllChunks();
+      receipts.freeMemory();
     }
   }
 
@@ -198,22 +167,6 @@ final class ArenaMemtable implements Memtable {
     }
   }
 
-  private boolean addReceipt(RowEntryCursor entry, long lsn) {
-    receiptKeyBuffer.truncate(0);
-    entryKey.set(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-    ReceiptKeys.writeKey(
-        receiptKeyBuffer, entry.getOperationTimeNanos(), entry.getClientId(), entryKey);
-    entryKey.set(receiptKeyBuffer.getArray(), 0, receiptKeyBuffer.getLength());
-    if (receipts.prepareUpdate(entryKey) != NULL_ADDRESS) {
-      return false;
-    }
-    entryValue.set(entry.getArray(), entry.getResultOffset(), entry.getResultLength());
-    receipts.commitUpdate(
-        entryKey, createRecord(receiptArena, NULL_ADDRESS, lsn, 0, entryValue), 0);
-    maxOperationTimeNanos = Math.max(maxOperationTimeNanos, entry.getOperationTimeNanos());
-    return true;
-  }
-
   private void addDelta(Slice key, Slice delta, long lsn, TableSchema schema) {
     long newestRecord = rows.prepareUpdate(key);
     if (delta.getLength() > MAX_UNMEASURED_BYTES) {
@@ -221,15 +174,13 @@ final class ArenaMemtable implements Memtable {
     }
     if (newestRecord == NULL_ADDRESS) {
       rows.commitUpdate(
-          key,
-          createRecord(arena, NULL_ADDRESS, lsn, 1, delta),
-          key.getLength() + delta.getLength());
+          key, createRecord(NULL_ADDRESS, lsn, 1, delta), key.getLength() + delta.getLength());
       return;
     }
     int unmergedCount = arena.getInt(newestRecord + UNMERGED_COUNT_OFFSET);
     if (unmergedCount + 1 < MAX_UNMERGED_COUNT) {
       rows.commitUpdate(
-          key, createRecord(arena, newestRecord, lsn, unmergedCount + 1, delta), delta.getLength());
+          key, createRecord(newestRecord, lsn, unmergedCount + 1, delta), delta.getLength());
     } else {
       mergeNewestRecords(key, delta, newestRecord, lsn, schema);
     }
@@ -256,7 +207,7 @@ final class ArenaMemtable implements Memtable {
     Slice mergedDelta = merger.mergeToDelta(CellFilter.forVersionLimits(schema));
     int addedWeight = mergedDelta.getLength() - (inputBytes - delta.getLength());
     measureChain(mergedDelta, keptRecord);
-    rows.commitUpdate(key, createRecord(arena, keptRecord, lsn, 0, mergedDelta), addedWeight);
+    rows.commitUpdate(key, createRecord(keptRecord, lsn, 0, mergedDelta), addedWeight);
     freeRecords(newestRecord, keptRecord);
   }
 
@@ -279,8 +230,7 @@ final class ArenaMemtable implements Memtable {
     }
   }
 
-  private static long createRecord(
-      Arena arena, long olderRecord, long lsn, int unmergedCount, Slice bytes) {
+  private long createRecord(long olderRecord, long lsn, int unmergedCount, Slice bytes) {
     long record = arena.allocateSlice(HEADER_BYTES, bytes);
     arena.setLong(record, olderRecord);
     arena.setLong(record + LSN_OFFSET, lsn);

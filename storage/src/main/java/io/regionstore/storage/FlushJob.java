@@ -71,7 +71,8 @@ final class FlushJob {
             Collectors.toMap(
                 Function.identity(),
                 memtable ->
-                    ReceiptList.partition(((ArenaMemtable) memtable).openReceipts(), ranges)));
+                    ReceiptList.partition(
+                        ((ArenaMemtable) memtable).getReceipts().openUnsettled(), ranges)));
   }
 
   private MergeJob createMerge(int index, Map<Memtable, List<ReceiptList>> receipts) {

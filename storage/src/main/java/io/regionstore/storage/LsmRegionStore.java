@@ -45,8 +45,8 @@ final class LsmRegionStore implements RegionStore {
     byte[] receiptKey = keyBuffer.toByteArray();
     for (ArenaMemtable memtable : sources.memtables()) {
       byte[] result =
-          operationTimeNanos <= memtable.getMaxOperationTimeNanos()
-              ? memtable.findReceipt(receiptKey, requestContext)
+          operationTimeNanos <= memtable.getReceipts().getMaxOperationTimeNanos()
+              ? memtable.getReceipts().findResult(receiptKey, requestContext)
               : null;
       if (result != null) {
         return result;
@@ -133,7 +133,8 @@ final class LsmRegionStore implements RegionStore {
 
   private boolean mayBeInOlderSource(long operationTimeNanos) {
     for (int index = 1; index < sources.memtables().size(); index++) {
-      if (operationTimeNanos <= sources.memtables().get(index).getMaxOperationTimeNanos()) {
+      if (operationTimeNanos
+          <= sources.memtables().get(index).getReceipts().getMaxOperationTimeNanos()) {
         return true;
       }
     }

@@ -2,6 +2,7 @@ package io.regionstore.storage;
 
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.TableSchema;
 
 /**
@@ -17,6 +18,9 @@ public interface Memtable {
    * needs into the processor's cache, with the cache misses overlapping. It changes nothing.
    */
   void prefetchKeys(RowEntryCursor entries, int maxCount);
+
+  /** Lets the flush leave out the receipts of {@code settled}. Only the filling thread calls it. */
+  void settleOperations(SettledOperations settled);
 
   boolean isEmpty();
 

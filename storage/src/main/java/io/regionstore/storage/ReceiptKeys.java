@@ -26,6 +26,10 @@ final class ReceiptKeys {
     return Bytes.getLong(receiptKey.getArray(), receiptKey.getOffset()) ^ Long.MIN_VALUE;
   }
 
+  static long getClientId(Slice receiptKey) {
+    return Bytes.getLong(receiptKey.getArray(), receiptKey.getOffset() + Long.BYTES);
+  }
+
   static Slice getRowKey(Slice receiptKey) {
     var rowKey = new Slice();
     rowKey.set(

@@ -1,0 +1,56 @@
+package io.regionstore.client;
+
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.SettledOperations;
+import io.regionstore.rpc.Address;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells the servers of one table which operations are {@link SettlementTracker settled}, so that
+ * their flushes leave those receipts out. A lost report costs only their space.
+ */
+final class SettlementReporter {
+  /** Fewer receipts cost a server less than a report does. */
+  private static final int MIN_WRITES_PER_REPORT = 64;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static final class ServerState {
+    int unreportedWriteCount;
+    long reportedTimeNanos;
+  }
+
+  private final ClientContext context;
+  private final Map<Address, ServerState> statesByServer = new HashMap<>();
+
+  SettlementReporter(ClientContext context) {
+    this.context = context;
+  }
+
+  /** Counts writes that were sent to {@code server}, and sends it a report if one is due. */
+  void recordWrites(Address server, long tableId, int writeCount) {
+    ServerState state = statesByServer.computeIfAbsent(server, unused -> new ServerState());
+    state.unreportedWriteCount =
+        Math.min(MIN_WRITES_PER_REPORT, state.unreportedWriteCount + writeCount);
+    SettlementTracker.Range range = context.operationIds.getSettledRange();
+    if (state.unreportedWriteCount < MIN_WRITES_PER_REPORT
+        || range == null
+        || range.lastTimeNanos() == state.reportedTimeNanos) {
+      return;
+    }
+    state.unreportedWriteCount = 0;
+    state.reportedTimeNanos = range.lastTimeNanos();
+    SettledOperations report =
+        SettledOperations.newBuilder()
+            .setTableId(tableId)
+            .setClientId(range.clientId())
+            .setFirstTimeNanos(range.firstTimeNanos())
+            .setLastTimeNanos(range.lastTimeNanos())
+            .build();
+    CompletableFuture<?> unused =
+        context.transport.call(server, DataMethods.SETTLE_OPERATIONS, report, TIMEOUT);
+  }
+}

@@ -1,0 +1,79 @@
+package io.regionstore.client;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a range of this client's operation ids that are <b>settled</b>: the operation has finished,
+ * and each of its attempts was answered. No server can see such an id again, so none needs its
+ * receipt.
+ *
+ * <p>Ids are counted in short periods. The range grows by whole periods, stops before one with an
+ * unfinished operation, and starts again after one with an unanswered attempt.
+ */
+final class SettlementTracker {
+  private static final long PERIOD_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** The ids of one client id from {@code firstTimeNanos} through {@code lastTimeNanos}. */
+  record Range(long clientId, long firstTimeNanos, long lastTimeNanos) {}
+
+  /** Consecutive ids. */
+  static final class Period {
+    private final long clientId;
+    private final long firstTimeNanos;
+    private long lastTimeNanos;
+    private int unfinishedCount;
+    private boolean hasUnansweredAttempt;
+
+    private Period(long clientId, long firstTimeNanos) {
+      this.clientId = clientId;
+      this.firstTimeNanos = firstTimeNanos;
+    }
+
+    /** Records that no further attempt will use one of the ids. */
+    void retireId(boolean hasUnansweredAttempt) {
+      unfinishedCount--;
+      this.hasUnansweredAttempt |= hasUnansweredAttempt;
+    }
+  }
+
+  /** The periods after {@link #settledRange}. The operations' timeout bounds their number. */
+  private final Deque<Period> periods = new ArrayDeque<>();
+
+  private @Nullable Range settledRange;
+
+  /** Counts a new id as unfinished. The times of one {@code clientId} ascend. */
+  Period addId(long clientId, long timeNanos) {
+    Period period = periods.peekLast();
+    if (period == null
+        || period.clientId != clientId
+        || timeNanos - period.firstTimeNanos >= PERIOD_NANOS) {
+      settleFinishedPeriods();
+      period = new Period(clientId, timeNanos);
+      periods.add(period);
+    }
+    period.lastTimeNanos = timeNanos;
+    period.unfinishedCount++;
+    return period;
+  }
+
+  @Nullable Range getSettledRange() {
+    return settledRange;
+  }
+
+  private void settleFinishedPeriods() {
+    while (!periods.isEmpty() && periods.getFirst().unfinishedCount == 0) {
+      Period period = periods.removeFirst();
+      long firstTimeNanos =
+          settledRange != null && settledRange.clientId() == period.clientId
+              ? settledRange.firstTimeNanos()
+              : period.firstTimeNanos;
+      settledRange =
+          period.hasUnansweredAttempt
+              ? null
+              : new Range(period.clientId, firstTimeNanos, period.lastTimeNanos);
+    }
+  }
+}
