@@ -58,6 +58,7 @@ public final class FileServer implements Service {
             fileNames -> {
               var store =
                   new ReplicaStore(
+                      context.environment().getEventLoop(),
                       disk,
                       scheduler,
                       registration.getPublishedRecord().getIncarnation(),

@@ -15,8 +15,14 @@ public interface FileService {
    * Creates an empty file with a new positive id, on responsive file servers.
    *
    * @param creatorId the incarnation id of the caller, which the catalog records
+   * @param expectedLength an estimate that lets file servers reuse disk space, or 0
    */
-  CompletableFuture<FileWriter> createFile(FileKind kind, long creatorId);
+  CompletableFuture<FileWriter> createFile(FileKind kind, long creatorId, long expectedLength);
+
+  /** Creates a file of unknown length. */
+  default CompletableFuture<FileWriter> createFile(FileKind kind, long creatorId) {
+    return createFile(kind, creatorId, /* expectedLength= */ 0);
+  }
 
   /**
    * Returns exactly {@code length} verified bytes of a sealed file. Fails with {@code NOT_FOUND} if

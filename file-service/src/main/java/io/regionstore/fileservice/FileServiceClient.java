@@ -87,10 +87,11 @@ public final class FileServiceClient implements FileService {
   }
 
   @Override
-  public CompletableFuture<FileWriter> createFile(FileKind kind, long creatorId) {
+  public CompletableFuture<FileWriter> createFile(
+      FileKind kind, long creatorId, long expectedLength) {
     return directory
         .awaitDiscovery()
-        .thenCompose(_ -> retryBriefly(() -> tryCreateFile(kind, creatorId)))
+        .thenCompose(_ -> retryBriefly(() -> tryCreateFile(kind, creatorId, expectedLength)))
         .whenComplete(
             (_, failure) -> {
               // A log retries without end, so its process would otherwise wait in silence.
@@ -181,7 +182,8 @@ public final class FileServiceClient implements FileService {
     return directory;
   }
 
-  private CompletableFuture<FileWriter> tryCreateFile(FileKind kind, long creatorId) {
+  private CompletableFuture<FileWriter> tryCreateFile(
+      FileKind kind, long creatorId, long expectedLength) {
     List<ServerStatus> servers =
         directory.chooseServers(kind, FileRecords.REPLICA_COUNT, List.of());
     if (servers.size() < FileRecords.WRITE_QUORUM) {
@@ -214,12 +216,16 @@ public final class FileServiceClient implements FileService {
         .thenCompose(
             isCreated ->
                 isCreated
-                    ? createWriter(fileId, kind, file, servers)
+                    ? createWriter(fileId, kind, file, servers, expectedLength)
                     : Futures.fail(ErrorCode.UNAVAILABLE, "fileId=%d is in use".formatted(fileId)));
   }
 
   private CompletableFuture<FileWriter> createWriter(
-      long fileId, FileKind kind, FileRecord file, List<ServerStatus> servers) {
+      long fileId,
+      FileKind kind,
+      FileRecord file,
+      List<ServerStatus> servers,
+      long expectedLength) {
     var listener =
         new ReplicatedFileWriter.Listener() {
           @Override
@@ -241,7 +247,7 @@ public final class FileServiceClient implements FileService {
             environment.getEventLoop(), directory, fileId, kind, servers, listener);
     openWriters.put(fileId, writer);
     return writer
-        .createReplicas(servers)
+        .createReplicas(servers, expectedLength)
         .<FileWriter>thenApply(_ -> writer)
         .exceptionallyCompose(
             failure -> {

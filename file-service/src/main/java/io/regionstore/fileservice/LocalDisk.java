@@ -131,9 +131,7 @@ public final class LocalDisk implements Disk, Closeable {
     Path path = directory.resolve(name);
     if (Files.exists(path)) {
       try (FileChannel channel = FileChannel.open(path, WRITE)) {
-        while (channel.size() > TRUNCATION_STEP_BYTES) {
-          channel.truncate(channel.size() - TRUNCATION_STEP_BYTES);
-        }
+        truncateInSteps(channel, TRUNCATION_STEP_BYTES);
       }
       Files.delete(path);
     }
@@ -153,6 +151,12 @@ public final class LocalDisk implements Disk, Closeable {
   @Override
   public void close() throws IOException {
     lockChannel.close();
+  }
+
+  private static void truncateInSteps(FileChannel channel, long sizeBytes) throws IOException {
+    while (channel.size() > sizeBytes) {
+      channel.truncate(Math.max(sizeBytes, channel.size() - TRUNCATION_STEP_BYTES));
+    }
   }
 
   private static boolean tryLock(FileChannel channel) throws IOException {
@@ -206,6 +210,11 @@ public final class LocalDisk implements Disk, Closeable {
       while (source.hasRemaining()) {
         position += directChannel.write(source, position);
       }
+    }
+
+    @Override
+    public void truncate(long sizeBytes) throws IOException {
+      truncateInSteps(directChannel, sizeBytes);
     }
 
     @Override

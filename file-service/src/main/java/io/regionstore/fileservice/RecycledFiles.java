@@ -1,43 +1,56 @@
 package io.regionstore.fileservice;
 
+import java.util.Comparator;
+import java.time.Duration;
+import io.regionstore.runtime.EventLoop;
+import java.util.function.Predicate;
 import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
 import io.regionstore.runtime.Futures;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The disk files of deleted log segments, kept for new ones. A sync of an overwritten block changes
- * no file system metadata, so it is cheaper than that of a growing file. Owned by the event loop.
+ * The disk files of deleted replicas of one kind, kept for new ones to overwrite. The sync of an
+ * overwritten block changes no file system metadata, and a block that is never freed causes no
+ * discard request, behind which log commits would wait. See journal/store-file-recycling.md. Owned by
+ * the event loop.
  */
 final class RecycledFiles {
-  /** Logs release many segments at once after a flush, and then need as many again. */
-  private static final int MAX_FILE_COUNT = 32;
+private static final long MAX_FILE_BYTES = 128 << 20;
 
-  private static final long MAX_FILE_BYTES = 128 << 20;
+/** Bounds on the files that are kept. */
+record Limits(long minFileBytes, int maxFileCount, long maxTotalBytes, Duration maxAge) {
+ /** Logs release many segments at once after a flush, and then need as many again. */
+ static Limits forLogSegments(long maxTotalBytes) { return new Limits(0, 32, maxTotalBytes, ChronoUnit.FOREVER.getDuration()); }
 
-  private record RecycledFile(String name, long sizeBytes) {}
+ /** A small store file is freed by one short request. */
+ static Limits forStoreFiles(long maxTotalBytes) { return new Limits(1 << 20, 256, maxTotalBytes, Duration.ofSeconds(20)); }
+}
+
+private record RecycledFile(String name, long sizeBytes, long recycledNanos) {}
 
   private final Disk disk;
   private final DiskScheduler scheduler;
-  private final long maxTotalBytes;
+  private final EventLoop loop; private final Limits limits;
+
+/** Oldest first. */
   private final Queue<RecycledFile> files = new ArrayDeque<>();
   private long totalBytes;
 
-  RecycledFiles(Disk disk, DiskScheduler scheduler, long maxTotalBytes) {
+  RecycledFiles(EventLoop loop, Disk disk, DiskScheduler scheduler, Limits limits) { this.loop = loop;
     this.disk = disk;
     this.scheduler = scheduler;
-    this.maxTotalBytes = maxTotalBytes;
+    this.limits = limits;
   }
 
-  /**
-   * Keeps or deletes the closed disk file of a segment that had {@code usedBytes}. A file never
-   * shrinks, so one that was less than half used is deleted. Otherwise every file would in time
-   * have the size of the largest segment.
-   */
+  boolean acceptsSize(long usedBytes) { return usedBytes >= limits.minFileBytes && usedBytes <= MAX_FILE_BYTES; }
+
+/** Keeps or deletes the closed disk file of a replica that had {@code usedBytes}. A segment's file never shrinks, so one that was less than half used is deleted. Otherwise every file would in time have the size of the largest segment. */
   CompletableFuture<Void> recycleFile(ReplicaName name, long usedBytes) {
     var recycledName = name.withTemporary(true).toString();
     return scheduler
@@ -46,39 +59,35 @@ final class RecycledFiles {
             () -> {
               disk.renameFile(name.toString(), recycledName);
               try (DiskFile file = disk.openFile(recycledName)) {
-                return new RecycledFile(recycledName, file.getSizeBytes());
+                return file.getSizeBytes();
               }
             })
         .thenAccept(
-            file -> {
-              if (file.sizeBytes() > Math.min(MAX_FILE_BYTES, 2 * usedBytes)) {
+            sizeBytes -> { var file = new RecycledFile(recycledName, sizeBytes, loop.getMonotonicNanos()); if (file.sizeBytes() > Math.min(MAX_FILE_BYTES, 2 * usedBytes)) {
                 deleteFile(file);
                 return;
               }
               files.add(file);
               totalBytes += file.sizeBytes();
-              while (files.size() > MAX_FILE_COUNT || totalBytes > maxTotalBytes) {
-                deleteFile(removeOldestFile());
-              }
+              deleteOldestWhile(_ -> files.size() > limits.maxFileCount || totalBytes > limits.maxTotalBytes);
             });
   }
 
-  /** Returns the name of a file that the caller now owns, or null if there is none. */
-  @Nullable String takeFile() {
-    return files.isEmpty() ? null : removeOldestFile().name();
-  }
+/** Returns the name of the largest file of at most {@code maxBytes}, which the caller now owns, or null. */
+@Nullable String takeFile(long maxBytes) {
+ RecycledFile largest = files.stream().filter(file -> file.sizeBytes <= maxBytes).max(Comparator.comparingLong(RecycledFile::sizeBytes)).orElse(null);
+ if (largest == null) { return null; }
+ removeFile(largest);
+ return largest.name;
+}
 
-  void deleteAllFiles() {
-    while (!files.isEmpty()) {
-      deleteFile(removeOldestFile());
-    }
-  }
+void deleteExpiredFiles() { deleteOldestWhile(oldest -> Duration.ofNanos(loop.getMonotonicNanos() - oldest.recycledNanos).compareTo(limits.maxAge) > 0); }
 
-  private RecycledFile removeOldestFile() {
-    RecycledFile file = files.remove();
-    totalBytes -= file.sizeBytes();
-    return file;
-  }
+void deleteAllFiles() { deleteOldestWhile(_ -> true); }
+
+private void deleteOldestWhile(Predicate<RecycledFile> condition) { while (!files.isEmpty() && condition.test(files.element())) { RecycledFile oldest = files.element(); removeFile(oldest); deleteFile(oldest); } }
+
+private void removeFile(RecycledFile file) { files.remove(file); totalBytes -= file.sizeBytes; }
 
   private void deleteFile(RecycledFile file) {
     Futures.logFailure(

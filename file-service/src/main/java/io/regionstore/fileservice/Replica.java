@@ -89,9 +89,9 @@ final class Replica {
     return file.getName();
   }
 
-  /** Returns whether the disk file is worth keeping for another log segment. */
+  /** Returns whether the disk file is worth keeping for another file of its kind. */
   boolean isRecyclable() {
-    return isLogSegment && extent != null && !extent.isDamaged();
+    return extent != null && !extent.isDamaged();
   }
 
   /** Returns the size of the pages that are known to hold data. */
@@ -164,7 +164,10 @@ final class Replica {
     state = State.FENCED;
   }
 
-  /** Completes the accepted appends, fences the replica, and writes its summary page. */
+  /**
+   * Completes the accepted appends, fences the replica, and writes its summary page. A store file
+   * also frees what it has left of a recycled disk file.
+   */
   CompletableFuture<Void> finish() {
     return writeQueue.submit(
         () -> {
@@ -179,6 +182,9 @@ final class Replica {
                   file,
                   pages -> {
                     pages.writeSummary(finalExtent);
+                    if (!isLogSegment) {
+                      pages.truncateAfter(finalExtent);
+                    }
                     return finalExtent;
                   })
               .thenRun(() -> {});

@@ -98,6 +98,10 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
     file.write(0, buffer);
   }
 
+  void truncateAfter(Extent extent) throws IOException {
+    file.truncate((long) extent.pageCount() * Page.BYTES);
+  }
+
   /** Finds the extent of a replica that an earlier incarnation wrote, and makes it durable. */
   Extent recoverExtent() throws IOException {
     Page summary = readPage(SUMMARY_PAGE_INDEX);

@@ -94,7 +94,7 @@ final class ReplicaService {
           ErrorCode.INVALID_ARGUMENT, "fileId=%d is in use or is not positive".formatted(fileId));
     }
     store.claimSpace(request.getIsLogSegment(), Page.BYTES);
-    return store.createForWriter(fileId, request.getIsLogSegment());
+    return store.createForWriter(fileId, request.getIsLogSegment(), request.getExpectedLength());
   }
 
   private CompletableFuture<Void> append(AppendRequest request) {

@@ -3,6 +3,7 @@ package io.regionstore.fileservice;
 import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
@@ -20,7 +21,7 @@ final class ReplicaStore {
   private final long incarnation;
   private final long reservedBytes;
   private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
-  private final RecycledFiles recycledFiles;
+  private final RecycledFiles recycledSegments; private final RecycledFiles recycledStoreFiles;
   private long nextSequence;
 
   /** The last measurement, less the bytes admitted since. */
@@ -28,17 +29,20 @@ final class ReplicaStore {
 
   /** Adopts the replicas among {@code fileNames}, and deletes temporary and superseded ones. */
   ReplicaStore(
+      EventLoop loop,
       Disk disk,
       DiskScheduler scheduler,
       long incarnation,
       Settings settings,
       List<String> fileNames) {
     this.disk = disk;
+    
     this.scheduler = scheduler;
     this.incarnation = incarnation;
     this.reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);
-    this.recycledFiles =
-        new RecycledFiles(disk, scheduler, settings.get(FileServiceSettings.RECYCLED_SPACE));
+    long recycledBytes = settings.get(FileServiceSettings.RECYCLED_SPACE);
+this.recycledSegments = new RecycledFiles(loop, disk, scheduler, RecycledFiles.Limits.forLogSegments(recycledBytes));
+this.recycledStoreFiles = new RecycledFiles(loop, disk, scheduler, RecycledFiles.Limits.forStoreFiles(2 * recycledBytes));
     fileNames.stream()
         .flatMap(fileName -> ReplicaName.parse(fileName).stream())
         .sorted(ReplicaName.CREATION_ORDER)
@@ -71,11 +75,12 @@ final class ReplicaStore {
   }
 
   /** Registers a writable replica at once, and completes when its disk file is durable. */
-  CompletableFuture<Void> createForWriter(long fileId, boolean isLogSegment) {
+  CompletableFuture<Void> createForWriter(long fileId, boolean isLogSegment, long expectedLength) {
     ReplicaName name = createName(fileId, false);
     Replica replica = Replica.forWriter(scheduler, new ReplicaFile(disk, name), isLogSegment);
     replicas.put(fileId, replica);
-    String recycledFileName = isLogSegment ? recycledFiles.takeFile() : null;
+    // What a store file leaves unused is freed when it is finished.
+String recycledFileName = isLogSegment ? recycledSegments.takeFile(Long.MAX_VALUE) : recycledStoreFiles.takeFile(expectedLength + expectedLength / 8);
     return replica.createOnDisk(
         () -> {
           if (recycledFileName == null) {
@@ -154,8 +159,7 @@ final class ReplicaStore {
         .thenAccept(
             measuredBytes -> {
               freeBytes = measuredBytes;
-              if (!hasSpace(false)) {
-                recycledFiles.deleteAllFiles();
+              recycledStoreFiles.deleteExpiredFiles(); if (freeBytes < 2 * reservedBytes) { recycledStoreFiles.deleteAllFiles(); } if (!hasSpace(false)) { recycledSegments.deleteAllFiles();
               }
             });
   }
@@ -170,13 +174,13 @@ final class ReplicaStore {
   }
 
   private void discardReplica(Replica replica) {
-    String fileName = replica.getName().toString();
+    String fileName = replica.getName().toString(); RecycledFiles recycledFiles = replica.isLogSegment() ? recycledSegments : recycledStoreFiles;
     Futures.logFailure(
         replica
             .retire()
             .thenCompose(
                 _ ->
-                    replica.isRecyclable()
+                    replica.isRecyclable() && recycledFiles.acceptsSize(replica.getUsedBytes())
                         ? recycledFiles.recycleFile(replica.getName(), replica.getUsedBytes())
                         : scheduler.run(Priority.CLEANUP, () -> disk.deleteFile(fileName))),
         "deleting replica " + fileName);

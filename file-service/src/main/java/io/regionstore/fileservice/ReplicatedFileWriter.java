@@ -105,7 +105,7 @@ final class ReplicatedFileWriter implements FileWriter {
   }
 
   /** Creates the replicas on {@code servers}, which the constructor was given. */
-  CompletableFuture<Void> createReplicas(List<ServerStatus> servers) {
+  CompletableFuture<Void> createReplicas(List<ServerStatus> servers, long expectedLength) {
     Iterator<ServerStatus> statuses = servers.iterator();
     var calls = new ArrayList<CompletableFuture<NoContent>>();
     for (ReplicaStream replica : List.copyOf(replicas)) {
@@ -115,6 +115,7 @@ final class ReplicatedFileWriter implements FileWriter {
               .setIncarnation(replica.getIncarnation())
               .setGeneration(statuses.next().getGeneration())
               .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
+              .setExpectedLength(expectedLength)
               .build();
       calls.add(callReplica(replica, methods.create(), request));
     }

@@ -75,7 +75,8 @@ final class InMemoryFiles {
     }
 
     @Override
-    public CompletableFuture<FileWriter> createFile(FileKind kind, long creatorId) {
+    public CompletableFuture<FileWriter> createFile(
+        FileKind kind, long creatorId, long expectedLength) {
       return callRemotely(
           () -> {
             var file = new StoredFile();

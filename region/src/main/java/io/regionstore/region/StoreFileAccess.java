@@ -22,9 +22,9 @@ final class StoreFileAccess implements FileAccess {
   }
 
   @Override
-  public CompletableFuture<FileOutput> createFile() {
+  public CompletableFuture<FileOutput> createFile(long expectedLength) {
     return fileService
-        .createFile(FileService.FileKind.STORE_FILE, creatorId)
+        .createFile(FileService.FileKind.STORE_FILE, creatorId, expectedLength)
         .thenApply(Output::new);
   }
 

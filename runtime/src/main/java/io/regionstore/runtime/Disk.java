@@ -48,6 +48,9 @@ public interface Disk {
 
     void write(long offset, ByteBuffer source) throws IOException;
 
+    /** Shortens the file to {@code sizeBytes}, if it is longer. */
+    void truncate(long sizeBytes) throws IOException;
+
     /** Makes earlier writes and the file's size durable. */
     void sync() throws IOException;
   }

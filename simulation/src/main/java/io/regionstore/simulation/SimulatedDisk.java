@@ -220,6 +220,14 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public void truncate(long sizeBytes) {
+      int blockCount = (int) Math.min(blocks.size(), sizeBytes / BLOCK_BYTES);
+      blocks.subList(blockCount, blocks.size()).clear();
+      replacedBlocks.keySet().removeIf(index -> index >= blockCount);
+      syncedBlockCount = Math.min(syncedBlockCount, blockCount);
+    }
+
+    @Override
     public void sync() throws IOException {
       Runnable listener = powerLossListener;
       if (listener != null) {

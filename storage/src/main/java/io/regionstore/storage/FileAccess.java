@@ -7,7 +7,8 @@ public interface FileAccess {
   /** Returns exactly {@code length} bytes of a finished file. */
   CompletableFuture<byte[]> read(long fileId, long offset, int length);
 
-  CompletableFuture<FileOutput> createFile();
+  /** {@code expectedLength} is an estimate, and no limit. */
+  CompletableFuture<FileOutput> createFile(long expectedLength);
 
   /** A file that is being written. */
   interface FileOutput {

@@ -97,7 +97,7 @@ final class FlushJob {
   }
 
   private CompletableFuture<List<JobOutput>> writePackedFile(List<MergeJob> merges) {
-    PhysicalFile file = resources.createPhysicalFile();
+    var file = new PhysicalFile(resources);
     var outputs = new ArrayList<JobOutput>();
     CompletableFuture<Void> writing = Futures.completedVoid();
     for (MergeJob merge : merges) {

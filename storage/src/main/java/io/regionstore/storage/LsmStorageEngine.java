@@ -62,7 +62,8 @@ public final class LsmStorageEngine implements StorageEngine {
             (int) blockBytes,
             settings.get(StorageSettings.MAX_FILE_SIZE),
             compactionPacer.getThrottle(),
-            /* cachesDataBlocks= */ false);
+            /* cachesDataBlocks= */ false,
+            /* expectedOutputBytes= */ 0);
     loader = new BlockLoader(fileAccess, cache);
     receiptSplitter = new ReceiptSplitter(jobResources);
     rowReader =
@@ -118,7 +119,10 @@ public final class LsmStorageEngine implements StorageEngine {
                         .mapToLong(memtable -> estimateRowBytes(memtable, input.range())))
             .sum();
     return new FlushJob(
-            jobResources.withOutput(throttle, /* cachesOutput= */ true),
+            jobResources.withOutput(
+                throttle,
+                /* cachesOutput= */ true,
+                (long) (rowBytes * getStoredBytesRatio(schema.getTableId()))),
             inputs,
             schema,
             nowMicros,
@@ -256,7 +260,7 @@ public final class LsmStorageEngine implements StorageEngine {
   private MergeJob.Resources selectResources(CompactionPlan plan) {
     long inputBytes = plan.inputs().stream().mapToLong(FileReference::getSizeEstimateBytes).sum();
     return jobResources.withOutput(
-        compactionPacer.getThrottle(), inputBytes <= maxCachedOutputBytes);
+        compactionPacer.getThrottle(), inputBytes <= maxCachedOutputBytes, inputBytes);
   }
 
   private CompactionPolicy createPolicy(TableSchema schema, long nowMicros) {

@@ -33,14 +33,18 @@ final class MergeJob {
       int blockBytes,
       long maxFileBytes,
       Throttle throttle,
-      boolean cachesDataBlocks) {
-    Resources withOutput(Throttle outputThrottle, boolean cachesOutput) {
+      boolean cachesDataBlocks,
+      long expectedOutputBytes) {
+    Resources withOutput(Throttle outputThrottle, boolean cachesOutput, long outputBytes) {
       return new Resources(
-          environment, fileAccess, cache, blockBytes, maxFileBytes, outputThrottle, cachesOutput);
-    }
-
-    PhysicalFile createPhysicalFile() {
-      return new PhysicalFile(fileAccess, cache, throttle, cachesDataBlocks);
+          environment,
+          fileAccess,
+          cache,
+          blockBytes,
+          maxFileBytes,
+          outputThrottle,
+          cachesOutput,
+          outputBytes);
     }
 
     /** Runs {@code step} on a background thread, and completes on the event loop. */
@@ -106,7 +110,7 @@ final class MergeJob {
   }
 
   private CompletableFuture<Void> writeFiles(KeyBounds bounds) {
-    PhysicalFile file = resources.createPhysicalFile();
+    var file = new PhysicalFile(resources);
     createdFiles.add(file);
     var output = new OutputFile(file, bounds, resources.maxFileBytes());
     return output

@@ -3,7 +3,6 @@ package io.regionstore.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.FileAccess.FileOutput;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -13,19 +12,12 @@ import org.jspecify.annotations.Nullable;
  * packed one after another. It is created with its first append.
  */
 final class PhysicalFile {
-  private final FileAccess fileAccess;
-  private final BlockCache cache;
-  private final Throttle throttle;
-  private final boolean cachesDataBlocks;
+  private final MergeJob.Resources resources;
   private final FileBuffer buffer = new FileBuffer();
   private @Nullable FileOutput output;
 
-  PhysicalFile(
-      FileAccess fileAccess, BlockCache cache, Throttle throttle, boolean cachesDataBlocks) {
-    this.fileAccess = fileAccess;
-    this.cache = cache;
-    this.throttle = throttle;
-    this.cachesDataBlocks = cachesDataBlocks;
+  PhysicalFile(MergeJob.Resources resources) {
+    this.resources = resources;
   }
 
   FileBuffer getBuffer() {
@@ -40,8 +32,9 @@ final class PhysicalFile {
     if (output != null) {
       return drainBufferTo(output);
     }
-    return fileAccess
-        .createFile()
+    return resources
+        .fileAccess()
+        .createFile(Math.min(resources.expectedOutputBytes(), resources.maxFileBytes()))
         .thenCompose(
             createdFile -> {
               output = createdFile;
@@ -59,7 +52,8 @@ final class PhysicalFile {
               buffer
                   .getMetadataBlocks()
                   .forEach(
-                      (offset, block) -> cache.addDecodedBlock(new BlockId(fileId, offset), block));
+                      (offset, block) ->
+                          resources.cache().addDecodedBlock(new BlockId(fileId, offset), block));
               return fileId;
             });
   }
@@ -71,10 +65,10 @@ final class PhysicalFile {
   }
 
   private CompletableFuture<Void> drainBufferTo(FileOutput target) {
-    if (cachesDataBlocks) {
-      buffer.cachePendingDataBlocks(cache, target.getFileId());
+    if (resources.cachesDataBlocks()) {
+      buffer.cachePendingDataBlocks(resources.cache(), target.getFileId());
     }
-    CompletableFuture<Void> permit = throttle.awaitPermit(buffer.getPendingLength());
+    CompletableFuture<Void> permit = resources.throttle().awaitPermit(buffer.getPendingLength());
     return CompletableFuture.allOf(permit, buffer.drainTo(target));
   }
 }

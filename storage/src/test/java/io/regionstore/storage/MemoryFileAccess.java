@@ -47,7 +47,7 @@ final class MemoryFileAccess implements FileAccess {
   }
 
   @Override
-  public CompletableFuture<FileOutput> createFile() {
+  public CompletableFuture<FileOutput> createFile(long expectedLength) {
     return completeLater(() -> new Output(++lastFileId));
   }
 

@@ -208,6 +208,11 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
+    public void truncate(long sizeBytes) throws IOException {
+      applyChange(() -> file.truncate(sizeBytes));
+    }
+
+    @Override
     public void sync() throws IOException {
       applySync(file::sync, writes);
     }
