@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.util.concurrent.EventExecutor;
 import io.regionstore.runtime.ErrorCode;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -72,7 +74,7 @@ final class ClientConnection extends Connection {
       RpcClient.Route route,
       @Nullable ClientTls tls,
       long nowNanos) {
-    super(channel);
+    super(channel, client.getLoop());
     this.tls = tls;
     writer.setSuspended(tls != null);
     this.client = client;
@@ -95,7 +97,23 @@ final class ClientConnection extends Connection {
   }
 
   void connect(InetSocketAddress socketAddress) {
-    channel.connect(socketAddress).addListener(attempt -> finishConnect(attempt.cause()));
+    channel
+        .connect(socketAddress)
+        .addListener(
+            attempt -> {
+              // TCP connects a socket to itself if its ephemeral port is the unbound destination
+              // port.
+              boolean isSelfConnected =
+                  channel.isActive() && channel.localAddress().equals(channel.remoteAddress());
+              runOnLoop(client.getLoop(), () -> finishConnect(attempt.cause(), isSelfConnected));
+            });
+  }
+
+  @Override
+  ChannelHandler createInboundHandler() {
+    return channel.eventLoop().equals(client.getLoop())
+        ? this
+        : new LoopRelay(client.getLoop(), this);
   }
 
   <Q, R> CompletableFuture<R> sendCall(
@@ -220,7 +238,7 @@ final class ClientConnection extends Connection {
     close("the connection was lost: " + failure.getMessage());
   }
 
-  private void finishConnect(@Nullable Throwable failure) {
+  private void finishConnect(@Nullable Throwable failure, boolean isSelfConnected) {
     if (state != State.CONNECTING) {
       return;
     }
@@ -228,8 +246,7 @@ final class ClientConnection extends Connection {
       failConnect(
           isRefusal(failure) ? ErrorCode.CONNECTION_REFUSED : ErrorCode.UNAVAILABLE,
           String.valueOf(failure.getMessage()));
-    } else if (channel.localAddress().equals(channel.remoteAddress())) {
-      // TCP connects a socket to itself if its ephemeral port is the unbound destination port.
+    } else if (isSelfConnected) {
       enableResetOnClose();
       failConnect(ErrorCode.CONNECTION_REFUSED, "no process listens there");
     } else if (tls == null) {
@@ -252,8 +269,20 @@ final class ClientConnection extends Connection {
    * option would fail, or would change another socket that has taken the file descriptor.
    */
   private void enableResetOnClose() {
-    if (channel.isOpen()) {
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    runOnLoop(
+        channel.eventLoop(),
+        () -> {
+          if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+          }
+        });
+  }
+
+  private static void runOnLoop(EventExecutor loop, Runnable task) {
+    if (loop.inEventLoop()) {
+      task.run();
+    } else {
+      loop.execute(task);
     }
   }
 

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.ProtocolException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** What both ends of a connection share. All state is confined to the event loop. */
@@ -20,9 +21,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter
 
   private boolean isDiscardingInput;
 
-  Connection(Channel channel) {
+  Connection(Channel channel, Executor loop) {
     this.channel = channel;
-    this.writer = new FrameWriter(channel);
+    this.writer = new FrameWriter(channel, loop);
     this.decoder = new FrameDecoder(channel.alloc(), this);
   }
 
@@ -37,7 +38,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter
     if (tlsHandler != null) {
       channel.pipeline().addLast(tlsHandler);
     }
-    channel.pipeline().addLast(this);
+    channel.pipeline().addLast(createInboundHandler());
+  }
+
+  /** Returns the handler that passes the channel's events to this connection. */
+  ChannelHandler createInboundHandler() {
+    return this;
   }
 
   final boolean isDiscardingInput() {

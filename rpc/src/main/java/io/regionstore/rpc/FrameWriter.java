@@ -8,6 +8,8 @@ import io.netty.channel.ChannelFuture;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Encodes one connection's outbound frames into one pooled buffer, and hands that to the socket
@@ -23,21 +25,26 @@ final class FrameWriter {
   private static final int FULL_BUFFER_BYTES = 64 << 10;
 
   private final Channel channel;
+  private final Executor loop;
   private final Runnable flushTask = this::flush;
   private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(1);
   private int nextBufferBytes = MIN_BUFFER_BYTES;
-  private long queuedBytes;
+
+  /** The channel's loop, which may be the transfer loop, subtracts what it has written. */
+  private final AtomicLong queuedBytes = new AtomicLong();
+
   private boolean hasPreamble;
   private boolean isFlushScheduled;
   private boolean isSuspended;
 
-  FrameWriter(Channel channel) {
+  FrameWriter(Channel channel, Executor loop) {
     this.channel = channel;
+    this.loop = loop;
   }
 
   /** Returns whether the bytes that the socket has not accepted have reached their bound. */
   boolean isFull() {
-    return queuedBytes >= MAX_QUEUED_BYTES;
+    return queuedBytes.get() >= MAX_QUEUED_BYTES;
   }
 
   /** Queues a frame. Queues nothing, and throws, if the codec fails or the body is too large. */
@@ -59,7 +66,7 @@ final class FrameWriter {
       end = buffer.writerIndex();
     } finally {
       buffer.writerIndex(end);
-      queuedBytes += end - start;
+      queuedBytes.addAndGet(end - start);
       scheduleFlush();
     }
   }
@@ -86,7 +93,7 @@ final class FrameWriter {
       nextBufferBytes = Math.max(MIN_BUFFER_BYTES, Math.min(length, 2 * FULL_BUFFER_BYTES));
       // Netty closes the channel after a failed write.
       ChannelFuture written = channel.write(buffer);
-      written.addListener(unused -> queuedBytes -= length);
+      written.addListener(unused -> queuedBytes.addAndGet(-length));
     }
     channel.flush();
   }
@@ -105,7 +112,7 @@ final class FrameWriter {
       if (!hasPreamble) {
         hasPreamble = true;
         buffer.writeInt(WireFormat.MAGIC).writeInt(WireFormat.VERSION);
-        queuedBytes += WireFormat.PREAMBLE_BYTES;
+        queuedBytes.addAndGet(WireFormat.PREAMBLE_BYTES);
       }
     }
     return buffer;
@@ -114,7 +121,7 @@ final class FrameWriter {
   private void scheduleFlush() {
     if (!isFlushScheduled && channel.isActive()) {
       isFlushScheduled = true;
-      channel.eventLoop().execute(flushTask);
+      loop.execute(flushTask);
     }
   }
 }

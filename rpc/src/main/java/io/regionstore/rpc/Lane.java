@@ -8,6 +8,6 @@ public enum Lane {
   DATA,
   /** Flush, compaction and repair transfers. */
   BULK,
-  /** Reads of a log that offline ranges wait for. They get a larger share of the event loop. */
+  /** Reads of a log that offline ranges wait for. */
   REPLAY
 }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Environment} and {@link Transport} of a real process. One Netty event loop runs the
- * protocol code and carries every socket. All threads are daemons. The methods of this class may be
- * called from any thread.
+ * protocol code and carries the {@link Sockets}. All threads are daemons. The methods of this class
+ * may be called from any thread.
  */
 public final class NettyRuntime implements AutoCloseable {
   private static final int MAX_CONNECTIONS_PER_DIRECTION = 1 << 16;
@@ -36,7 +36,6 @@ public final class NettyRuntime implements AutoCloseable {
 
   private static final int RESOLVER_THREAD_COUNT = 2;
   private static final long THREAD_IDLE_TIMEOUT_SECONDS = 60;
-  private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
   private final List<ExecutorService> pools = new ArrayList<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -56,7 +55,7 @@ public final class NettyRuntime implements AutoCloseable {
       int backgroundThreadCount,
       int diskThreadCount,
       int maxConnectionCount) {
-    sockets = new Sockets(createThreadFactory(threadNamePrefix + "-loop", Thread.NORM_PRIORITY));
+    sockets = new Sockets(threadNamePrefix);
     loop = sockets.getLoop();
     environment =
         new NettyEnvironment(
@@ -164,7 +163,6 @@ public final class NettyRuntime implements AutoCloseable {
    * returns when the ports are free. The executors reject tasks afterwards.
    */
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // terminationFuture() is the same future.
   public void close() {
     if (!isClosed.getAndSet(true)) {
       environment.execute(
@@ -174,12 +172,13 @@ public final class NettyRuntime implements AutoCloseable {
               server.close();
             } finally {
               pools.forEach(ExecutorService::shutdown);
-              loop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+              sockets.shutDown();
             }
           });
     }
     if (!loop.inEventLoop()) {
-      loop.terminationFuture().awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      loop.terminationFuture()
+          .awaitUninterruptibly(Sockets.CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
   }
 
@@ -198,14 +197,10 @@ public final class NettyRuntime implements AutoCloseable {
             THREAD_IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            createThreadFactory(name, priority));
+            new DefaultThreadFactory(name, /* daemon= */ true, priority));
     pool.allowCoreThreadTimeOut(true);
     pools.add(pool);
     return pool;
-  }
-
-  private static DefaultThreadFactory createThreadFactory(String name, int priority) {
-    return new DefaultThreadFactory(name, /* daemon= */ true, priority);
   }
 
   private final class NettyTransport implements Transport {

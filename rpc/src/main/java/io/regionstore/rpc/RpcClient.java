@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.EventExecutor;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import java.net.InetSocketAddress;
@@ -43,6 +44,10 @@ final class RpcClient {
     this.resolverExecutor = resolverExecutor;
     this.maxConnectionCount = maxConnectionCount;
     this.clock = new TimeoutClock(loop, this::expireCalls);
+  }
+
+  EventExecutor getLoop() {
+    return sockets.getLoop();
   }
 
   void enableTls(ClientTls tls) {

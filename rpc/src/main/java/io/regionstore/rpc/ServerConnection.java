@@ -34,7 +34,7 @@ final class ServerConnection extends Connection {
   private @Nullable CallGuard guard;
 
   ServerConnection(Channel channel, RpcServer server, @Nullable ServerTls tls) {
-    super(channel);
+    super(channel, channel.eventLoop());
     this.server = server;
     this.tls = tls;
     this.guard = tls == null ? CallGuard.UNRESTRICTED : null;

@@ -18,13 +18,24 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Creates Netty's event loop and its channels: epoll where it is available, and NIO elsewhere. */
+/**
+ * Creates Netty's event loop and its channels: epoll where it is available, and NIO elsewhere.
+ *
+ * <p>Outbound connections for large transfers are read and written by a second thread, the transfer
+ * loop, which owns no other state. Their system calls would take an eighth of a busy event loop.
+ */
 final class Sockets {
+  static final long CLOSE_TIMEOUT_SECONDS = 5;
+
   /** Tasks yield to socket reads after this time. Netty checks it only after every 64th task. */
   private static final long TASK_QUANTUM_MILLIS = 5;
 
@@ -38,21 +49,18 @@ final class Sockets {
   /** Bounds the time for which one busy connection delays the others. */
   private static final int MAX_READS_PER_TURN = 2;
 
-  /** On a busy loop, a replay would otherwise take one long turn for each 512 KiB of the log. */
-  private static final int MAX_REPLAY_READS_PER_TURN = 32;
-
   private final boolean usesEpoll = Epoll.isAvailable();
   private final EventLoop loop;
 
-  Sockets(ThreadFactory threadFactory) {
-    loop =
-        new SingleThreadIoEventLoop(
-            null,
-            threadFactory,
-            usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+  private final ThreadFactory transferThreadFactory;
+
+  /** Created on first use. Owned by the event loop. */
+  private @Nullable EventLoop transferLoop;
+
+  Sockets(String threadNamePrefix) {
+    loop = createLoop(new DefaultThreadFactory(threadNamePrefix + "-loop", /* daemon= */ true));
+    transferThreadFactory =
+        new DefaultThreadFactory("bulk-" + threadNamePrefix + "-transfer", /* daemon= */ true);
   }
 
   EventLoop getLoop() {
@@ -63,13 +71,48 @@ final class Sockets {
     return usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
-  /** Returns an unconnected channel that is registered with the loop. Called on the loop. */
+  /** Returns an unconnected channel that is registered with a loop. Called on the event loop. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, so connect fails.
   Channel openChannel(Lane lane) {
     Channel channel = usesEpoll ? new EpollSocketChannel() : new NioSocketChannel();
-    configureChannel(channel, lane == Lane.REPLAY ? MAX_REPLAY_READS_PER_TURN : MAX_READS_PER_TURN);
-    loop.register(channel);
+    configureChannel(channel);
+    selectLoop(lane).register(channel);
     return channel;
+  }
+
+  /** Stops the loops after the tasks that they have been given. Called on the event loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // terminationFuture() is the same future.
+  void shutDown() {
+    if (transferLoop == null) {
+      shutDown(loop);
+    } else {
+      // The closing channels of the transfer loop still send events to the event loop.
+      shutDown(transferLoop).addListener(unused -> shutDown(loop));
+    }
+  }
+
+  private static Future<?> shutDown(EventLoop stoppedLoop) {
+    return stoppedLoop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private EventLoop selectLoop(Lane lane) {
+    if (lane != Lane.BULK && lane != Lane.REPLAY) {
+      return loop;
+    }
+    if (transferLoop == null) {
+      transferLoop = createLoop(transferThreadFactory);
+    }
+    return transferLoop;
+  }
+
+  private EventLoop createLoop(ThreadFactory threadFactory) {
+    return new SingleThreadIoEventLoop(
+        null,
+        threadFactory,
+        usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASK_QUANTUM_MILLIS);
   }
 
   /** Binds {@code address}, and passes each accepted channel to {@code acceptor} on the loop. */
@@ -82,14 +125,14 @@ final class Sockets {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                configureChannel(channel, MAX_READS_PER_TURN);
+                configureChannel(channel);
                 acceptor.accept(channel);
               }
             })
         .bind(address);
   }
 
-  private static void configureChannel(Channel channel, int maxReadsPerTurn) {
+  private static void configureChannel(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel
@@ -98,6 +141,6 @@ final class Sockets {
         .setWriteBufferWaterMark(WATER_MARK)
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, FIRST_READ_BYTES, MAX_READ_BYTES)
-                .maxMessagesPerRead(maxReadsPerTurn));
+                .maxMessagesPerRead(MAX_READS_PER_TURN));
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.Channel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.net.ConnectException;
@@ -27,7 +26,7 @@ class ClientConnectionTest {
   private static final RpcMethod<String, String> METHOD =
       new RpcMethod<>(500, "Test", Lane.DATA, WireFormat.TEXT_CODEC, WireFormat.TEXT_CODEC);
 
-  private final Sockets sockets = new Sockets(new DefaultThreadFactory("test-loop"));
+  private final Sockets sockets = new Sockets("test");
 
   @AfterEach
   void stopLoop() {

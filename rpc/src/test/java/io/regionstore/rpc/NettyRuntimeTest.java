@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -308,7 +307,7 @@ class NettyRuntimeTest {
 
   @Test
   void closesAnIdleConnectionAndOpensANewOne() throws IOException {
-    var sockets = new Sockets(Executors.defaultThreadFactory());
+    var sockets = new Sockets("test");
     register(() -> sockets.getLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS).sync());
     var loop = new NettyEnvironment(sockets.getLoop(), Runnable::run, Runnable::run, Runnable::run);
     var rpcClient = new RpcClient(sockets, loop, loop, /* maxConnectionCount= */ 1);
