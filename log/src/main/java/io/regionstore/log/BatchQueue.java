@@ -94,10 +94,12 @@ final class BatchQueue {
     return batch.getDurableFuture();
   }
 
-  /** Returns the oldest unsent batch, encoded, and counts it as sent. */
+  /** Returns the oldest unsent batch, which takes no further entry. */
+Batch finishNextBatch() { Batch batch = unsentBatches.getFirst(); batch.finish(); return batch; }
+
+/** Returns the batch of {@link #finishNextBatch}, and counts it as sent. */
   Batch takeNextBatch() {
     Batch batch = unsentBatches.remove();
-    batch.finish();
     sentBatches.add(batch);
     return batch;
   }

@@ -41,7 +41,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   /** Each such share of a batch lengthens the pause after it by one group commit interval. */
   private static final int BYTES_PER_INTERVAL = 32 << 10;
 
-  private static final int MAX_INTERVAL_FACTOR = 4;
+  private static final int MAX_INTERVAL_FACTOR = Integer.getInteger("F", 8);
 
   /** Barriers that no append carries may be this much more frequent, since they need no fsync. */
   private static final int BARRIERS_PER_INTERVAL = 4;
@@ -54,8 +54,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private final long logId;
   private final long segmentSizeBytes;
   private final long groupCommitIntervalNanos;
-  private final boolean usesCompression;
-  private final BatchCompressor compressor = new BatchCompressor();
+  private final BatchEncoder encoder;
   private final SegmentChain segments;
   private final BatchQueue batches;
   private final BarrierQueue barriers;
@@ -84,11 +83,11 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     this.lastAnswerNanos = loop.getMonotonicNanos();
     this.segmentSizeBytes = context.settings().get(LogSettings.SEGMENT_SIZE);
     this.groupCommitIntervalNanos = interval.toNanos();
-    this.usesCompression = context.settings().get(LogSettings.COMPRESSION);
+    this.encoder = new BatchEncoder(environment, context.settings().get(LogSettings.COMPRESSION), this::sendBatches);
     this.batches = new BatchQueue(loop);
     this.barriers = new BarrierQueue(loop);
-    this.appendPacer = new SendPacer(loop, this::sendBatches);
-    this.barrierPacer = new SendPacer(loop, this::sendBarrier);
+    this.appendPacer = new SendPacer(loop, interval, this::sendBatches);
+    this.barrierPacer = new SendPacer(loop, interval, this::sendBarrier);
     this.segments =
         new SegmentChain(
             environment, fileService, new LogRecordWriter(records, logId), logId, this);
@@ -112,7 +111,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     if (closedFailure != null) {
       return batches.skipEntry();
     }
-    long lsn = batches.addEntry(bytes, offset, length);
+    long lsn = batches.addEntry(bytes, offset, length); appendPacer.recordArrival(); barrierPacer.recordArrival();
     if (canSendBatch()) {
       appendPacer.scheduleSend(false);
     }
@@ -214,12 +213,12 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
       if (segment == null || (batches.getSentCount() > 0 && selectRollTarget().isPresent())) {
         return;
       }
-      sendBatch(segment, batches.takeNextBatch());
+      ByteBuffer encoded = encoder.tryEncode(batches.finishNextBatch()); if (encoded == null) {return;} sendBatch(segment, batches.takeNextBatch(), encoded);
     }
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.wrap.
-  private void sendBatch(Segment segment, Batch batch) {
+  private void sendBatch(Segment segment, Batch batch, ByteBuffer encoded) {
     lastExtraIntervalNanos =
         Math.min(
             groupCommitIntervalNanos * batch.getSizeBytes() / BYTES_PER_INTERVAL,
@@ -229,8 +228,6 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     // less time than the pacing of their own message may.
     boolean carriesBarriers = barriers.hasUnsent() && lastAppendLatencyNanos <= intervalNanos;
     long barrierSequence = carriesBarriers ? barriers.markSent() : 0;
-    ByteBuffer plain = ByteBuffer.wrap(batch.getBytes(), 0, batch.getSizeBytes());
-    ByteBuffer encoded = usesCompression ? compressor.compressBatch(plain) : plain;
     long sendNanos = loop.getMonotonicNanos();
     appendPacer.recordSend(intervalNanos);
     // The next append is due first, and can carry the barriers that arrive until then.

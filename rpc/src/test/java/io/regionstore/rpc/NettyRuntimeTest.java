@@ -309,7 +309,7 @@ class NettyRuntimeTest {
   void closesAnIdleConnectionAndOpensANewOne() throws IOException {
     var sockets = new Sockets("test");
     register(() -> sockets.getLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS).sync());
-    var loop = new NettyEnvironment(sockets.getLoop(), Runnable::run, Runnable::run, Runnable::run);
+    var loop = new NettyEnvironment(sockets.getLoop(), Runnable::run, Runnable::run, Runnable::run, Runnable::run);
     var rpcClient = new RpcClient(sockets, loop, loop, /* maxConnectionCount= */ 1);
     ServerSocket peer = register(bindSocket());
     var peerAddress = new Address("127.0.0.1", peer.getLocalPort());

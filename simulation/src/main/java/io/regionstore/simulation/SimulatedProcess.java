@@ -206,7 +206,9 @@ public final class SimulatedProcess {
     }
 
     @Override
-    public Executor getDiskExecutor() {
+    public Executor getLogExecutor() {return getBackgroundExecutor();}
+
+@Override public Executor getDiskExecutor() {
       return task -> runOnPool(diskLatencyNanos, task);
     }
 

@@ -39,7 +39,7 @@ final class ArenaMemtable implements Memtable {
   private static final int MAX_MERGE_BYTES = 1 << 20;
 
   private final AtomicInteger holderCount = new AtomicInteger(1);
-  private final Arena arena;
+  private final Arena arena; private final Arena nodeArena;
 
   private final ArenaTree rows;
   private final MemtableReceipts receipts;
@@ -59,7 +59,7 @@ final class ArenaMemtable implements Memtable {
 
   ArenaMemtable(ChunkPool pool) {
     arena = new Arena(pool);
-    rows = new ArenaTree(arena);
+    nodeArena = new Arena(pool); rows = new ArenaTree(arena, nodeArena);
     receipts = new MemtableReceipts(pool);
   }
 
@@ -143,7 +143,7 @@ final class ArenaMemtable implements Memtable {
 
   @Override
   public long getSizeBytes() {
-    return arena.getSizeBytes() + receipts.getSizeBytes();
+    return arena.getSizeBytes() + nodeArena.getSizeBytes() + receipts.getSizeBytes();
   }
 
   @Override
@@ -156,7 +156,7 @@ final class ArenaMemtable implements Memtable {
     int previousCount = holderCount.getAndDecrement();
     checkHeld(previousCount);
     if (previousCount == 1) {
-      arena.freeAllChunks();
+      arena.freeAllChunks(); nodeArena.freeAllChunks();
       receipts.freeMemory();
     }
   }

@@ -32,10 +32,8 @@ final class ArenaTree {
 
   private final int[] pathIndexes = new int[MAX_HEIGHT];
 
-  ArenaTree(Arena arena) {
-    this.arena = arena;
-    this.nodes = new TreeNodes(arena);
-  }
+  /** Keys are stored in {@code arena}, and nodes in {@code nodeArena}, where they share few pages. */
+ArenaTree(Arena arena, Arena nodeArena) { this.arena = arena; this.nodes = new TreeNodes(nodeArena, arena); }
 
   boolean isEmpty() {
     return keyCount == 0;
@@ -103,8 +101,7 @@ final class ArenaTree {
     if (innerLevelCount < 2) {
       return;
     }
-    long[] currentNodes = new long[keys.size()];
-    Arrays.fill(currentNodes, root);
+    long[] currentNodes = new long[keys.size()]; Arrays.fill(currentNodes, root); 
     for (int level = innerLevelCount; level > 0; level--) {
       for (int index = 0; index < currentNodes.length; index++) {
         long node = currentNodes[index];

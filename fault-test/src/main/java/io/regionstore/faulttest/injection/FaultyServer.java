@@ -83,7 +83,9 @@ public final class FaultyServer implements ProcessHooks {
       }
 
       @Override
-      public Executor getRecoveryExecutor() {
+      public Executor getLogExecutor() {return environment.getLogExecutor();}
+
+@Override public Executor getRecoveryExecutor() {
         return environment.getRecoveryExecutor();
       }
 
