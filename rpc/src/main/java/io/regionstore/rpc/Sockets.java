@@ -60,7 +60,7 @@ final class Sockets {
   Sockets(String threadNamePrefix) {
     loop = createLoop(new DefaultThreadFactory(threadNamePrefix + "-loop", /* daemon= */ true));
     transferThreadFactory =
-        new DefaultThreadFactory("bulk-" + threadNamePrefix + "-transfer", /* daemon= */ true);
+        new DefaultThreadFactory("transfer-" + threadNamePrefix, /* daemon= */ true);
   }
 
   EventLoop getLoop() {

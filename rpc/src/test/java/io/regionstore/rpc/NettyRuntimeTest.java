@@ -37,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
 class NettyRuntimeTest {
@@ -64,15 +66,12 @@ class NettyRuntimeTest {
     }
   }
 
-  @Test
-  void deliversPipelinedCallsOfAnySizeInOrder() {
+  @ParameterizedTest @EnumSource(names = {"DATA", "BULK"}) void deliversPipelinedCallsOfAnySizeInOrder(Lane lane) { RpcMethod<BytesValue, BytesValue> method = defineMethod(503, lane);
     var receivedRequests = new ArrayList<BytesValue>();
     server
         .getTransport()
         .serve(
-            CUSTOM,
-            request -> {
-              receivedRequests.add(request);
+            method, request -> { receivedRequests.add(request);
               return completedFuture(request);
             });
     var random = new Random(1);
@@ -89,14 +88,25 @@ class NettyRuntimeTest {
                     requests.stream()
                         .map(
                             request ->
-                                client.getTransport().call(address, CUSTOM, request, LONG_TIMEOUT))
-                        .toList()));
+                                client.getTransport().call(address, method, request, LONG_TIMEOUT)).toList()));
     assertThat(responses.join()).isEqualTo(requests);
     assertThat(receivedRequests).isEqualTo(requests);
   }
 
-  @Test
-  void resolvesHostNames() {
+  @Test void reportsTheTransferLoopsFailuresOnTheEventLoop() {
+ RpcMethod<BytesValue, BytesValue> method = defineMethod(503, Lane.BULK);
+ var arrival = new CompletableFuture<BytesValue>();
+ server.getTransport().serve(method, request -> { arrival.complete(request); return new CompletableFuture<>(); });
+ CompletableFuture<Boolean> failedOnLoop = runOnClient(() -> client.getTransport().call(address, method, PAYLOAD, LONG_TIMEOUT).handle((_, failure) -> failure != null && client.getEnvironment().getEventLoop().isCurrentThread()));
+ arrival.join();
+
+ server.close();
+
+ assertThat(failedOnLoop.join()).isTrue();
+ assertFailure(sendCall(address, method), ErrorCode.CONNECTION_REFUSED, "cannot connect");
+}
+
+@Test void resolvesHostNames() {
     assertThat(sendCall(new Address("localhost", address.port()), ECHO).join()).isEqualTo(PAYLOAD);
   }
 

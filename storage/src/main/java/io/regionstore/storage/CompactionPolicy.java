@@ -134,7 +134,7 @@ private boolean isSplitImminent(List<FileReference> files, int runCount) {
   long sizeBytes = sumSizes(files);
   long remainingBytes = retention.schema().getMaxRegionSizeBytes() - sizeBytes;
   return isSeriesTable() && !files.isEmpty() && sizeBytes <= maxFileBytes && remainingBytes > 0
-     && remainingBytes <= (Integer.getInteger("T", 24) - runCount) * files.getLast().getSizeEstimateBytes();
+     && remainingBytes <= (getMaxRunCount() - runCount) * files.getLast().getSizeEstimateBytes();
 }
 
 /** Returns the merge with the highest growth factor that the sizes allow. */

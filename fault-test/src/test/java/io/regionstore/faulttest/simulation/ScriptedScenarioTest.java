@@ -11,6 +11,7 @@ import io.regionstore.client.RegionInfo;
 import io.regionstore.client.Retention;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
+import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
@@ -200,7 +201,25 @@ class ScriptedScenarioTest {
     assertThat(script.await(script.table.increment("total", FAMILY, "q", 0))).isEqualTo(1);
   }
 
-  /** TiKV 1682, and the read barrier. */
+  @Test void aFlushKeepsOnlyTheReceiptsThatARetryCanNeed() {
+ var script = new ScriptedCluster(seed, defineTable(), NO_AUTOMATIC_FLUSH);
+ List<RowMutation> batch = IntStream.range(0, 100).mapToObj(index -> RowMutation.create("row" + index).setCell(FAMILY, "q", "value")).toList();
+ Runnable writeBatches = () -> { for (int index = 0; index < 50; index++) { script.await(script.table.mutateBatch(batch)).throwIfFailed(); script.simulation.runFor(Duration.ofMillis(25)); } };
+ writeBatches.run();
+ NetworkRule lostReplies = script.simulation.getNetwork().dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE));
+ CompletableFuture<Long> increment = script.table.increment("total", FAMILY, "q", 1);
+ script.await(script.table.mutateBatch(batch)).throwIfFailed();
+ script.await(script.admin.flushTable(TABLE));
+ assertThat(script.await(script.admin.listRegions(TABLE)).getFirst().sizeBytes()).as("the size of 100 rows, without most of their 5,100 receipts").isLessThan(10_000);
+ assertThat(increment).isNotDone();
+
+ lostReplies.remove();
+
+ assertThat(script.await(increment)).isEqualTo(1);
+ assertThat(script.await(script.table.increment("total", FAMILY, "q", 0))).isEqualTo(1);
+}
+
+/** TiKV 1682, and the read barrier. */
   @Test
   void aPausedOwnerAnswersNoReadWithAnOverwrittenValue() {
     var script = new ScriptedCluster(seed, defineTable(), Map.of());
