@@ -1,18 +1,18 @@
 package io.regionstore.client;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.List;
-import io.regionstore.protocol.SettledOperations;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.regionstore.simulation.NetworkRule.matchReplies;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.SettledOperations;
 import io.regionstore.simulation.NetworkRule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class SettlementTest extends SimulatedClientTest {
   private final List<SettledOperations> reports = new ArrayList<>();
@@ -20,7 +20,12 @@ class SettlementTest extends SimulatedClientTest {
   @BeforeEach
   void recordReports() {
     for (FakeServer server : cluster.servers) {
-      server.serve(DataMethods.SETTLE_OPERATIONS, report -> { reports.add(report); return Empty.getDefaultInstance(); });
+      server.serve(
+          DataMethods.SETTLE_OPERATIONS,
+          report -> {
+            reports.add(report);
+            return Empty.getDefaultInstance();
+          });
     }
   }
 
@@ -28,7 +33,10 @@ class SettlementTest extends SimulatedClientTest {
   void settlesAllButTheLatestAcknowledgedWrites() {
     writeBatches(10);
 
-    assertThat(cluster.resultsByReceipt.keySet()).hasSize(1000).filteredOn(this::isSettled).hasSize(900);
+    assertThat(cluster.resultsByReceipt.keySet())
+        .hasSize(1000)
+        .filteredOn(this::isSettled)
+        .hasSize(900);
   }
 
   @Test
@@ -79,6 +87,11 @@ class SettlementTest extends SimulatedClientTest {
   }
 
   private boolean isSettled(FakeCluster.Receipt receipt) {
-    return reports.stream().anyMatch(report -> report.getClientId() == receipt.clientId() && report.getFirstTimeNanos() <= receipt.timeNanos() && receipt.timeNanos() <= report.getLastTimeNanos());
+    return reports.stream()
+        .anyMatch(
+            report ->
+                report.getClientId() == receipt.clientId()
+                    && report.getFirstTimeNanos() <= receipt.timeNanos()
+                    && receipt.timeNanos() <= report.getLastTimeNanos());
   }
 }

@@ -27,7 +27,7 @@ public final class FileServiceSettings {
       Setting.ofSize(
           "file-server.recycled-space",
           "1GiB",
-          "The most disk space in deleted log segments that a file server keeps for reuse.");
+          "The most disk space in deleted log segments that a file server keeps for reuse. It keeps up to twice as much in deleted store files, for 20 s each.");
   public static final Setting<Long> MAX_QUEUED_SIZE =
       Setting.ofSize(
           "file-server.max-queued-size",

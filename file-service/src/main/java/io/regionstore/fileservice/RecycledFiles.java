@@ -1,56 +1,69 @@
 package io.regionstore.fileservice;
 
-import java.util.Comparator;
-import java.time.Duration;
-import io.regionstore.runtime.EventLoop;
-import java.util.function.Predicate;
 import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
+import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The disk files of deleted replicas of one kind, kept for new ones to overwrite. The sync of an
  * overwritten block changes no file system metadata, and a block that is never freed causes no
- * discard request, behind which log commits would wait. See journal/store-file-recycling.md. Owned by
- * the event loop.
+ * discard request, behind which log commits would wait. See journal/store-file-recycling.md. Owned
+ * by the event loop.
  */
 final class RecycledFiles {
-private static final long MAX_FILE_BYTES = 128 << 20;
+  private static final long MAX_FILE_BYTES = 128 << 20;
 
-/** Bounds on the files that are kept. */
-record Limits(long minFileBytes, int maxFileCount, long maxTotalBytes, Duration maxAge) {
- /** Logs release many segments at once after a flush, and then need as many again. */
- static Limits forLogSegments(long maxTotalBytes) { return new Limits(0, 32, maxTotalBytes, ChronoUnit.FOREVER.getDuration()); }
+  /** Bounds on the files that are kept. */
+  record Limits(long minFileBytes, int maxFileCount, long maxTotalBytes, Duration maxAge) {
+    /** Logs release many segments at once after a flush, and then need as many again. */
+    static Limits forLogSegments(long maxTotalBytes) {
+      return new Limits(0, 32, maxTotalBytes, ChronoUnit.FOREVER.getDuration());
+    }
 
- /** A small store file is freed by one short request. */
- static Limits forStoreFiles(long maxTotalBytes) { return new Limits(1 << 20, 256, maxTotalBytes, Duration.ofSeconds(20)); }
-}
+    /** A small store file is freed by one short request. */
+    static Limits forStoreFiles(long maxTotalBytes) {
+      return new Limits(1 << 20, 256, maxTotalBytes, Duration.ofSeconds(20));
+    }
+  }
 
-private record RecycledFile(String name, long sizeBytes, long recycledNanos) {}
+  private record RecycledFile(String name, long sizeBytes, long recycledNanos) {}
 
   private final Disk disk;
   private final DiskScheduler scheduler;
-  private final EventLoop loop; private final Limits limits;
+  private final EventLoop loop;
+  private final Limits limits;
 
-/** Oldest first. */
+  /** Oldest first. */
   private final Queue<RecycledFile> files = new ArrayDeque<>();
+
   private long totalBytes;
 
-  RecycledFiles(EventLoop loop, Disk disk, DiskScheduler scheduler, Limits limits) { this.loop = loop;
+  RecycledFiles(EventLoop loop, Disk disk, DiskScheduler scheduler, Limits limits) {
+    this.loop = loop;
     this.disk = disk;
     this.scheduler = scheduler;
     this.limits = limits;
   }
 
-  boolean acceptsSize(long usedBytes) { return usedBytes >= limits.minFileBytes && usedBytes <= MAX_FILE_BYTES; }
+  boolean acceptsSize(long usedBytes) {
+    return usedBytes >= limits.minFileBytes && usedBytes <= MAX_FILE_BYTES;
+  }
 
-/** Keeps or deletes the closed disk file of a replica that had {@code usedBytes}. A segment's file never shrinks, so one that was less than half used is deleted. Otherwise every file would in time have the size of the largest segment. */
+  /**
+   * Keeps or deletes the closed disk file of a replica that had {@code usedBytes}. A segment's file
+   * never shrinks, so one that was less than half used is deleted. Otherwise every file would in
+   * time have the size of the largest segment.
+   */
   CompletableFuture<Void> recycleFile(ReplicaName name, long usedBytes) {
     var recycledName = name.withTemporary(true).toString();
     return scheduler
@@ -63,31 +76,60 @@ private record RecycledFile(String name, long sizeBytes, long recycledNanos) {}
               }
             })
         .thenAccept(
-            sizeBytes -> { var file = new RecycledFile(recycledName, sizeBytes, loop.getMonotonicNanos()); if (file.sizeBytes() > Math.min(MAX_FILE_BYTES, 2 * usedBytes)) {
+            sizeBytes -> {
+              var file = new RecycledFile(recycledName, sizeBytes, loop.getMonotonicNanos());
+              if (file.sizeBytes() > Math.min(MAX_FILE_BYTES, 2 * usedBytes)) {
                 deleteFile(file);
                 return;
               }
               files.add(file);
               totalBytes += file.sizeBytes();
-              deleteOldestWhile(_ -> files.size() > limits.maxFileCount || totalBytes > limits.maxTotalBytes);
+              deleteOldestWhile(
+                  _ -> files.size() > limits.maxFileCount || totalBytes > limits.maxTotalBytes);
             });
   }
 
-/** Returns the name of the largest file of at most {@code maxBytes}, which the caller now owns, or null. */
-@Nullable String takeFile(long maxBytes) {
- RecycledFile largest = files.stream().filter(file -> file.sizeBytes <= maxBytes).max(Comparator.comparingLong(RecycledFile::sizeBytes)).orElse(null);
- if (largest == null) { return null; }
- removeFile(largest);
- return largest.name;
-}
+  /**
+   * Returns the name of the largest file of at most {@code maxBytes}, which the caller now owns, or
+   * null.
+   */
+  @Nullable String takeFile(long maxBytes) {
+    RecycledFile largest =
+        files.stream()
+            .filter(file -> file.sizeBytes <= maxBytes)
+            .max(Comparator.comparingLong(RecycledFile::sizeBytes))
+            .orElse(null);
+    if (largest == null) {
+      return null;
+    }
+    removeFile(largest);
+    return largest.name;
+  }
 
-void deleteExpiredFiles() { deleteOldestWhile(oldest -> Duration.ofNanos(loop.getMonotonicNanos() - oldest.recycledNanos).compareTo(limits.maxAge) > 0); }
+  void deleteExpiredFiles() {
+    deleteOldestWhile(
+        oldest ->
+            Duration.ofNanos(loop.getMonotonicNanos() - oldest.recycledNanos)
+                    .compareTo(limits.maxAge)
+                > 0);
+  }
 
-void deleteAllFiles() { deleteOldestWhile(_ -> true); }
+  void deleteAllFiles() {
+    deleteOldestWhile(_ -> true);
+  }
 
-private void deleteOldestWhile(Predicate<RecycledFile> condition) { while (!files.isEmpty() && condition.test(files.element())) { RecycledFile oldest = files.element(); removeFile(oldest); deleteFile(oldest); } }
+  private void deleteOldestWhile(Predicate<RecycledFile> condition) {
+    while (!files.isEmpty() && condition.test(files.element())) {
+      RecycledFile oldest = files.element();
+      removeFile(oldest);
+      deleteFile(oldest);
+    }
+  }
 
-private void removeFile(RecycledFile file) { files.remove(file); totalBytes -= file.sizeBytes; }
+  private void removeFile(RecycledFile file) {
+    files.remove(file);
+    totalBytes -= file.sizeBytes;
+  }
 
   private void deleteFile(RecycledFile file) {
     Futures.logFailure(

@@ -21,7 +21,8 @@ final class ReplicaStore {
   private final long incarnation;
   private final long reservedBytes;
   private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
-  private final RecycledFiles recycledSegments; private final RecycledFiles recycledStoreFiles;
+  private final RecycledFiles recycledSegments;
+  private final RecycledFiles recycledStoreFiles;
   private long nextSequence;
 
   /** The last measurement, less the bytes admitted since. */
@@ -36,13 +37,17 @@ final class ReplicaStore {
       Settings settings,
       List<String> fileNames) {
     this.disk = disk;
-    
+
     this.scheduler = scheduler;
     this.incarnation = incarnation;
     this.reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);
     long recycledBytes = settings.get(FileServiceSettings.RECYCLED_SPACE);
-this.recycledSegments = new RecycledFiles(loop, disk, scheduler, RecycledFiles.Limits.forLogSegments(recycledBytes));
-this.recycledStoreFiles = new RecycledFiles(loop, disk, scheduler, RecycledFiles.Limits.forStoreFiles(2 * recycledBytes));
+    this.recycledSegments =
+        new RecycledFiles(
+            loop, disk, scheduler, RecycledFiles.Limits.forLogSegments(recycledBytes));
+    this.recycledStoreFiles =
+        new RecycledFiles(
+            loop, disk, scheduler, RecycledFiles.Limits.forStoreFiles(2 * recycledBytes));
     fileNames.stream()
         .flatMap(fileName -> ReplicaName.parse(fileName).stream())
         .sorted(ReplicaName.CREATION_ORDER)
@@ -80,7 +85,10 @@ this.recycledStoreFiles = new RecycledFiles(loop, disk, scheduler, RecycledFiles
     Replica replica = Replica.forWriter(scheduler, new ReplicaFile(disk, name), isLogSegment);
     replicas.put(fileId, replica);
     // What a store file leaves unused is freed when it is finished.
-String recycledFileName = isLogSegment ? recycledSegments.takeFile(Long.MAX_VALUE) : recycledStoreFiles.takeFile(expectedLength + expectedLength / 8);
+    String recycledFileName =
+        isLogSegment
+            ? recycledSegments.takeFile(Long.MAX_VALUE)
+            : recycledStoreFiles.takeFile(expectedLength + expectedLength / 8);
     return replica.createOnDisk(
         () -> {
           if (recycledFileName == null) {
@@ -159,7 +167,12 @@ String recycledFileName = isLogSegment ? recycledSegments.takeFile(Long.MAX_VALU
         .thenAccept(
             measuredBytes -> {
               freeBytes = measuredBytes;
-              recycledStoreFiles.deleteExpiredFiles(); if (freeBytes < 2 * reservedBytes) { recycledStoreFiles.deleteAllFiles(); } if (!hasSpace(false)) { recycledSegments.deleteAllFiles();
+              recycledStoreFiles.deleteExpiredFiles();
+              if (freeBytes < 2 * reservedBytes) {
+                recycledStoreFiles.deleteAllFiles();
+              }
+              if (!hasSpace(false)) {
+                recycledSegments.deleteAllFiles();
               }
             });
   }
@@ -174,7 +187,8 @@ String recycledFileName = isLogSegment ? recycledSegments.takeFile(Long.MAX_VALU
   }
 
   private void discardReplica(Replica replica) {
-    String fileName = replica.getName().toString(); RecycledFiles recycledFiles = replica.isLogSegment() ? recycledSegments : recycledStoreFiles;
+    String fileName = replica.getName().toString();
+    RecycledFiles recycledFiles = replica.isLogSegment() ? recycledSegments : recycledStoreFiles;
     Futures.logFailure(
         replica
             .retire()

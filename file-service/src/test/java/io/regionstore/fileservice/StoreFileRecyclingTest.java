@@ -1,14 +1,14 @@
 package io.regionstore.fileservice;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.regionstore.fileservice.SimulatedFileCluster.CREATOR_ID;
 import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class StoreFileRecyclingTest {
   private static final int DELETED_BYTES = 3 << 20;
@@ -19,7 +19,8 @@ class StoreFileRecyclingTest {
 
   @BeforeEach
   void deleteStoreFile() {
-    cluster.await(client.files().deleteFile(cluster.writeStoreFile(client, createContent(1, DELETED_BYTES))));
+    cluster.await(
+        client.files().deleteFile(cluster.writeStoreFile(client, createContent(1, DELETED_BYTES))));
     cluster.runForSeconds(1);
   }
 
@@ -49,7 +50,8 @@ class StoreFileRecyclingTest {
 
     Client reader = cluster.startClient();
 
-    assertThat(cluster.await(reader.files().fenceAndSeal(writer.getFileId()))).isEqualTo(content.length);
+    assertThat(cluster.await(reader.files().fenceAndSeal(writer.getFileId())))
+        .isEqualTo(content.length);
     cluster.assertContent(reader, writer.getFileId(), content, content.length);
   }
 
@@ -68,7 +70,8 @@ class StoreFileRecyclingTest {
   }
 
   private FileWriter createFile(long expectedLength) {
-    FileWriter writer = cluster.await(client.files().createFile(FileKind.STORE_FILE, CREATOR_ID, expectedLength));
+    FileWriter writer =
+        cluster.await(client.files().createFile(FileKind.STORE_FILE, CREATOR_ID, expectedLength));
     cluster.runForSeconds(1);
     return writer;
   }

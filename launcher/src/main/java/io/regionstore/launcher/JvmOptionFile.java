@@ -12,6 +12,7 @@ import java.util.List;
 enum JvmOptionFile {
   COMMON("common"),
   THREAD_PRIORITY("thread-priority"),
+  REGION_SERVER("region-server"),
   SHENANDOAH("shenandoah"),
   G1("g1");
 

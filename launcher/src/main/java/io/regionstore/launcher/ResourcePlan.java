@@ -76,7 +76,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   List<String> getJvmOptions(Role role, Settings settings) {
     long heapBytes =
         role.hostsRegions()
-            ? getRegionMemoryBytes(settings) * 9 / 8 + REGION_BASE_HEAP_BYTES
+            ? getRegionMemoryBytes(settings) * 3 / 2 + 2 * REGION_BASE_HEAP_BYTES
             : OTHER_HEAP_BYTES;
     var options = new ArrayList<>(JvmOptionFile.COMMON.readOptions());
     options.add("-Djava.net.preferIPv4Stack=true");
@@ -85,7 +85,9 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
         "-XX:ActiveProcessorCount=" + Math.min(cpuCount, role == Role.REGION_SERVER ? 4 : 2));
     options.addAll(
         switch (role) {
-          case REGION_SERVER -> getLowPauseCollectorOptions(heapBytes);
+          // The memtables rarely fill their memory. HeapSizer raises the soft limit if they do.
+          case REGION_SERVER ->
+              getLowPauseCollectorOptions(getRegionMemoryBytes(settings) + REGION_BASE_HEAP_BYTES);
           // Queued appends can fill the heap in a burst. It returns to the smaller size afterwards.
           case FILE_SERVER -> getLowPauseCollectorOptions(FILE_SERVER_USUAL_HEAP_BYTES);
           case GATEWAY -> List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn128m");
@@ -99,9 +101,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
       options.add("-XX:+UseTransparentHugePages");
     }
     if (role == Role.REGION_SERVER) {
-      // Netty frees a chunk as soon as it is empty, and a new one costs the event loop its page
-      // faults. A chunk of 32 MiB is rarely empty, and holds a burst of large frames.
-      options.add("-Dio.netty.allocator.maxOrder=12");
+      options.addAll(JvmOptionFile.REGION_SERVER.readOptions());
     }
     return options;
   }

@@ -52,6 +52,9 @@ public final class ServerProcess {
       Supplier<ServerConfiguration> configurationLoader, ProcessHooks hooks) {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltWithError(failure));
     try {
+      if (System.getProperty(LocalProcess.MARKER_PROPERTY) != null) {
+        ProcessGroup.startNewGroup();
+      }
       startRole(configurationLoader.get(), hooks);
       Thread.currentThread().join();
     } catch (IOException | InterruptedException | RuntimeException failure) {
@@ -95,6 +98,7 @@ public final class ServerProcess {
         .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
     serveMonitoring(configuration, loop, transport, service, accessControl);
     startup.join();
+    HeapSizer.start(loop);
     LOGGER.info(
         "started {} with name={} address={}",
         configuration.role(),

@@ -1,9 +1,10 @@
 package io.regionstore.log;
 
-import java.nio.ByteBuffer;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Produces the stored form of batches, one at a time. A large batch is compressed on another
  * thread, because that would take a tenth of a busy event loop. Owned by the event loop.
@@ -31,8 +32,8 @@ final class BatchEncoder {
   }
 
   /**
-   * Returns the encoding of {@code batch}, which is finished. It is valid until the next call. If it
-   * returns null, it runs the completion listener when it should be called again.
+   * Returns the encoding of {@code batch}, which is finished. It is valid until the next call. If
+   * it returns null, it runs the completion listener when it should be called again.
    */
   @Nullable ByteBuffer tryEncode(Batch batch) {
     if (isCompressing) {

@@ -95,9 +95,13 @@ final class BatchQueue {
   }
 
   /** Returns the oldest unsent batch, which takes no further entry. */
-Batch finishNextBatch() { Batch batch = unsentBatches.getFirst(); batch.finish(); return batch; }
+  Batch finishNextBatch() {
+    Batch batch = unsentBatches.getFirst();
+    batch.finish();
+    return batch;
+  }
 
-/** Returns the batch of {@link #finishNextBatch}, and counts it as sent. */
+  /** Returns the batch of {@link #finishNextBatch}, and counts it as sent. */
   Batch takeNextBatch() {
     Batch batch = unsentBatches.remove();
     sentBatches.add(batch);

@@ -83,7 +83,9 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     this.lastAnswerNanos = loop.getMonotonicNanos();
     this.segmentSizeBytes = context.settings().get(LogSettings.SEGMENT_SIZE);
     this.groupCommitIntervalNanos = interval.toNanos();
-    this.encoder = new BatchEncoder(environment, context.settings().get(LogSettings.COMPRESSION), this::sendBatches);
+    this.encoder =
+        new BatchEncoder(
+            environment, context.settings().get(LogSettings.COMPRESSION), this::sendBatches);
     this.batches = new BatchQueue(loop);
     this.barriers = new BarrierQueue(loop);
     this.appendPacer = new SendPacer(loop, interval, this::sendBatches);
@@ -111,7 +113,9 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     if (closedFailure != null) {
       return batches.skipEntry();
     }
-    long lsn = batches.addEntry(bytes, offset, length); appendPacer.recordArrival(); barrierPacer.recordArrival();
+    long lsn = batches.addEntry(bytes, offset, length);
+    appendPacer.recordArrival();
+    barrierPacer.recordArrival();
     if (canSendBatch()) {
       appendPacer.scheduleSend(false);
     }
@@ -213,7 +217,11 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
       if (segment == null || (batches.getSentCount() > 0 && selectRollTarget().isPresent())) {
         return;
       }
-      ByteBuffer encoded = encoder.tryEncode(batches.finishNextBatch()); if (encoded == null) {return;} sendBatch(segment, batches.takeNextBatch(), encoded);
+      ByteBuffer encoded = encoder.tryEncode(batches.finishNextBatch());
+      if (encoded == null) {
+        return;
+      }
+      sendBatch(segment, batches.takeNextBatch(), encoded);
     }
   }
 

@@ -6,20 +6,22 @@ import java.time.Duration;
 /**
  * Chooses the moment of the next append or barrier message. Without contention that is the end of
  * the present turn of the event loop. With contention it is one interval after the last message, so
- * that each message serves more requests. A long interval ends early if entries stop arriving, since all writers may then be waiting.
+ * that each message serves more requests. A long interval ends early if entries stop arriving,
+ * since all writers may then be waiting.
  */
 final class SendPacer {
   private final EventLoop loop;
   private final Runnable sender;
-  private final long maxSilenceNanos; private long nextSendNanos;
+  private final long maxSilenceNanos;
+  private long nextSendNanos;
 
-/** Whether an entry has arrived since the present wait began. */
-private boolean hasArrival;
-
+  /** Whether an entry has arrived since the present wait began. */
+  private boolean hasArrival;
 
   private boolean isScheduled;
 
-  SendPacer(EventLoop loop, Duration maxSilence, Runnable sender) { this.maxSilenceNanos = maxSilence.toNanos();
+  SendPacer(EventLoop loop, Duration maxSilence, Runnable sender) {
+    this.maxSilenceNanos = maxSilence.toNanos();
     this.loop = loop;
     this.sender = sender;
     this.nextSendNanos = loop.getMonotonicNanos();
@@ -35,21 +37,40 @@ private boolean hasArrival;
       return;
     }
     isScheduled = true;
-if (isContended && getRemainingNanos() > 0) { continueWait(); } else { loop.execute(this::runSender); } }
+    if (isContended && getRemainingNanos() > 0) {
+      continueWait();
+    } else {
+      loop.execute(this::runSender);
+    }
+  }
 
-void recordArrival() { hasArrival = true; }
+  void recordArrival() {
+    hasArrival = true;
+  }
 
   /** Delays the next contended message until {@code intervalNanos} from now. */
   void recordSend(long intervalNanos) {
     nextSendNanos = loop.getMonotonicNanos() + intervalNanos;
   }
 
-  private void continueWait() { hasArrival = false;
-loop.schedule(Duration.ofNanos(Math.min(getRemainingNanos(), 2 * maxSilenceNanos)), () -> { if (hasArrival && getRemainingNanos() > 0) { continueWait(); } else { runSender(); } }); }
+  private void continueWait() {
+    hasArrival = false;
+    loop.schedule(
+        Duration.ofNanos(Math.min(getRemainingNanos(), 2 * maxSilenceNanos)),
+        () -> {
+          if (hasArrival && getRemainingNanos() > 0) {
+            continueWait();
+          } else {
+            runSender();
+          }
+        });
+  }
 
-private long getRemainingNanos() { return nextSendNanos - loop.getMonotonicNanos(); }
+  private long getRemainingNanos() {
+    return nextSendNanos - loop.getMonotonicNanos();
+  }
 
-private void runSender() {
+  private void runSender() {
     isScheduled = false;
     sender.run();
   }

@@ -53,34 +53,46 @@ class ReplicatedLogTest {
     fixture.await(second);
   }
 
-  @Test void lengthensTheIntervalOnlyWhileEntriesKeepArriving() {
- var large = new LogFixture(1, "64MiB");
- WriteAheadLog log = large.createLog();
- for (int index = 0; index < 800; index++) { CompletableFuture<Void> _ = large.appendEntry(log, 8 << 10); large.simulation.runFor(Duration.ofNanos(125_000)); }
- assertThat(large.files.appendCount).as("appends in 100 ms").isBetween(10, 20);
- int appendCount = large.files.appendCount;
- while (large.files.appendCount == appendCount) { CompletableFuture<Void> _ = large.appendEntry(log, 8 << 10); large.simulation.runFor(Duration.ofNanos(125_000)); }
+  @Test
+  void lengthensTheIntervalOnlyWhileEntriesKeepArriving() {
+    var large = new LogFixture(1, "64MiB");
+    WriteAheadLog log = large.createLog();
+    for (int index = 0; index < 800; index++) {
+      CompletableFuture<Void> _ = large.appendEntry(log, 8 << 10);
+      large.simulation.runFor(Duration.ofNanos(125_000));
+    }
+    assertThat(large.files.appendCount).as("appends in 100 ms").isBetween(10, 20);
+    int appendCount = large.files.appendCount;
+    while (large.files.appendCount == appendCount) {
+      CompletableFuture<Void> _ = large.appendEntry(log, 8 << 10);
+      large.simulation.runFor(Duration.ofNanos(125_000));
+    }
 
- CompletableFuture<Void> last = large.appendEntry(log, 1);
- large.simulation.runFor(Duration.ofMillis(6));
+    CompletableFuture<Void> last = large.appendEntry(log, 1);
+    large.simulation.runFor(Duration.ofMillis(6));
 
- assertThat(large.files.appendCount).isEqualTo(appendCount + 2);
- large.await(last);
-}
+    assertThat(large.files.appendCount).isEqualTo(appendCount + 2);
+    large.await(last);
+  }
 
-@Test void keepsTheOrderOfLargeBatchesThatARollSendsAgain() {
- var large = new LogFixture(1, "64MiB");
- WriteAheadLog log = large.createLog();
- large.files.filesById.get(1L).isStalled = true;
- List<CompletableFuture<Void>> appends = new ArrayList<>();
- for (int index = 0; index < 40; index++) { appends.add(large.appendEntry(log, 300 << 10)); large.simulation.runFor(Duration.ofMillis(60)); }
+  @Test
+  void keepsTheOrderOfLargeBatchesThatARollSendsAgain() {
+    var large = new LogFixture(1, "64MiB");
+    WriteAheadLog log = large.createLog();
+    large.files.filesById.get(1L).isStalled = true;
+    List<CompletableFuture<Void>> appends = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      appends.add(large.appendEntry(log, 300 << 10));
+      large.simulation.runFor(Duration.ofMillis(60));
+    }
 
- large.await(Futures.awaitAll(appends));
+    large.await(Futures.awaitAll(appends));
 
- assertThat(large.recoverLsns(0)).isEqualTo(listRange(1, 40));
-}
+    assertThat(large.recoverLsns(0)).isEqualTo(listRange(1, 40));
+  }
 
-@Test void replaysEntryOfMaximumSize() {
+  @Test
+  void replaysEntryOfMaximumSize() {
     WriteAheadLog log = fixture.createLog();
     fixture.await(
         CompletableFuture.allOf(

@@ -1,5 +1,7 @@
 package io.regionstore.region;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RowEntryCursor;
@@ -29,12 +31,16 @@ final class WriteHandler {
    */
   private static final int MAX_EXPANSION_BYTES = 16 << 20;
 
+  /** Bounds the requests in progress, which a retry storm on cold receipts would pile up. */
+  private static final long MAX_HELD_BYTES = 128 << 20;
+
   private final HostContext host;
   private final RequestRouter router;
   private final WriteAdmission admission;
   private final RowApplier applier;
   private final RowEntryCursor entry = new RowEntryCursor();
   private final RowEntryCursor lookahead = new RowEntryCursor();
+  private long heldBytes;
 
   WriteHandler(
       HostContext host, RequestRouter router, WriteAdmission admission, RowApplier applier) {
@@ -48,6 +54,20 @@ final class WriteHandler {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
     // Counting also rejects a malformed request before any of its rows is applied.
     var appliedRows = new BitSet(countEntries(request));
+    if (heldBytes > MAX_HELD_BYTES) {
+      return completedFuture(
+          WriteResponse.newBuilder()
+              .addRefusals(
+                  Refusals.createOverloaded(
+                      "too many writes are waiting for blocks or for the log"))
+              .build());
+    }
+    int length = request.length();
+    heldBytes += length;
+    return applyRequest(request, appliedRows).whenComplete((_, _) -> heldBytes -= length);
+  }
+
+  private CompletableFuture<WriteResponse> applyRequest(WriteRequest request, BitSet appliedRows) {
     return router.runWithBlocks(
         context -> {
           applier.beginBatch(request.tableId());

@@ -23,18 +23,21 @@ final class NettyEnvironment implements Environment, EventLoop {
   private final EventExecutor loop;
   private final Executor backgroundExecutor;
   private final Executor recoveryExecutor;
-  private final Executor logExecutor; private final Executor diskExecutor;
+  private final Executor logExecutor;
+  private final Executor diskExecutor;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   NettyEnvironment(
       EventExecutor loop,
       Executor backgroundExecutor,
-      Executor recoveryExecutor, Executor logExecutor,
+      Executor recoveryExecutor,
+      Executor logExecutor,
       Executor diskExecutor) {
     this.loop = loop;
     this.backgroundExecutor = backgroundExecutor;
     this.recoveryExecutor = recoveryExecutor;
-    this.logExecutor = logExecutor; this.diskExecutor = diskExecutor;
+    this.logExecutor = logExecutor;
+    this.diskExecutor = diskExecutor;
   }
 
   @Override
@@ -53,9 +56,12 @@ final class NettyEnvironment implements Environment, EventLoop {
   }
 
   @Override
-  public Executor getLogExecutor() {return logExecutor;}
+  public Executor getLogExecutor() {
+    return logExecutor;
+  }
 
-@Override public Executor getDiskExecutor() {
+  @Override
+  public Executor getDiskExecutor() {
     return diskExecutor;
   }
 

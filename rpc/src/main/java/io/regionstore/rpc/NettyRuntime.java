@@ -63,7 +63,8 @@ public final class NettyRuntime implements AutoCloseable {
             createPool(
                 threadNamePrefix + "-background", backgroundThreadCount, Thread.MIN_PRIORITY),
             createPool(threadNamePrefix + "-recovery", RECOVERY_THREAD_COUNT, Thread.NORM_PRIORITY),
-            createPool("log-" + threadNamePrefix, 1, Thread.NORM_PRIORITY), createPool(threadNamePrefix + "-disk", diskThreadCount, Thread.NORM_PRIORITY));
+            createPool("log-" + threadNamePrefix, 1, Thread.NORM_PRIORITY),
+            createPool(threadNamePrefix + "-disk", diskThreadCount, Thread.NORM_PRIORITY));
     resolverExecutor =
         createPool(threadNamePrefix + "-resolver", RESOLVER_THREAD_COUNT, Thread.NORM_PRIORITY);
     client = new RpcClient(sockets, environment, resolverExecutor, maxConnectionCount);

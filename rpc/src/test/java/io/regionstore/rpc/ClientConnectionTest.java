@@ -39,7 +39,8 @@ class ClientConnectionTest {
     try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       Channel channel = callOnLoop(() -> sockets.openChannel(Lane.DATA));
       var environment =
-          new NettyEnvironment(sockets.getLoop(), Runnable::run, Runnable::run, Runnable::run, Runnable::run);
+          new NettyEnvironment(
+              sockets.getLoop(), Runnable::run, Runnable::run, Runnable::run, Runnable::run);
       var connection =
           new ClientConnection(
               channel,

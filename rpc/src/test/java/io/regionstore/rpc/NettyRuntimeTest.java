@@ -66,12 +66,17 @@ class NettyRuntimeTest {
     }
   }
 
-  @ParameterizedTest @EnumSource(names = {"DATA", "BULK"}) void deliversPipelinedCallsOfAnySizeInOrder(Lane lane) { RpcMethod<BytesValue, BytesValue> method = defineMethod(503, lane);
+  @ParameterizedTest
+  @EnumSource(names = {"DATA", "BULK"})
+  void deliversPipelinedCallsOfAnySizeInOrder(Lane lane) {
+    RpcMethod<BytesValue, BytesValue> method = defineMethod(503, lane);
     var receivedRequests = new ArrayList<BytesValue>();
     server
         .getTransport()
         .serve(
-            method, request -> { receivedRequests.add(request);
+            method,
+            request -> {
+              receivedRequests.add(request);
               return completedFuture(request);
             });
     var random = new Random(1);
@@ -88,25 +93,44 @@ class NettyRuntimeTest {
                     requests.stream()
                         .map(
                             request ->
-                                client.getTransport().call(address, method, request, LONG_TIMEOUT)).toList()));
+                                client.getTransport().call(address, method, request, LONG_TIMEOUT))
+                        .toList()));
     assertThat(responses.join()).isEqualTo(requests);
     assertThat(receivedRequests).isEqualTo(requests);
   }
 
-  @Test void reportsTheTransferLoopsFailuresOnTheEventLoop() {
- RpcMethod<BytesValue, BytesValue> method = defineMethod(503, Lane.BULK);
- var arrival = new CompletableFuture<BytesValue>();
- server.getTransport().serve(method, request -> { arrival.complete(request); return new CompletableFuture<>(); });
- CompletableFuture<Boolean> failedOnLoop = runOnClient(() -> client.getTransport().call(address, method, PAYLOAD, LONG_TIMEOUT).handle((_, failure) -> failure != null && client.getEnvironment().getEventLoop().isCurrentThread()));
- arrival.join();
+  @Test
+  void reportsTheTransferLoopsFailuresOnTheEventLoop() {
+    RpcMethod<BytesValue, BytesValue> method = defineMethod(503, Lane.BULK);
+    var arrival = new CompletableFuture<BytesValue>();
+    server
+        .getTransport()
+        .serve(
+            method,
+            request -> {
+              arrival.complete(request);
+              return new CompletableFuture<>();
+            });
+    CompletableFuture<Boolean> failedOnLoop =
+        runOnClient(
+            () ->
+                client
+                    .getTransport()
+                    .call(address, method, PAYLOAD, LONG_TIMEOUT)
+                    .handle(
+                        (response, failure) ->
+                            failure != null
+                                && client.getEnvironment().getEventLoop().isCurrentThread()));
+    arrival.join();
 
- server.close();
+    server.close();
 
- assertThat(failedOnLoop.join()).isTrue();
- assertFailure(sendCall(address, method), ErrorCode.CONNECTION_REFUSED, "cannot connect");
-}
+    assertThat(failedOnLoop.join()).isTrue();
+    assertFailure(sendCall(address, method), ErrorCode.CONNECTION_REFUSED, "cannot connect");
+  }
 
-@Test void resolvesHostNames() {
+  @Test
+  void resolvesHostNames() {
     assertThat(sendCall(new Address("localhost", address.port()), ECHO).join()).isEqualTo(PAYLOAD);
   }
 
@@ -319,7 +343,9 @@ class NettyRuntimeTest {
   void closesAnIdleConnectionAndOpensANewOne() throws IOException {
     var sockets = new Sockets("test");
     register(() -> sockets.getLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS).sync());
-    var loop = new NettyEnvironment(sockets.getLoop(), Runnable::run, Runnable::run, Runnable::run, Runnable::run);
+    var loop =
+        new NettyEnvironment(
+            sockets.getLoop(), Runnable::run, Runnable::run, Runnable::run, Runnable::run);
     var rpcClient = new RpcClient(sockets, loop, loop, /* maxConnectionCount= */ 1);
     ServerSocket peer = register(bindSocket());
     var peerAddress = new Address("127.0.0.1", peer.getLocalPort());

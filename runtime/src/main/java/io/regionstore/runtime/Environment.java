@@ -19,8 +19,8 @@ public interface Environment {
    */
   Executor getRecoveryExecutor();
 
-/** Returns one thread for short CPU-bound tasks that a group commit waits for. */
-Executor getLogExecutor();
+  /** Returns one thread for short CPU-bound tasks that a group commit waits for. */
+  Executor getLogExecutor();
 
   /** Returns a bounded pool for blocking {@link Disk} calls. Tasks may run in any order. */
   Executor getDiskExecutor();

@@ -206,9 +206,12 @@ public final class SimulatedProcess {
     }
 
     @Override
-    public Executor getLogExecutor() {return getBackgroundExecutor();}
+    public Executor getLogExecutor() {
+      return getBackgroundExecutor();
+    }
 
-@Override public Executor getDiskExecutor() {
+    @Override
+    public Executor getDiskExecutor() {
       return task -> runOnPool(diskLatencyNanos, task);
     }
 

@@ -39,7 +39,7 @@ final class ArenaMemtable implements Memtable {
   private static final int MAX_MERGE_BYTES = 1 << 20;
 
   private final AtomicInteger holderCount = new AtomicInteger(1);
-  private final Arena arena; private final Arena nodeArena;
+  private final Arena arena;
 
   private final ArenaTree rows;
   private final MemtableReceipts receipts;
@@ -59,7 +59,8 @@ final class ArenaMemtable implements Memtable {
 
   ArenaMemtable(ChunkPool pool) {
     arena = new Arena(pool);
-    nodeArena = new Arena(pool); rows = new ArenaTree(arena, nodeArena);
+
+    rows = new ArenaTree(arena);
     receipts = new MemtableReceipts(pool);
   }
 
@@ -143,7 +144,7 @@ final class ArenaMemtable implements Memtable {
 
   @Override
   public long getSizeBytes() {
-    return arena.getSizeBytes() + nodeArena.getSizeBytes() + receipts.getSizeBytes();
+    return arena.getSizeBytes() + receipts.getSizeBytes();
   }
 
   @Override
@@ -156,7 +157,8 @@ final class ArenaMemtable implements Memtable {
     int previousCount = holderCount.getAndDecrement();
     checkHeld(previousCount);
     if (previousCount == 1) {
-      arena.freeAllChunks(); nodeArena.freeAllChunks();
+      arena.freeAllChunks();
+
       receipts.freeMemory();
     }
   }

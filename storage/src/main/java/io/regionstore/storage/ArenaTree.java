@@ -32,8 +32,10 @@ final class ArenaTree {
 
   private final int[] pathIndexes = new int[MAX_HEIGHT];
 
-  /** Keys are stored in {@code arena}, and nodes in {@code nodeArena}, where they share few pages. */
-ArenaTree(Arena arena, Arena nodeArena) { this.arena = arena; this.nodes = new TreeNodes(nodeArena, arena); }
+  ArenaTree(Arena arena) {
+    this.arena = arena;
+    this.nodes = new TreeNodes(arena);
+  }
 
   boolean isEmpty() {
     return keyCount == 0;
@@ -101,7 +103,8 @@ ArenaTree(Arena arena, Arena nodeArena) { this.arena = arena; this.nodes = new T
     if (innerLevelCount < 2) {
       return;
     }
-    long[] currentNodes = new long[keys.size()]; Arrays.fill(currentNodes, root); 
+    long[] currentNodes = new long[keys.size()];
+    Arrays.fill(currentNodes, root);
     for (int level = innerLevelCount; level > 0; level--) {
       for (int index = 0; index < currentNodes.length; index++) {
         long node = currentNodes[index];

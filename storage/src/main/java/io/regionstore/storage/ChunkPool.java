@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * the memory in use. It is thread-safe, because log replay fills memtables in the background.
  */
 final class ChunkPool {
-  static final int CHUNK_BYTES = 64 << 10;
+  /** With their array headers, chunks fill a collector's region without a remainder. */
+  static final int CHUNK_BYTES = (64 << 10) - 64;
 
   private final AtomicLong usedBytes = new AtomicLong();
 

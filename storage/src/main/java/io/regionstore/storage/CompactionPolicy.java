@@ -41,7 +41,9 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
     double readCost = (double) runs.size() / getMaxRunCount();
     return Stream.of(
             planDrop(files),
-            isSplitImminent(files, runs.size()) ? Optional.<CompactionPlan>empty() : planMerge(files, runs, getGrowthFactor(), 0.5 + 2 * readCost),
+            isSplitImminent(files, runs.size())
+                ? Optional.<CompactionPlan>empty()
+                : planMerge(files, runs, getGrowthFactor(), 0.5 + 2 * readCost),
             readCost > 1
                 ? planForcedMerge(files, runs, RUN_LIMIT_PRIORITY + readCost)
                 : Optional.<CompactionPlan>empty(),
@@ -127,17 +129,21 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
   }
 
   /**
- * Returns whether a series region, if it goes on receiving files like its newest, splits before it has too many runs. The rewrite of
- * the daughters' references then merges them all, so a merge now would write the same bytes twice.
- */
-private boolean isSplitImminent(List<FileReference> files, int runCount) {
-  long sizeBytes = sumSizes(files);
-  long remainingBytes = retention.schema().getMaxRegionSizeBytes() - sizeBytes;
-  return isSeriesTable() && !files.isEmpty() && sizeBytes <= maxFileBytes && remainingBytes > 0
-     && remainingBytes <= (getMaxRunCount() - runCount) * files.getLast().getSizeEstimateBytes();
-}
+   * Returns whether a series region, if it goes on receiving files like its newest, splits before
+   * it has too many runs. The rewrite of the daughters' references then merges them all, so a merge
+   * now would write the same bytes twice.
+   */
+  private boolean isSplitImminent(List<FileReference> files, int runCount) {
+    long sizeBytes = sumSizes(files);
+    long remainingBytes = retention.schema().getMaxRegionSizeBytes() - sizeBytes;
+    return isSeriesTable()
+        && !files.isEmpty()
+        && sizeBytes <= maxFileBytes
+        && remainingBytes > 0
+        && remainingBytes <= (getMaxRunCount() - runCount) * files.getLast().getSizeEstimateBytes();
+  }
 
-/** Returns the merge with the highest growth factor that the sizes allow. */
+  /** Returns the merge with the highest growth factor that the sizes allow. */
   private Optional<CompactionPlan> planForcedMerge(
       List<FileReference> files, List<Run> runs, double priority) {
     return IntStream.iterate(getGrowthFactor(), factor -> factor > 0, factor -> factor - 1)

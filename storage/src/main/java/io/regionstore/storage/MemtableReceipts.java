@@ -35,7 +35,7 @@ final class MemtableReceipts {
 
   MemtableReceipts(ChunkPool pool) {
     arena = new Arena(pool);
-    tree = new ArenaTree(arena, arena);
+    tree = new ArenaTree(arena);
   }
 
   /** Adds the receipt of the current entry, or returns false if it is present. */

@@ -29,13 +29,13 @@ final class TreeNodes {
   private static final int NODE_BYTES = HEADER_BYTES + CAPACITY * SLOT_BYTES;
   private static final int CACHE_LINE_BYTES = 64;
 
-  private final Arena arena; private final Arena keyArena;
+  private final Arena arena;
 
   /** Keeps the compiler from removing the loads of {@link #touchNodes}. */
   @SuppressWarnings("UnusedVariable")
   private int touchedSum;
 
-  TreeNodes(Arena arena, Arena keyArena) { this.keyArena = keyArena;
+  TreeNodes(Arena arena) {
     this.arena = arena;
   }
 
@@ -102,7 +102,7 @@ final class TreeNodes {
 
   Slice getKey(long node, int index) {
     var key = new Slice();
-    keyArena.readSlice(getKeyAddress(node, index), key);
+    arena.readSlice(getKeyAddress(node, index), key);
     return key;
   }
 

@@ -1,11 +1,11 @@
 package io.regionstore.storage;
 
-import io.regionstore.protocol.TableSchema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -54,16 +54,24 @@ final class CompactionPolicyTest {
     assertThat(files).hasSizeLessThanOrEqualTo(14);
   }
 
-  @ParameterizedTest @CsvSource({"8, 20, false", "8, 30, true", "0, 20, true"})
-void leavesTheMergeOfASeriesToAnImminentSplit(int seriesPrefixLength, int maxRegionMib, boolean expectsMerge) {
- for (int index = 0; index < 10; index++) { files.addAll(createFiles(MIB)); }
- TableSchema schema = createPolicy(seriesPrefixLength).retention().schema().toBuilder().setMaxRegionSizeBytes(maxRegionMib * MIB).build();
- var policy = new CompactionPolicy(new Retention(schema, 0), 0, MAX_FILE_BYTES);
+  @ParameterizedTest
+  @CsvSource({"8, 20, false", "8, 30, true", "0, 20, true"})
+  void leavesTheMergeOfASeriesToAnImminentSplit(
+      int seriesPrefixLength, int maxRegionMib, boolean expectsMerge) {
+    for (int index = 0; index < 10; index++) {
+      files.addAll(createFiles(MIB));
+    }
+    TableSchema schema =
+        createPolicy(seriesPrefixLength).retention().schema().toBuilder()
+            .setMaxRegionSizeBytes(maxRegionMib * MIB)
+            .build();
+    var policy = new CompactionPolicy(new Retention(schema, 0), 0, MAX_FILE_BYTES);
 
- assertThat(policy.planCompaction(files, _ -> false).isPresent()).isEqualTo(expectsMerge);
-}
+    assertThat(policy.planCompaction(files, _ -> false).isPresent()).isEqualTo(expectsMerge);
+  }
 
-@Test void ranksReferencesByTheirDeadBytes() {
+  @Test
+  void ranksReferencesByTheirDeadBytes() {
     FileReference.Builder file = createFiles(100 * MIB).getFirst().toBuilder().setIsPartial(true);
 
     CompactionPlan halfDead =

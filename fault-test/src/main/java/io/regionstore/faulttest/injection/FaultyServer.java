@@ -83,9 +83,12 @@ public final class FaultyServer implements ProcessHooks {
       }
 
       @Override
-      public Executor getLogExecutor() {return environment.getLogExecutor();}
+      public Executor getLogExecutor() {
+        return environment.getLogExecutor();
+      }
 
-@Override public Executor getRecoveryExecutor() {
+      @Override
+      public Executor getRecoveryExecutor() {
         return environment.getRecoveryExecutor();
       }
 

@@ -11,7 +11,6 @@ import io.regionstore.client.RegionInfo;
 import io.regionstore.client.Retention;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
-import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
@@ -201,25 +200,38 @@ class ScriptedScenarioTest {
     assertThat(script.await(script.table.increment("total", FAMILY, "q", 0))).isEqualTo(1);
   }
 
-  @Test void aFlushKeepsOnlyTheReceiptsThatARetryCanNeed() {
- var script = new ScriptedCluster(seed, defineTable(), NO_AUTOMATIC_FLUSH);
- List<RowMutation> batch = IntStream.range(0, 100).mapToObj(index -> RowMutation.create("row" + index).setCell(FAMILY, "q", "value")).toList();
- Runnable writeBatches = () -> { for (int index = 0; index < 50; index++) { script.await(script.table.mutateBatch(batch)).throwIfFailed(); script.simulation.runFor(Duration.ofMillis(25)); } };
- writeBatches.run();
- NetworkRule lostReplies = script.simulation.getNetwork().dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE));
- CompletableFuture<Long> increment = script.table.increment("total", FAMILY, "q", 1);
- script.await(script.table.mutateBatch(batch)).throwIfFailed();
- script.await(script.admin.flushTable(TABLE));
- assertThat(script.await(script.admin.listRegions(TABLE)).getFirst().sizeBytes()).as("the size of 100 rows, without most of their 5,100 receipts").isLessThan(10_000);
- assertThat(increment).isNotDone();
+  @Test
+  void aFlushKeepsOnlyTheReceiptsThatARetryCanNeed() {
+    var script = new ScriptedCluster(seed, defineTable(), NO_AUTOMATIC_FLUSH);
+    List<RowMutation> batch =
+        IntStream.range(0, 100)
+            .mapToObj(index -> RowMutation.create("row" + index).setCell(FAMILY, "q", "value"))
+            .toList();
+    Runnable writeBatches =
+        () -> {
+          for (int index = 0; index < 50; index++) {
+            script.await(script.table.mutateBatch(batch)).throwIfFailed();
+            script.simulation.runFor(Duration.ofMillis(25));
+          }
+        };
+    writeBatches.run();
+    NetworkRule lostReplies =
+        script.simulation.getNetwork().dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE));
+    CompletableFuture<Long> increment = script.table.increment("total", FAMILY, "q", 1);
+    script.await(script.table.mutateBatch(batch)).throwIfFailed();
+    script.await(script.admin.flushTable(TABLE));
+    assertThat(script.await(script.admin.listRegions(TABLE)).getFirst().sizeBytes())
+        .as("the size of 100 rows, without most of their 5,100 receipts")
+        .isLessThan(10_000);
+    assertThat(increment).isNotDone();
 
- lostReplies.remove();
+    lostReplies.remove();
 
- assertThat(script.await(increment)).isEqualTo(1);
- assertThat(script.await(script.table.increment("total", FAMILY, "q", 0))).isEqualTo(1);
-}
+    assertThat(script.await(increment)).isEqualTo(1);
+    assertThat(script.await(script.table.increment("total", FAMILY, "q", 0))).isEqualTo(1);
+  }
 
-/** TiKV 1682, and the read barrier. */
+  /** TiKV 1682, and the read barrier. */
   @Test
   void aPausedOwnerAnswersNoReadWithAnOverwrittenValue() {
     var script = new ScriptedCluster(seed, defineTable(), Map.of());
