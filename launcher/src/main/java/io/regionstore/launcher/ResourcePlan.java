@@ -22,6 +22,12 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   /** The memtables and block caches of all region servers get one fifth of the machine's memory. */
   private static final int MEMORY_DIVISOR = 5;
 
+  /**
+   * Above this density, region servers are lean: they skip the warm-up and the optimizing compiler,
+   * which cost three quarters of the CPU time of a start. See journal/dense-machines.md.
+   */
+  private static final int MAX_FULL_SERVERS_PER_CPU = 2;
+
   private static final int MAX_CACHE_GROWTH_FACTOR = 4;
   private static final long MIN_REGION_MEMORY_BYTES = 48 * MIB;
   private static final long MASTER_REGION_MEMORY_BYTES = 96 * MIB;
@@ -49,6 +55,9 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     var settings =
         new Settings(Map.of())
             .withValue(ServerSettings.BACKGROUND_THREADS, Integer.toString(backgroundThreadCount));
+    if (isLean(role)) {
+      settings = settings.withValue(ServerSettings.WARMUP_ENABLED, "false");
+    }
     long regionMemoryBytes =
         role == Role.MASTER
             ? MASTER_REGION_MEMORY_BYTES
@@ -87,7 +96,10 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
         switch (role) {
           // The memtables rarely fill their memory. HeapSizer raises the soft limit if they do.
           case REGION_SERVER ->
-              getLowPauseCollectorOptions(getRegionMemoryBytes(settings) + REGION_BASE_HEAP_BYTES);
+              isLean(role)
+                  ? List.of("-XX:+UseSerialGC", "-Xmn32m", "-XX:TieredStopAtLevel=1")
+                  : getLowPauseCollectorOptions(
+                      getRegionMemoryBytes(settings) + REGION_BASE_HEAP_BYTES);
           // Queued appends can fill the heap in a burst. It returns to the smaller size afterwards.
           case FILE_SERVER -> getLowPauseCollectorOptions(FILE_SERVER_USUAL_HEAP_BYTES);
           case GATEWAY -> List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn128m");
@@ -104,6 +116,10 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
       options.addAll(JvmOptionFile.REGION_SERVER.readOptions());
     }
     return options;
+  }
+
+  private boolean isLean(Role role) {
+    return role == Role.REGION_SERVER && regionServerCount > MAX_FULL_SERVERS_PER_CPU * cpuCount;
   }
 
   private static List<String> getLowPauseCollectorOptions(long usualHeapBytes) {

@@ -87,6 +87,18 @@ class ClusterDefinitionTest {
         .isEqualTo(1);
   }
 
+  @Test
+  void regionServersAreLeanAboveTwoPerCpu() {
+    for (int serverCount : List.of(16, 17)) {
+      var plan = new ResourcePlan(8, 128 * GIB, serverCount);
+      Settings settings = plan.getDefaultSettings(Role.REGION_SERVER, new Settings(Map.of()));
+      List<String> options = plan.getJvmOptions(Role.REGION_SERVER, settings);
+
+      assertThat(settings.get(ServerSettings.WARMUP_ENABLED)).isEqualTo(serverCount == 16);
+      assertThat(options.contains("-XX:TieredStopAtLevel=1")).isEqualTo(serverCount == 17);
+    }
+  }
+
   private static int getCacheGrowthFactor(long memoryBytes, Map<String, String> userValues) {
     return new ResourcePlan(8, memoryBytes, 3)
         .getDefaultSettings(Role.REGION_SERVER, new Settings(userValues))
