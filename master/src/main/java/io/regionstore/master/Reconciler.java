@@ -29,9 +29,6 @@ import org.slf4j.LoggerFactory;
 final class Reconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
 
-  /** Each new owner reads the dead server's whole log, so few servers share its regions. */
-  private static final int MAX_RECOVERY_FAN_OUT = 4;
-
   private static final int MIN_WARM_SERVERS_PER_LOG = 2;
 
   /**
@@ -245,8 +242,7 @@ final class Reconciler {
     recoveriesByOwnerId.remove(ownerId);
     Collection<RegionRecord> records = state.getOwnedRegions(ownerId);
     LOGGER.info("reassigning {} regions of serverId={}", records.size(), ownerId);
-    // Once every server replays one log, a wider fan-out only multiplies the bytes read.
-    int fanOut = Math.min(Math.ceilDiv(servers.size(), peakDeadOwnerCount), MAX_RECOVERY_FAN_OUT);
+    int fanOut = TakeoverPlacement.chooseFanOut(servers, peakDeadOwnerCount);
     // Equal shares replay fastest. The balancer evens out the servers afterwards.
     List<Long> targetIds = placement.chooseServerIds(servers, fanOut, term.getNowNanos());
     targetIds.forEach(monitor::excuseSilenceForReplay);

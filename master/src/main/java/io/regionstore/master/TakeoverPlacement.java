@@ -19,12 +19,28 @@ final class TakeoverPlacement {
   /** After this long without a takeover, the earlier replays are taken to have ended. */
   private static final Duration REPLAY_DURATION = Duration.ofSeconds(5);
 
+  /** Each new owner reads the dead server's whole log, so few servers share its regions. */
+  private static final int MAX_FAN_OUT = 4;
+
+  /** The replays that one host is taken to have cores for. */
+  private static final int PARALLEL_REPLAYS_PER_HOST = 4;
+
   private final MetadataState state;
   private final Map<String, Integer> replayCountsByHost = new HashMap<>();
   private long lastTakeoverNanos;
 
   TakeoverPlacement(MetadataState state) {
     this.state = state;
+  }
+
+  /**
+   * Returns how many of {@code servers} share each of {@code logCount} logs. Once the servers or
+   * their hosts are all busy, a wider fan-out only multiplies the bytes that they read.
+   */
+  static int chooseFanOut(List<ServerSession> servers, int logCount) {
+    long hostCount = servers.stream().map(server -> server.address.host()).distinct().count();
+    long parallelReplayCount = Math.min(servers.size(), PARALLEL_REPLAYS_PER_HOST * hostCount);
+    return Math.clamp(Math.ceilDiv(parallelReplayCount, logCount), 1, MAX_FAN_OUT);
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.region.RecordTransitions;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,16 @@ class TakeoverPlacementTest {
 
     assertThat(placement.chooseServerIds(servers, 1, 0)).containsExactly(31L);
     assertThat(placement.chooseServerIds(servers, 1, 6_000_000_000L)).containsExactly(31L);
+  }
+
+  @Test
+  void narrowsFanOutOnceAllHostsAreBusy() {
+    List<ServerSession> serversOfOneHost = Collections.nCopies(12, servers.getFirst());
+
+    assertThat(TakeoverPlacement.chooseFanOut(servers, 1)).isEqualTo(4);
+    assertThat(TakeoverPlacement.chooseFanOut(servers, 4)).isEqualTo(3);
+    assertThat(TakeoverPlacement.chooseFanOut(serversOfOneHost, 1)).isEqualTo(4);
+    assertThat(TakeoverPlacement.chooseFanOut(serversOfOneHost, 4)).isEqualTo(1);
   }
 
   private void addRegion(long ownerId) {
