@@ -4,6 +4,7 @@ import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.CompactionPlan;
 import io.regionstore.storage.JobOutput;
 import java.util.ArrayList;
@@ -25,12 +26,20 @@ final class Compactor {
 
   private final HostContext host;
   private final JobCommitter jobCommitter;
+
+  /** Its unit is one partial reference. */
+  private final Throttle referenceThrottle;
+
   private int runningCount;
   private int runningWeight;
 
   Compactor(HostContext host, JobCommitter jobCommitter) {
     this.host = host;
     this.jobCommitter = jobCommitter;
+    referenceThrottle =
+        new Throttle(
+            host.environment().getEventLoop(),
+            host.settings().get(RegionSettings.REFERENCE_REWRITE_RATE));
   }
 
   int getRunningCount() {
@@ -83,14 +92,26 @@ final class Compactor {
     runningCount++;
     runningWeight += weight;
     host.environment().reachFailpoint(Failpoint.COMPACTION_STARTED);
+    CompletableFuture<Void> permit = awaitReferencePermit(plan);
     return job.endWith(
         Futures.invoke(() -> writeFiles(region, plan))
             .thenCompose(output -> commitFiles(new CompactionResult(job, region, plan, output)))
+            .thenCompose(_ -> permit)
             .whenComplete(
                 (_, _) -> {
                   runningCount--;
                   runningWeight -= weight;
                 }));
+  }
+
+  /**
+   * A job starts at once, on the region as it was planned, and keeps its slot until this permit.
+   */
+  private CompletableFuture<Void> awaitReferencePermit(CompactionPlan plan) {
+    int referenceCount = (int) plan.inputs().stream().filter(FileReference::getIsPartial).count();
+    return referenceCount == 0
+        ? Futures.completedVoid()
+        : referenceThrottle.awaitPermit(referenceCount);
   }
 
   private static boolean isSmall(List<FileReference> files) {

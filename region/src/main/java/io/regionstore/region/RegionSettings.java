@@ -36,6 +36,12 @@ public final class RegionSettings {
           "region.max-concurrent-compactions",
           "2",
           "The compactions that a server runs at once. Four of less than 1 MiB count as one.");
+  public static final Setting<Integer> REFERENCE_REWRITE_RATE =
+      Setting.ofCount(
+          "region.reference-rewrite-rate",
+          "150",
+          "The most partial references a second that a server's compactions rewrite. Small ones cost"
+              + " reads and file creations, which `storage.compaction-rate` does not count.");
   public static final Setting<Boolean> AUTOMATIC_COMPACTION =
       Setting.ofBoolean(
           "region.automatic-compaction",
@@ -62,6 +68,7 @@ public final class RegionSettings {
           MAX_FILE_COUNT,
           MAX_CONCURRENT_FLUSHES,
           MAX_CONCURRENT_COMPACTIONS,
+          REFERENCE_REWRITE_RATE,
           AUTOMATIC_COMPACTION,
           SPLIT_LOAD,
           LOAD_SPLIT_MAX_REGION_COUNT);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ final class ReceiptSplitter {
   /** The reference may have split or moved away. */
   private static final Duration RETENTION = Duration.ofMinutes(1);
 
+  /** Listing a server's references takes milliseconds, and an outdated list only wastes a part. */
+  private static final Duration LISTING_LIFETIME = Duration.ofSeconds(5);
+
   private record StoreFileId(long fileId, long startOffset) {
     static StoreFileId of(FileReference file) {
       return new StoreFileId(file.getFileId(), file.getStartOffset());
@@ -55,6 +59,9 @@ final class ReceiptSplitter {
   private final LinkedHashMap<FileReference, Part> partsByReference = new LinkedHashMap<>();
 
   private long retainedBytes;
+
+  /** The partial references of one table's regions, in key order. */
+  private Map<StoreFileId, List<FileReference>> listing = Map.of();
 
   ReceiptSplitter(MergeJob.Resources resources) {
     this.resources = resources;
@@ -79,7 +86,7 @@ final class ReceiptSplitter {
     if (runningScan != null && !runningScan.isDone()) {
       return Futures.awaitEnd(runningScan).thenCompose(_ -> loadReceipts(extent, hostedFiles));
     }
-    List<FileReference> references = selectReferences(extent, hostedFiles.get());
+    List<FileReference> references = selectReferences(extent, listReferences(file, hostedFiles));
     return references.size() < MIN_REFERENCES_PER_SCAN
         ? streamWhenPermitted(extent)
         : startScan(extent, references)
@@ -103,13 +110,25 @@ final class ReceiptSplitter {
         .thenApply(_ -> () -> extent.streamReceipts(resources.fileAccess()));
   }
 
+  /** Returns the partial references that this server recently had to the file of {@code file}. */
+  private List<FileReference> listReferences(
+      FileReference file, Supplier<Stream<FileReference>> hostedFiles) {
+    if (!listing.containsKey(StoreFileId.of(file))) {
+      listing =
+          hostedFiles
+              .get()
+              .filter(FileReference::getIsPartial)
+              .collect(Collectors.groupingBy(StoreFileId::of));
+      resources.environment().getEventLoop().schedule(LISTING_LIFETIME, () -> listing = Map.of());
+    }
+    return listing.getOrDefault(StoreFileId.of(file), List.of());
+  }
+
   /** Returns the reference of {@code extent}, and others to its file, those above it first. */
-  private List<FileReference> selectReferences(
-      FileExtent extent, Stream<FileReference> hostedFiles) {
+  private List<FileReference> selectReferences(FileExtent extent, List<FileReference> candidates) {
     FileReference file = extent.file();
     Stream<FileReference> others =
-        hostedFiles
-            .filter(other -> StoreFileId.of(other).equals(StoreFileId.of(file)))
+        candidates.stream()
             .filter(other -> !KeyRange.of(other).overlaps(KeyRange.of(file)))
             .filter(other -> !partsByReference.containsKey(other))
             .sorted(
