@@ -244,13 +244,7 @@ public final class FileServiceClient implements FileService {
         };
     var writer =
         new ReplicatedFileWriter(
-            environment.getEventLoop(),
-            directory,
-            fileId,
-            kind,
-            servers,
-            context.settings().get(FileServiceSettings.THIRD_REPLICA_DELAY),
-            listener);
+            environment.getEventLoop(), directory, fileId, kind, servers, listener);
     openWriters.put(fileId, writer);
     return writer
         .createReplicas(servers, expectedLength)

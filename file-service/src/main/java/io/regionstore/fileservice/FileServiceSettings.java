@@ -48,17 +48,6 @@ public final class FileServiceSettings {
           "file-service.min-replica-rate",
           "4MiB",
           "A server's flushes and compactions wait for a file server that takes this many bytes a second from them. They leave a slower one's replicas to repair.");
-
-  /**
-   * Saves disk writes and wake-ups where many lightly loaded logs share a machine. It is off
-   * because a slow replica among the first two then delays writes. See journal/dense-machines.md.
-   */
-  public static final Setting<Duration> THIRD_REPLICA_DELAY =
-      Setting.ofDuration(
-          "file-service.third-replica-delay",
-          "0s",
-          "How long a log's small appends are merged before they go to its third replica. A write still waits for two replicas, and so for up to this much longer if one of the first two is slow. See docs/scaling.md.");
-
   public static final Setting<Duration> REPAIR_DELAY =
       Setting.ofDuration(
           "file-service.repair-delay",
@@ -81,7 +70,6 @@ public final class FileServiceSettings {
           REPAIR_RATE,
           SCRUB_RATE,
           MIN_REPLICA_RATE,
-          THIRD_REPLICA_DELAY,
           REPAIR_DELAY,
           LOST_REPLICA_TIMEOUT);
 

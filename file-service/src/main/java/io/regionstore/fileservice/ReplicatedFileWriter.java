@@ -41,7 +41,7 @@ final class ReplicatedFileWriter implements FileWriter {
   private static final int MAX_LAG_BYTES = 32 << 20;
   private static final int MAX_LAG_CALL_COUNT = 8192;
 
-  /** A move waits for the flush of its regions, so a small file is never paced. */
+  /** A region is offline while a move flushes its last rows, so a small file is never paced. */
   private static final int MAX_UNPACED_FILE_BYTES = 1 << 20;
 
   private static final Duration LOG_CALL_TIMEOUT = Duration.ofSeconds(5);
@@ -75,9 +75,6 @@ final class ReplicatedFileWriter implements FileWriter {
   /** Bytes beyond the window, and the part of a store file that does not fill a chunk yet. */
   private final ByteBuf unsentBytes = Unpooled.buffer(0);
 
-  /** What the last of a log segment's three replicas has yet to be sent. */
-  private final DelayedAppends delayedAppends;
-
   private long sentLength;
   private long durableLength;
   private @Nullable CompletableFuture<Void> sealResult;
@@ -89,7 +86,6 @@ final class ReplicatedFileWriter implements FileWriter {
       long fileId,
       FileKind kind,
       List<ServerStatus> servers,
-      Duration thirdReplicaDelay,
       Listener listener) {
     this.fileId = fileId;
     this.kind = kind;
@@ -106,16 +102,6 @@ final class ReplicatedFileWriter implements FileWriter {
               server.getIncarnation(),
               isLog ? LOG_CALL_TIMEOUT : STORE_FILE_CALL_TIMEOUT));
     }
-    ReplicaStream lastReplica = replicas.getLast();
-    delayedAppends =
-        new DelayedAppends(
-            loop,
-            isLog ? thirdReplicaDelay : Duration.ZERO,
-            (bytes, offset) -> {
-              if (replicas.contains(lastReplica)) {
-                sendAppend(lastReplica, offset, bytes, AppendRequest.computeChecksum(bytes));
-              }
-            });
   }
 
   /** Creates the replicas on {@code servers}, which the constructor was given. */
@@ -233,7 +219,6 @@ final class ReplicatedFileWriter implements FileWriter {
     }
     closeReason = new StoreException(code, message);
     unsentBytes.clear().capacity(0);
-    delayedAppends.sendPending();
     for (ReplicaStream replica : replicas) {
       // A replica that misses this call is scanned after its server's next start.
       AsyncLoops.observe(
@@ -306,33 +291,26 @@ final class ReplicatedFileWriter implements FileWriter {
 
   private void sendChunk(ByteBuf bytes) {
     long offset = sentLength;
-    int checksum = AppendRequest.computeChecksum(bytes);
-    sentLength += bytes.readableBytes();
-    boolean isDelayed =
-        replicas.size() > FileRecords.WRITE_QUORUM && delayedAppends.tryAdd(bytes, offset);
-    for (ReplicaStream replica :
-        List.copyOf(isDelayed ? replicas.subList(0, FileRecords.WRITE_QUORUM) : replicas)) {
-      sendAppend(replica, offset, bytes, checksum);
-    }
-  }
-
-  private void sendAppend(ReplicaStream replica, long offset, ByteBuf bytes, int checksum) {
     long endOffset = offset + bytes.readableBytes();
-    var request = new AppendRequest(fileId, replica.getIncarnation(), offset, bytes, checksum);
-    CompletableFuture<NoContent> call = replica.call(methods.append(), request);
-    if (kind == FileKind.STORE_FILE) {
-      replica.getServer().getStoreFilePacer().trackAppend((int) (endOffset - offset), call);
+    int checksum = AppendRequest.computeChecksum(bytes);
+    sentLength = endOffset;
+    for (ReplicaStream replica : List.copyOf(replicas)) {
+      var request = new AppendRequest(fileId, replica.getIncarnation(), offset, bytes, checksum);
+      CompletableFuture<NoContent> call = replica.call(methods.append(), request);
+      if (kind == FileKind.STORE_FILE) {
+        replica.getServer().getStoreFilePacer().trackAppend((int) (endOffset - offset), call);
+      }
+      AsyncLoops.observe(
+          call,
+          (response, failure) -> {
+            if (failure != null) {
+              dropReplica(replica, failure);
+            } else if (closeReason == null) {
+              replica.acknowledgeThrough(endOffset);
+              advanceDurableLength();
+            }
+          });
     }
-    AsyncLoops.observe(
-        call,
-        (response, failure) -> {
-          if (failure != null) {
-            dropReplica(replica, failure);
-          } else if (closeReason == null) {
-            replica.acknowledgeThrough(endOffset);
-            advanceDurableLength();
-          }
-        });
   }
 
   private void advanceDurableLength() {
@@ -397,7 +375,6 @@ final class ReplicatedFileWriter implements FileWriter {
       LOGGER.info("dropping a replica of fileId={} with kind={}: {}", fileId, kind, message);
       replica.getServer().reportWriteFailure(replica.getIncarnation());
       replicaFailures.add(message);
-      delayedAppends.sendPending();
       if (replicas.size() < FileRecords.WRITE_QUORUM) {
         close(
             ErrorCode.OUTCOME_UNKNOWN,

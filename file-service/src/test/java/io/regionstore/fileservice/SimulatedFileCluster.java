@@ -79,7 +79,6 @@ final class SimulatedFileCluster {
 
   final Simulation simulation;
   final List<Node> nodes = new ArrayList<>();
-  Settings clientSettings = new Settings(Map.of());
   private int clientCount;
 
   SimulatedFileCluster(long seed, int serverCount) {
@@ -109,7 +108,8 @@ final class SimulatedFileCluster {
 
   Client startClient(String host) {
     String name = "client-" + clientCount++;
-    SimulatedProcess process = simulation.startProcess(name, new Address(host, 2), clientSettings);
+    SimulatedProcess process =
+        simulation.startProcess(name, new Address(host, 2), new Settings(Map.of()));
     var client = new Client(process, new FileServiceClient(process.getContext()));
     simulation.runFor(Duration.ofMillis(50));
     return client;
