@@ -32,8 +32,8 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [cluster-map-at-scale](cluster-map-at-scale.md) | Sending the cluster map to 600 servers, and loading 400,000 regions |
 | [stampede](stampede.md) | Releasing 50,000 clients with stale locations at once |
 | [unpacking](unpacking.md) | When to rewrite a packed file |
-| [dense-machines](dense-machines.md) | Latency with 24 servers on a machine, local replicas, and replays that shared one machine |
-| [moves-and-debt](moves-and-debt.md) | Batched moves, filling an empty server, and reads and compaction in reference debt |
+| [dense-machines](dense-machines.md) | Latency with 24 servers on a machine, local and delayed replicas, replays that shared one machine, and the CPU time of a start |
+| [moves-and-debt](moves-and-debt.md) | Batched moves, the hand-over of log entries, filling an empty server, and reads and compaction in reference debt |
 | [client-retries](client-retries.md) | Deadlines, backoff and silent servers in the Java client |
 | [bigtable-gateway](bigtable-gateway.md) | Serving Google's clients through splits and failovers |
 | [import-export](import-export.md) | The CSV and JSON Lines formats |
