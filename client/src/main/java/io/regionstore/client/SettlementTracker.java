@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * unfinished operation, and starts again after one with an unanswered attempt.
  */
 final class SettlementTracker {
-  private static final long PERIOD_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The ids of one client id from {@code firstTimeNanos} through {@code lastTimeNanos}. */
   record Range(long clientId, long firstTimeNanos, long lastTimeNanos) {}

@@ -82,7 +82,7 @@ class SettlementTest extends SimulatedClientTest {
   private void writeBatches(int batchCount) {
     for (int index = 0; index < batchCount; index++) {
       writeRows(100);
-      runForMillis(50);
+      runForMillis(150);
     }
   }
 

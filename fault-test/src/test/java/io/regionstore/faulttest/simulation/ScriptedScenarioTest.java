@@ -211,7 +211,7 @@ class ScriptedScenarioTest {
         () -> {
           for (int index = 0; index < 50; index++) {
             script.await(script.table.mutateBatch(batch)).throwIfFailed();
-            script.simulation.runFor(Duration.ofMillis(25));
+            script.simulation.runFor(Duration.ofMillis(125));
           }
         };
     writeBatches.run();
