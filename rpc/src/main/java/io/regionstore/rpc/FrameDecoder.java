@@ -29,6 +29,8 @@ final class FrameDecoder {
   /** The start of a preamble or frame whose end has not arrived. */
   private @Nullable ByteBuf fragment;
 
+  private int fragmentTargetBytes;
+
   FrameDecoder(ByteBufAllocator allocator, FrameListener listener) {
     this.allocator = allocator;
     this.listener = listener;
@@ -36,6 +38,11 @@ final class FrameDecoder {
 
   boolean hasPreamble() {
     return hasPreamble;
+  }
+
+  /** Returns what the frame in progress is known to lack. */
+  int getMissingBytes() {
+    return fragment == null ? 0 : fragmentTargetBytes - fragment.readableBytes();
   }
 
   /** Consumes all of {@code input}. After an exception, only {@link #release} may be called. */
@@ -84,6 +91,7 @@ final class FrameDecoder {
   }
 
   private ByteBuf extendFragment(ByteBuf input, int requiredBytes) {
+    fragmentTargetBytes = requiredBytes;
     int bufferedBytes = fragment == null ? 0 : fragment.readableBytes();
     int newBytes = Math.min(input.readableBytes(), requiredBytes - bufferedBytes);
     int capacity = Math.min(requiredBytes, GROWTH_FACTOR * (bufferedBytes + newBytes));

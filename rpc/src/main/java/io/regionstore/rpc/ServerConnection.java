@@ -62,6 +62,7 @@ final class ServerConnection extends Connection {
           "the server requires TLS (security.mode=tls), and the caller has no credential");
     }
     super.channelRead(context, message);
+    Sockets.limitRequestReads(channel, decoder.getMissingBytes());
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
@@ -44,10 +45,16 @@ final class Sockets {
 
   private static final int MIN_READ_BYTES = 512;
   private static final int FIRST_READ_BYTES = 4 << 10;
-  private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int MAX_READ_BYTES = 64 << 10;
 
-  /** Bounds the time for which one busy connection delays the others. */
-  private static final int MAX_READS_PER_TURN = 2;
+  /**
+   * Requests wait for three turns of the event loop, so a turn takes only one read of them from
+   * each connection. See journal/cpu-scheduling.md.
+   */
+  private static final int REQUEST_READS_PER_TURN = 1;
+
+  /** For responses, and for the rest of a large request, which take little time to receive. */
+  private static final int MAX_READS_PER_TURN = 8;
 
   private final boolean usesEpoll = Epoll.isAvailable();
   private final EventLoop loop;
@@ -130,6 +137,20 @@ final class Sockets {
               }
             })
         .bind(address);
+  }
+
+  /**
+   * Sets the reads of an accepted channel's next turn, after a read that left a frame incomplete by
+   * {@code missingBytes}.
+   */
+  static void limitRequestReads(Channel channel, int missingBytes) {
+    channel
+        .config()
+        .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+        .maxMessagesPerRead(
+            Math.max(
+                REQUEST_READS_PER_TURN,
+                Math.min(MAX_READS_PER_TURN, 1 + missingBytes / MAX_READ_BYTES)));
   }
 
   private static void configureChannel(Channel channel) {
