@@ -7,10 +7,10 @@ import java.time.Duration;
 final class MissRateMonitor {
   private static final long WINDOW_NANOS = Duration.ofSeconds(4).toNanos();
 
-  /** At this rate, loads take about a fifth of the event loop. */
-  private static final int HIGH_MISSES_PER_SECOND = 1300;
+  /** At this rate, loads take about a seventh of the event loop. */
+  private static final int HIGH_MISSES_PER_SECOND = 900;
 
-  private static final int LOW_MISSES_PER_SECOND = 400;
+  private static final int LOW_MISSES_PER_SECOND = 200;
 
   private final EventLoop loop;
   private long windowStartNanos;

@@ -20,7 +20,7 @@ public final class StorageSettings {
       Setting.ofCount(
           "storage.block-cache-growth",
           "1",
-          "The factor by which the block cache may grow, outside the heap, while over 1,300 reads a second miss it. It does not shrink again. `cluster start` allows up to 4 if the machine has the memory and the cache's size is not set.");
+          "The factor by which the block cache may grow, outside the heap, while over 900 reads a second miss it. It does not shrink again. `cluster start` allows up to 4 if the machine has the memory and the cache's size is not set.");
 
   public static final Setting<Long> BLOCK_SIZE =
       Setting.ofSize(

@@ -24,7 +24,7 @@ class MissRateMonitorTest {
 
   @Test
   void reportsAHighRateUntilItIsLow() {
-    assertThat(Stream.of(1000, 2000, 1000, 100, 1000).map(this::isHighAfterMisses))
+    assertThat(Stream.of(700, 1200, 700, 100, 700).map(this::isHighAfterMisses))
         .containsExactly(false, true, true, false, false);
   }
 
