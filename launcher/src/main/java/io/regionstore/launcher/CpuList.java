@@ -2,11 +2,11 @@ package io.regionstore.launcher;
 
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -27,20 +27,40 @@ record CpuList(String text) {
   }
 
   int countCpus() {
-    if (text.isEmpty()) {
-      return Runtime.getRuntime().availableProcessors();
-    }
-    var cpus = new HashSet<Integer>();
-    for (Matcher range = RANGE.matcher(text); range.find(); ) {
-      String lastCpu = Objects.requireNonNullElse(range.group(2), range.group(1));
-      IntStream.rangeClosed(Integer.parseInt(range.group(1)), Integer.parseInt(lastCpu))
-          .forEach(cpus::add);
-    }
-    return cpus.size();
+    return text.isEmpty() ? Runtime.getRuntime().availableProcessors() : listCpus().size();
+  }
+
+  /** Returns a CPU for each region server's event loop, or none unless more remain for the rest. */
+  List<Integer> selectLoopCpus(int regionServerCount) {
+    List<Integer> cpus = listCpus();
+    return cpus.size() < 2 * regionServerCount + 2 ? List.of() : cpus.subList(0, regionServerCount);
+  }
+
+  CpuList removeCpus(Predicate<Integer> isRemoved) {
+    return new CpuList(
+        listCpus().stream()
+            .filter(isRemoved.negate())
+            .map(String::valueOf)
+            .collect(Collectors.joining(",")));
   }
 
   /** Returns the words that confine the command after them to these CPUs. */
   List<String> getCommandPrefix() {
     return text.isEmpty() ? List.of() : List.of("taskset", "--cpu-list", text);
+  }
+
+  private List<Integer> listCpus() {
+    return RANGE
+        .matcher(text)
+        .results()
+        .flatMapToInt(
+            range ->
+                IntStream.rangeClosed(
+                    Integer.parseInt(range.group(1)),
+                    Integer.parseInt(Objects.requireNonNullElse(range.group(2), range.group(1)))))
+        .distinct()
+        .sorted()
+        .boxed()
+        .toList();
   }
 }

@@ -111,7 +111,11 @@ final class LocalProcess {
     }
   }
 
-  /** Starts the process so that it outlives this JVM and its terminal. See {@link ProcessGroup}. */
+  /**
+   * Starts the process so that it outlives this JVM and its terminal. It moves to a process group
+   * of its own, but not to a session: Linux schedules a session as one group, and the nice value of
+   * its background threads would mean nothing to the other servers.
+   */
   void launch(ClusterDefinition cluster, ResourcePlan plan, List<String> extraJvmOptions)
       throws IOException {
     Path temporaryDirectory = directory.resolve("tmp");
@@ -125,7 +129,7 @@ final class LocalProcess {
 
     var command = new ArrayList<String>();
     command.add("nohup");
-    command.addAll(cluster.cpuList().getCommandPrefix());
+    command.addAll(cluster.getCpus(definition).getCommandPrefix());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // First, because the JDK reads only the first page of another process's command line.
     command.add(marker);
@@ -196,6 +200,9 @@ final class LocalProcess {
   private Settings createSettings(ClusterDefinition cluster, ResourcePlan plan) {
     var values =
         new TreeMap<>(plan.getDefaultSettings(definition.role(), cluster.settings()).values());
+    cluster
+        .findLoopCpu(definition)
+        .ifPresent(cpu -> values.put(ServerSettings.EVENT_LOOP_CPU.key(), cpu.toString()));
     values.putAll(cluster.settings().values());
     values.put(ServerSettings.NAME.key(), definition.getName());
     values.put(ServerSettings.ADDRESS.key(), definition.getAddress().toString());

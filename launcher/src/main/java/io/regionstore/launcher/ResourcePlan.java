@@ -83,9 +83,10 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
 
   /** Returns the JVM options for a process of {@code role} that runs with {@code settings}. */
   List<String> getJvmOptions(Role role, Settings settings) {
+    // Under overload, requests and jobs fill the base heap. The collector needs as much again.
     long heapBytes =
         role.hostsRegions()
-            ? getRegionMemoryBytes(settings) * 3 / 2 + 2 * REGION_BASE_HEAP_BYTES
+            ? getRegionMemoryBytes(settings) * 9 / 8 + 2 * REGION_BASE_HEAP_BYTES
             : OTHER_HEAP_BYTES;
     var options = new ArrayList<>(JvmOptionFile.COMMON.readOptions());
     options.add("-Djava.net.preferIPv4Stack=true");
@@ -94,12 +95,10 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
         "-XX:ActiveProcessorCount=" + Math.min(cpuCount, role == Role.REGION_SERVER ? 4 : 2));
     options.addAll(
         switch (role) {
-          // The memtables rarely fill their memory. HeapSizer raises the soft limit if they do.
           case REGION_SERVER ->
               isLean(role)
                   ? List.of("-XX:+UseSerialGC", "-Xmn32m", "-XX:TieredStopAtLevel=1")
-                  : getLowPauseCollectorOptions(
-                      getRegionMemoryBytes(settings) + REGION_BASE_HEAP_BYTES);
+                  : getLowPauseCollectorOptions(heapBytes);
           // Queued appends can fill the heap in a burst. It returns to the smaller size afterwards.
           case FILE_SERVER -> getLowPauseCollectorOptions(FILE_SERVER_USUAL_HEAP_BYTES);
           case GATEWAY -> List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn128m");

@@ -53,7 +53,7 @@ public final class ServerProcess {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltWithError(failure));
     try {
       if (System.getProperty(LocalProcess.MARKER_PROPERTY) != null) {
-        ProcessGroup.startNewGroup();
+        SystemCalls.startProcessGroup();
       }
       startRole(configurationLoader.get(), hooks);
       Thread.currentThread().join();
@@ -97,8 +97,8 @@ public final class ServerProcess {
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
     serveMonitoring(configuration, loop, transport, service, accessControl);
+    settings.get(ServerSettings.EVENT_LOOP_CPU).ifPresent(cpu -> LoopPinner.start(loop, cpu));
     startup.join();
-    HeapSizer.start(loop);
     LOGGER.info(
         "started {} with name={} address={}",
         configuration.role(),

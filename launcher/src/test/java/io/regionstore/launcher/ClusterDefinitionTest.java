@@ -109,4 +109,20 @@ class ClusterDefinitionTest {
     return ResourcePlan.getRegionMemoryBytes(
         plan.getDefaultSettings(Role.REGION_SERVER, new Settings(Map.of())));
   }
+
+  @Test
+  void givesEachRegionServerACpuOfItsOwnIfEnoughRemain() {
+    ClusterDefinition eightCpus =
+        ClusterDefinition.EMPTY.applyOptions(new ClusterOptions().setCpuList("8-15"));
+    ClusterDefinition sevenCpus = eightCpus.applyOptions(new ClusterOptions().setCpuList("8-14"));
+    ProcessDefinition regionServer = eightCpus.getProcesses(Role.REGION_SERVER).get(1);
+    ProcessDefinition fileServer = eightCpus.getProcesses(Role.FILE_SERVER).get(1);
+
+    assertThat(eightCpus.findLoopCpu(regionServer)).contains(9);
+    assertThat(eightCpus.getCpus(regionServer).text()).isEqualTo("9,11,12,13,14,15");
+    assertThat(eightCpus.findLoopCpu(fileServer)).isEmpty();
+    assertThat(eightCpus.getCpus(fileServer).text()).isEqualTo("11,12,13,14,15");
+    assertThat(sevenCpus.findLoopCpu(regionServer)).isEmpty();
+    assertThat(sevenCpus.getCpus(fileServer).countCpus()).isEqualTo(7);
+  }
 }
