@@ -53,7 +53,7 @@ class SettlementTest extends SimulatedClientTest {
   void neverSettlesAnOperationWithAnUnansweredAttempt() {
     NetworkRule loss = network.dropMessages(matchReplies(DataMethods.UPDATE));
     CompletableFuture<Long> increment = table.increment("counter", "f", "q", 1);
-    runForMillis(100);
+    runForMillis(150);
     FakeCluster.Receipt incrementReceipt = cluster.resultsByReceipt.keySet().iterator().next();
     writeBatches(5);
     assertThat(increment).isNotDone();
