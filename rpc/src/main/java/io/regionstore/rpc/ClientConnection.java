@@ -76,7 +76,8 @@ final class ClientConnection extends Connection {
       long nowNanos) {
     super(channel, client.getLoop());
     this.tls = tls;
-    writer.setSuspended(tls != null);
+    // A channel on the transfer loop is active before this connection has left CONNECTING.
+    writer.setSuspended(true);
     this.client = client;
     this.route = route;
     this.connectDeadlineNanos = nowNanos + CONNECT_TIMEOUT.toNanos();
@@ -101,8 +102,7 @@ final class ClientConnection extends Connection {
         .connect(socketAddress)
         .addListener(
             attempt -> {
-              // TCP connects a socket to itself if its ephemeral port is the unbound destination
-              // port.
+              // TCP connects a socket to itself if its ephemeral port is the destination port.
               boolean isSelfConnected =
                   channel.isActive() && channel.localAddress().equals(channel.remoteAddress());
               runOnLoop(client.getLoop(), () -> finishConnect(attempt.cause(), isSelfConnected));

@@ -11,10 +11,10 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,8 +29,9 @@ class ClientConnectionTest {
   private final Sockets sockets = new Sockets("test");
 
   @AfterEach
-  void stopLoop() {
-    sockets.getLoop().shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+  void stopLoops() {
+    sockets.getLoop().execute(sockets::shutDown);
+    sockets.getLoop().terminationFuture().awaitUninterruptibly();
   }
 
   /** After a failed write, Netty closes the socket at once and reports that in a later task. */
@@ -38,16 +39,7 @@ class ClientConnectionTest {
   void failsExpiredCallWhoseSocketIsAlreadyClosed() throws Exception {
     try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       Channel channel = callOnLoop(() -> sockets.openChannel(Lane.DATA));
-      var environment =
-          new NettyEnvironment(
-              sockets.getLoop(), Runnable::run, Runnable::run, Runnable::run, Runnable::run);
-      var connection =
-          new ClientConnection(
-              channel,
-              new RpcClient(sockets, environment, Runnable::run, 1),
-              new RpcClient.Route(new Address("127.0.0.1", server.getLocalPort()), Lane.DATA),
-              /* tls= */ null,
-              /* nowNanos= */ 0);
+      ClientConnection connection = createConnection(channel, server, Lane.DATA);
       CompletableFuture<String> call =
           callOnLoop(
               () -> {
@@ -70,6 +62,35 @@ class ClientConnectionTest {
     }
   }
 
+  /** The transfer loop completes a connect before the event loop learns of it. */
+  @Test
+  void sendsNoRequestThatFailsAsUnavailable() throws Exception {
+    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Channel channel = callOnLoop(() -> sockets.openChannel(Lane.BULK));
+      ClientConnection connection = createConnection(channel, server, Lane.BULK);
+
+      CompletableFuture<String> call =
+          callOnLoop(
+              () -> {
+                connection.installHandlers(null);
+                connection.connect((InetSocketAddress) server.getLocalSocketAddress());
+                await().atMost(Duration.ofSeconds(50)).until(channel::isActive);
+                CompletableFuture<String> result =
+                    connection.sendCall(METHOD, "", Duration.ofMinutes(1), /* nowNanos= */ 0);
+                connection.writer.flush();
+                connection.expireCalls(connection.getEarliestDeadlineNanos());
+                return result;
+              });
+
+      assertThatThrownBy(call::join)
+          .extracting(StoreException::getCode)
+          .isEqualTo(ErrorCode.UNAVAILABLE);
+      try (Socket accepted = server.accept()) {
+        assertThat(accepted.getInputStream().readAllBytes()).isEmpty();
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "Connection refused, true",
@@ -79,6 +100,18 @@ class ClientConnectionTest {
   void recognizesRefusalInEveryLocale(String message, boolean isRefusalExpected) {
     assertThat(ClientConnection.isRefusal(new ConnectException(message)))
         .isEqualTo(isRefusalExpected);
+  }
+
+  private ClientConnection createConnection(Channel channel, ServerSocket server, Lane lane) {
+    var environment =
+        new NettyEnvironment(
+            sockets.getLoop(), Runnable::run, Runnable::run, Runnable::run, Runnable::run);
+    return new ClientConnection(
+        channel,
+        new RpcClient(sockets, environment, Runnable::run, 1),
+        new RpcClient.Route(new Address("127.0.0.1", server.getLocalPort()), lane),
+        /* tls= */ null,
+        /* nowNanos= */ 0);
   }
 
   private <T> T callOnLoop(Callable<T> task) throws Exception {
