@@ -110,13 +110,29 @@ class CommitRulesTest {
   }
 
   @Test
+  void rejectsMoveThatKeepsTheRedoPointOfTheOldOwner() {
+    RegionRecord takenOver = RecordTransitions.takeOver(region, 2);
+    assertInvalidMove(region, takenOver, "only the target's redo point");
+    assertInvalidMove(region, RecordTransitions.open(takenOver, 0), "only the target's redo point");
+    assertInvalidMove(
+        region, takenOver.toBuilder().clearRedoPoints().build(), "only the target's redo point");
+  }
+
+  @Test
+  void rejectsMoveThatDropsAFile() {
+    metadata.replace(region, flush(region, 7));
+    RegionRecord flushed = metadata.getFirstRegion();
+    RegionRecord moved = RecordTransitions.move(flushed, 2, 0);
+    assertInvalidMove(flushed, moved.toBuilder().clearFiles().build(), "must keep the files");
+  }
+
+  @Test
   void rejectsMoveThatDropsTheLogOfADeadOwner() {
     metadata.barServer(1);
     RegionRecord takenOver = RecordTransitions.takeOver(region, 2);
     for (RegionRecord record : List.of(takenOver, RecordTransitions.open(takenOver, 0))) {
       metadata.putRegion(record);
-      assertThatThrownBy(() -> metadata.commit(metadata.createMoveRequest(record, 3)))
-          .hasMessageContaining("needs only its owner's log");
+      assertInvalidMove(record, RecordTransitions.move(record, 3, 0), "needs only its owner's log");
     }
   }
 
@@ -170,7 +186,15 @@ class CommitRulesTest {
 
   private void assertInvalid(
       RegionRecord expected, List<RegionRecord> replacements, String expectedText) {
-    assertThatThrownBy(() -> metadata.replace(expected, replacements))
+    assertInvalid(metadata.createRequest(expected, replacements), expectedText);
+  }
+
+  private void assertInvalidMove(RegionRecord expected, RegionRecord moved, String expectedText) {
+    assertInvalid(metadata.createMoveRequest(expected, moved), expectedText);
+  }
+
+  private void assertInvalid(CommitRequest request, String expectedText) {
+    assertThatThrownBy(() -> metadata.commit(request))
         .hasMessageContaining(expectedText)
         .extracting(StoreException::getCode)
         .isEqualTo(ErrorCode.INVALID_ARGUMENT);

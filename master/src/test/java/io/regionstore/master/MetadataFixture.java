@@ -118,8 +118,13 @@ final class MetadataFixture {
 
   /** Returns the commit with which {@code targetId} takes over a region that is handed to it. */
   CommitRequest createMoveRequest(RegionRecord record, long targetId) {
-    return createRequest(record, List.of(RecordTransitions.move(record, targetId, 0))).toBuilder()
-        .setCommitterId(targetId)
+    return createMoveRequest(record, RecordTransitions.move(record, targetId, 0));
+  }
+
+  /** Returns the commit of {@code moved} by its owner. */
+  CommitRequest createMoveRequest(RegionRecord record, RegionRecord moved) {
+    return createRequest(record, List.of(moved)).toBuilder()
+        .setCommitterId(moved.getOwnerId())
         .build();
   }
 

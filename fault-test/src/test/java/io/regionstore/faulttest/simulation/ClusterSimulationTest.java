@@ -95,6 +95,18 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void keepsInvariantsWhenHandOverIsLostOrDelayed() {
+    List<Case> cases =
+        Stream.of(CommitFault.values())
+            .map(
+                fault ->
+                    new Case(
+                        fault + " of a hand-over", scenarios -> scenarios.runHandOverFault(fault)))
+            .toList();
+    SeedRunner.runCases(cases, Math.max(cases.size(), getRunShare(5)));
+  }
+
+  @Test
   void servesNoStaleReadFromDeposedServer() {
     SeedRunner.runCases(List.of(new Case("deposed server", Scenarios::runDeposedServer)), 8);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.faulttest.simulation.Node.Role;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
@@ -13,6 +14,7 @@ import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -161,13 +163,23 @@ final class Scenarios {
   }
 
   void runCommitFault(Failpoint failpoint, CommitFault fault) {
+    runCallFault(failpoint, fault, Set.of(ClusterMethods.COMMIT));
+  }
+
+  /** Applies {@code fault} to a move's hand-over, and to the old owner's rollback after it. */
+  void runHandOverFault(CommitFault fault) {
+    runCallFault(
+        Failpoint.MOVE_OFFLINE, fault, Set.of(ClusterMethods.HAND_OVER, ClusterMethods.COMMIT));
+  }
+
+  private void runCallFault(Failpoint failpoint, CommitFault fault, Set<RpcMethod<?, ?>> methods) {
     List<NetworkRule> rules = new ArrayList<>();
     // The master commits the flushes of the metadata region without a remote call.
     awaitFailpoint(
         failpoint,
         2,
         node -> node.getRole() == Role.REGION_SERVER,
-        node -> rules.add(addCommitRule(node, fault)));
+        node -> rules.add(addCallRule(node, fault, methods)));
     simulation.runUntil(() -> rules.getFirst().getMatchCount() > 0, FAILPOINT_TIMEOUT);
     if (simulation.getRandom().nextBoolean()) {
       faults.schedule(faults.drawDuration(), this::triggerRecovery);
@@ -175,14 +187,13 @@ final class Scenarios {
     simulation.runFor(Duration.ofSeconds(fault == CommitFault.DELAY_ALL_REQUESTS ? 16 : 5));
   }
 
-  private NetworkRule addCommitRule(Node node, CommitFault fault) {
+  private NetworkRule addCallRule(Node node, CommitFault fault, Set<RpcMethod<?, ?>> methods) {
     SimulatedNetwork network = simulation.getNetwork();
+    Predicate<NetworkRule.Message> calls = message -> methods.contains(message.method());
     Predicate<NetworkRule.Message> requests =
-        NetworkRule.matchRequests(ClusterMethods.COMMIT)
-            .and(message -> message.source().equals(node.getAddress()));
+        calls.and(message -> !message.isReply() && message.source().equals(node.getAddress()));
     Predicate<NetworkRule.Message> replies =
-        NetworkRule.matchReplies(ClusterMethods.COMMIT)
-            .and(message -> message.destination().equals(node.getAddress()));
+        calls.and(message -> message.isReply() && message.destination().equals(node.getAddress()));
     return switch (fault) {
       case DROP_REQUEST -> network.dropMessages(requests).limitTo(cluster.choose(1, 5));
       case DROP_REPLY -> network.dropMessages(replies).limitTo(cluster.choose(1, 5));
