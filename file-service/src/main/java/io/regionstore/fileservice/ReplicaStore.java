@@ -37,7 +37,6 @@ final class ReplicaStore {
       Settings settings,
       List<String> fileNames) {
     this.disk = disk;
-
     this.scheduler = scheduler;
     this.incarnation = incarnation;
     this.reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);

@@ -41,7 +41,7 @@ final class ReplicatedFileWriter implements FileWriter {
   private static final int MAX_LAG_BYTES = 32 << 20;
   private static final int MAX_LAG_CALL_COUNT = 8192;
 
-  /** A region is offline while a move flushes its last rows, so a small file is never paced. */
+  /** A move waits for a flush of its regions, at times offline, so a small file is never paced. */
   private static final int MAX_UNPACED_FILE_BYTES = 1 << 20;
 
   private static final Duration LOG_CALL_TIMEOUT = Duration.ofSeconds(5);

@@ -344,7 +344,6 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   /** Counts checks and not time, so that a pause of this process does not look like a stall. */
   private void runPeriodicCheck() {
-
     segments.probeSpares();
     if (batches.getStallNanos() < CHECK_INTERVAL.toNanos()
         && barriers.getWaitNanos() < CHECK_INTERVAL.toNanos()) {

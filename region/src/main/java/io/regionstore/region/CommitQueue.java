@@ -126,9 +126,7 @@ final class CommitQueue {
     List<RegionRecord> expected = regions.stream().map(Region::getRecord).toList();
     Optional<List<RegionRecord>> unchanged = findSameContent(expected, currentRecords);
     if (unchanged.isPresent() && haveNewerVersion(unchanged.get(), expected)) {
-      for (int index = 0; index < regions.size(); index++) {
-        regions.get(index).setRecord(unchanged.get().get(index));
-      }
+      Region.setRecords(regions, unchanged.get());
       return new Superseded();
     }
     // An earlier attempt may have succeeded before a rollback overwrote its commit id.

@@ -122,6 +122,13 @@ final class Region {
     store = null;
   }
 
+  /** Installs in each of {@code regions} the committed record at the same index. */
+  static void setRecords(List<Region> regions, List<RegionRecord> committedRecords) {
+    for (int index = 0; index < regions.size(); index++) {
+      regions.get(index).setRecord(committedRecords.get(index));
+    }
+  }
+
   RegionStore getStore() {
     if (store == null) {
       store = engine.openStore(range, getMemtables(), record.getFilesList());

@@ -122,9 +122,7 @@ final class RegionAcceptor {
                 throw new StoreException(
                     ErrorCode.UNAVAILABLE, "the move of " + regions + " was rolled back");
               }
-              for (int index = 0; index < regions.size(); index++) {
-                regions.get(index).setRecord(movedRecords.get(index));
-              }
+              Region.setRecords(regions, movedRecords);
               host.environment().reachFailpoint(Failpoint.MOVE_COMMITTED);
               opener.markOnline(regions);
             });

@@ -137,9 +137,7 @@ final class RegionOpener {
               if (!(outcome instanceof CommitQueue.Committed(var openedRecords))) {
                 return claimSeparately(regions);
               }
-              for (int index = 0; index < regions.size(); index++) {
-                regions.get(index).setRecord(openedRecords.get(index));
-              }
+              Region.setRecords(regions, openedRecords);
               host.environment().reachFailpoint(Failpoint.OPEN_COMMITTED);
               return completedFuture(regions);
             });

@@ -126,7 +126,7 @@ final class RegionReleaser {
             ? flushOffline(regions)
             : flusher
                 .flushRegions(() -> regions)
-                .thenRun(() -> reach(Failpoint.MOVE_FLUSHED_ONLINE))
+                .thenRun(() -> reachFailpoint(Failpoint.MOVE_FLUSHED_ONLINE))
                 .thenCompose(
                     _ ->
                         CompletableFuture.allOf(
@@ -205,7 +205,7 @@ final class RegionReleaser {
             .addAllRegions(regions.stream().map(this::describeRegion).toList())
             .build();
     regions.forEach(Region::markOffline);
-    reach(Failpoint.MOVE_OFFLINE);
+    reachFailpoint(Failpoint.MOVE_OFFLINE);
     return transport
         .call(target.address, ClusterMethods.HAND_OVER, request, HAND_OVER_TIMEOUT)
         .thenRun(() -> {})
@@ -238,9 +238,7 @@ final class RegionReleaser {
             outcome ->
                 switch (outcome) {
                   case CommitQueue.Committed(var committedRecords) -> {
-                    for (int index = 0; index < regions.size(); index++) {
-                      regions.get(index).setRecord(committedRecords.get(index));
-                    }
+                    Region.setRecords(regions, committedRecords);
                     yield describeFailure(moves, cause);
                   }
                   case CommitQueue.Superseded _ -> describeFailure(moves, cause);
@@ -270,7 +268,7 @@ final class RegionReleaser {
     return moves.stream().map(Move::region).toList();
   }
 
-  private void reach(Failpoint failpoint) {
+  private void reachFailpoint(Failpoint failpoint) {
     host.environment().reachFailpoint(failpoint);
   }
 }

@@ -53,13 +53,11 @@ final class ArenaMemtable implements Memtable {
 
   // Scratch state of the thread that fills the memtable.
   private final Canonicalizer canonicalizer = new Canonicalizer();
-
   private final Slice entryKey = new Slice();
   private final Slice entryValue = new Slice();
 
   ArenaMemtable(ChunkPool pool) {
     arena = new Arena(pool);
-
     rows = new ArenaTree(arena);
     receipts = new MemtableReceipts(pool);
   }
@@ -158,7 +156,6 @@ final class ArenaMemtable implements Memtable {
     checkHeld(previousCount);
     if (previousCount == 1) {
       arena.freeAllChunks();
-
       receipts.freeMemory();
     }
   }
