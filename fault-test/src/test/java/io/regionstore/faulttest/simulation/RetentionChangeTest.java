@@ -5,7 +5,6 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.regionstore.client.Cell;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
@@ -92,7 +91,7 @@ class RetentionChangeTest {
 
     setRetention(Retention.KEEP_ALL);
     putVersion(timestampMillis, "kept");
-    assertThat(readVersions()).containsExactly("kept");
+    assertThat(script.readVersions("row")).containsExactly("kept");
   }
 
   private void createTable(Retention retention) {
@@ -130,24 +129,12 @@ class RetentionChangeTest {
   }
 
   private void assertVersionsInEverySource(String... expectedValues) {
-    assertThat(readVersions()).as("in the memtable").containsExactly(expectedValues);
+    assertThat(script.readVersions("row")).as("in the memtable").containsExactly(expectedValues);
     script.crashOwner("row");
-    assertThat(readVersions()).as("after a replay").containsExactly(expectedValues);
+    assertThat(script.readVersions("row")).as("after a replay").containsExactly(expectedValues);
     script.await(script.admin.flushTable(TABLE));
-    assertThat(readVersions()).as("after a flush").containsExactly(expectedValues);
+    assertThat(script.readVersions("row")).as("after a flush").containsExactly(expectedValues);
     script.await(script.admin.compactTable(TABLE));
-    assertThat(readVersions()).as("after a compaction").containsExactly(expectedValues);
-  }
-
-  private List<String> readVersions() {
-    return script
-        .await(
-            script.table.get(
-                "row".getBytes(StandardCharsets.UTF_8), Selection.NEWEST.withAllVersions()))
-        .orElseThrow()
-        .getCells()
-        .stream()
-        .map(Cell::getValueAsString)
-        .toList();
+    assertThat(script.readVersions("row")).as("after a compaction").containsExactly(expectedValues);
   }
 }

@@ -2,10 +2,12 @@ package io.regionstore.faulttest.simulation;
 
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
+import io.regionstore.client.Cell;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
+import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Failpoint;
@@ -70,6 +72,17 @@ final class ScriptedCluster {
 
   Optional<String> get(String key) {
     return await(table.get(key)).map(ScriptedCluster::getValue);
+  }
+
+  /** Returns the values of all cells of a row, newest first. */
+  List<String> readVersions(String key) {
+    return await(
+            table.get(key.getBytes(StandardCharsets.UTF_8), Selection.NEWEST.withAllVersions()))
+        .orElseThrow()
+        .getCells()
+        .stream()
+        .map(Cell::getValueAsString)
+        .toList();
   }
 
   List<String> scanKeys(Scan scan) {

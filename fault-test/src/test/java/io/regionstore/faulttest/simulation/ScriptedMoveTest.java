@@ -1,10 +1,15 @@
 package io.regionstore.faulttest.simulation;
 
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.Retention;
 import io.regionstore.client.Scan;
+import io.regionstore.client.TableChange;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
@@ -67,6 +72,43 @@ class ScriptedMoveTest {
     script.await(script.runAtFailpoint(target, failpoint, target::losePower));
 
     assertThat(script.get("row")).contains("value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesNoRetryOfAnEntryThatWasHandedOver(boolean crashesTarget) {
+    NetworkRule lostReplies = network.dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE));
+    CompletableFuture<Void> move = startMoveWith(() -> {});
+    CompletableFuture<Long> increment = script.table.increment("row", FAMILY, "q", 1);
+    script.simulation.runUntil(() -> lostReplies.getMatchCount() > 0, PREFETCH_DELAY);
+    assertThat(move).isNotDone();
+    script.await(move);
+    assertThat(script.findRegion("row").fileCount()).isEqualTo(1);
+    if (crashesTarget) {
+      script.crashOwner("row");
+    }
+
+    lostReplies.remove();
+
+    assertThat(script.await(increment)).isEqualTo(1);
+    assertThat(script.await(script.table.increment("row", FAMILY, "q", 0))).isEqualTo(1);
+  }
+
+  @Test
+  void keepsAPushedOutVersionHiddenIfTheLimitRisesBeforeTheHandOver() {
+    script.await(
+        startMoveWith(
+            () -> {
+              script.put("row", "pushed out");
+              script.put("row", "kept");
+              var change = new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL);
+              script.await(script.admin.alterTable(TABLE, List.of(change)));
+              script.put("row", "later");
+            }));
+
+    assertThat(script.readVersions("row")).containsExactly("later", "kept");
+    script.crashOwner("row");
+    assertThat(script.readVersions("row")).containsExactly("later", "kept");
   }
 
   @Test
