@@ -92,6 +92,20 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void keepsTheOrderIfARollOvertakesACompression() {
+    var large = new LogFixture(1, "64MiB");
+    WriteAheadLog log = large.createLog();
+    large.files.filesById.get(1L).isStalled = true;
+    CompletableFuture<Void> sent = large.appendEntry(log, 1 << 20);
+    large.simulation.runFor(Duration.ofMillis(50));
+    large.writer.setBackgroundLatency(Duration.ofSeconds(10));
+
+    large.await(CompletableFuture.allOf(sent, large.appendEntry(log, 1 << 20)));
+
+    assertThat(large.recoverLsns(0)).containsExactly(1L, 2L);
+  }
+
+  @Test
   void replaysEntryOfMaximumSize() {
     WriteAheadLog log = fixture.createLog();
     fixture.await(

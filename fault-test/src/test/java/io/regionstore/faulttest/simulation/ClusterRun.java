@@ -3,6 +3,7 @@ package io.regionstore.faulttest.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.AsyncAdmin;
+import io.regionstore.client.AsyncTable;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.history.Event;
@@ -18,6 +19,7 @@ import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -45,6 +47,7 @@ final class ClusterRun {
   private final History history;
   private final Workload workload;
   private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
+  private final List<LargeValueWorkload> largeValueWorkloads = new ArrayList<>();
   private final Environment adminEnvironment;
   private final RegionStoreClient adminClient;
   private BiConsumer<Node, Failpoint> failpointListener = (_, _) -> {};
@@ -52,9 +55,9 @@ final class ClusterRun {
   private int splitCount;
   private boolean isScenarioOver;
 
-  private ClusterRun(Simulation simulation) {
+  private ClusterRun(Simulation simulation, Map<String, String> fixedSettings) {
     this.simulation = simulation;
-    this.cluster = new SimulatedCluster(simulation);
+    this.cluster = new SimulatedCluster(simulation, fixedSettings);
     this.history = new History(simulation::getNowNanos);
     this.workload = new Workload(WORKLOAD_OPTIONS, history);
     SimulatedProcess adminProcess = startClientProcess("admin");
@@ -63,10 +66,11 @@ final class ClusterRun {
   }
 
   /** Runs {@code scenario}, which injects faults and advances the time, on a loaded cluster. */
-  static Result runScenario(long seed, Consumer<ClusterRun> scenario) {
+  static Result runScenario(
+      long seed, Map<String, String> fixedSettings, Consumer<ClusterRun> scenario) {
     var simulation = new Simulation(seed);
     return LogCapture.callWithCapture(
-        simulation, () -> new ClusterRun(simulation).execute(scenario));
+        simulation, () -> new ClusterRun(simulation, fixedSettings).execute(scenario));
   }
 
   Simulation getSimulation() {
@@ -111,6 +115,18 @@ final class ClusterRun {
     return clientProcesses;
   }
 
+  /** Adds a table of large values, which the workload's processes write until the scenario ends. */
+  void startLargeValues() {
+    simulation.await(adminClient.getAsyncAdmin().createTable(LargeValueWorkload.TABLE), TIMEOUT);
+    for (SimulatedProcess process : clientProcesses) {
+      AsyncTable table =
+          cluster.createClient(process).getAsyncTable(LargeValueWorkload.TABLE.name());
+      largeValueWorkloads.add(
+          new LargeValueWorkload(simulation, table, process.getName(), history));
+    }
+    largeValueWorkloads.forEach(LargeValueWorkload::runLoop);
+  }
+
   void setFailpointListener(BiConsumer<Node, Failpoint> listener) {
     failpointListener = listener;
   }
@@ -123,8 +139,10 @@ final class ClusterRun {
     isScenarioOver = true;
     faults.stop();
     CompletableFuture<Void> workloadEnd = workload.stop();
+    var largeValueEnds = largeValueWorkloads.stream().map(LargeValueWorkload::stop).toList();
     awaitSettled();
     simulation.await(workloadEnd, TIMEOUT);
+    simulation.await(Futures.awaitAll(largeValueEnds), TIMEOUT);
     new GarbageInspector(cluster).awaitGarbageDrained();
 
     // The audit reads what is on the disks after all deletions, and nothing from any memory.
@@ -132,6 +150,7 @@ final class ClusterRun {
     cluster.healAll();
     awaitSettled();
     simulation.await(workload.auditTable(adminEnvironment, adminClient), TIMEOUT);
+    largeValueWorkloads.forEach(largeValues -> simulation.await(largeValues.auditRows(), TIMEOUT));
     Verdict verdict =
         HistoryChecker.checkHistory(
             history.getEvents().stream().map(ClusterRun::removeOutageFindings).toList());

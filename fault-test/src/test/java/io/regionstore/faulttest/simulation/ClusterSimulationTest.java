@@ -11,6 +11,7 @@ import io.regionstore.runtime.Failpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +105,23 @@ class ClusterSimulationTest {
                         fault + " of a hand-over", scenarios -> scenarios.runHandOverFault(fault)))
             .toList();
     SeedRunner.runCases(cases, Math.max(cases.size(), getRunShare(5)));
+  }
+
+  @Test
+  void keepsLargeValuesUnderRandomFaults() {
+    // File servers recycle store files of at least 1 MiB.
+    Map<String, String> settings =
+        Map.of(
+            "storage.max-file-size",
+            "1GiB",
+            "region.flush-size",
+            "2MiB",
+            "region.log-max-size",
+            "8MiB",
+            "log.segment-size",
+            "1MiB");
+    SeedRunner.runCases(
+        List.of(new Case("large values", settings, Scenarios::runRandomFaultsWithLargeValues)), 4);
   }
 
   @Test

@@ -92,6 +92,13 @@ final class Scenarios {
     simulation.runFor(RANDOM_FAULT_TIME);
   }
 
+  void runRandomFaultsWithLargeValues() {
+    run.startLargeValues();
+    // The first compactions leave files to recycle.
+    simulation.runFor(Duration.ofSeconds(5));
+    runRandomFaults();
+  }
+
   /** Stops one file server on a network with a one-way latency of 0.1 ms. */
   void runFileServerFailure(Outage outage) {
     simulation.getNetwork().setLatency(Duration.ofNanos(100_000));

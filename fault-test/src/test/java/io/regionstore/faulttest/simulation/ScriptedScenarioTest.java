@@ -203,22 +203,11 @@ class ScriptedScenarioTest {
   @Test
   void aFlushKeepsOnlyTheReceiptsThatARetryCanNeed() {
     var script = new ScriptedCluster(seed, defineTable(), NO_AUTOMATIC_FLUSH);
-    List<RowMutation> batch =
-        IntStream.range(0, 100)
-            .mapToObj(index -> RowMutation.create("row" + index).setCell(FAMILY, "q", "value"))
-            .toList();
-    Runnable writeBatches =
-        () -> {
-          for (int index = 0; index < 50; index++) {
-            script.await(script.table.mutateBatch(batch)).throwIfFailed();
-            script.simulation.runFor(Duration.ofMillis(125));
-          }
-        };
-    writeBatches.run();
+    writeSettledBatches(script, 50);
     NetworkRule lostReplies =
         script.simulation.getNetwork().dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE));
     CompletableFuture<Long> increment = script.table.increment("total", FAMILY, "q", 1);
-    script.await(script.table.mutateBatch(batch)).throwIfFailed();
+    writeSettledBatches(script, 1);
     script.await(script.admin.flushTable(TABLE));
     assertThat(script.await(script.admin.listRegions(TABLE)).getFirst().sizeBytes())
         .as("the size of 100 rows, without most of their 5,100 receipts")
@@ -228,6 +217,26 @@ class ScriptedScenarioTest {
     lostReplies.remove();
 
     assertThat(script.await(increment)).isEqualTo(1);
+    assertThat(script.await(script.table.increment("total", FAMILY, "q", 0))).isEqualTo(1);
+  }
+
+  @Test
+  void aLateAttemptOfAnAcknowledgedIncrementAppliesNothingAfterAFlush() {
+    var script = new ScriptedCluster(seed, defineTable(), NO_AUTOMATIC_FLUSH);
+    Duration delay = Duration.ofSeconds(20);
+    script
+        .simulation
+        .getNetwork()
+        .delayMessages(NetworkRule.matchRequests(DataMethods.UPDATE), delay)
+        .limitTo(1);
+    long arrivalNanos = script.simulation.getNowNanos() + delay.toNanos();
+    assertThat(script.await(script.table.increment("total", FAMILY, "q", 1))).isEqualTo(1);
+    writeSettledBatches(script, 5);
+    script.await(script.admin.flushTable(TABLE));
+    assertThat(script.simulation.getNowNanos()).isLessThan(arrivalNanos);
+
+    script.simulation.runFor(delay);
+
     assertThat(script.await(script.table.increment("total", FAMILY, "q", 0))).isEqualTo(1);
   }
 
@@ -357,5 +366,17 @@ class ScriptedScenarioTest {
       script.simulation.runFor(Duration.ofMillis(20));
     }
     return script.listRegions();
+  }
+
+  /** Writes 100 rows {@code batchCount} times, each in a settlement period of its own. */
+  private static void writeSettledBatches(ScriptedCluster script, int batchCount) {
+    List<RowMutation> batch =
+        IntStream.range(0, 100)
+            .mapToObj(index -> RowMutation.create("row" + index).setCell(FAMILY, "q", "value"))
+            .toList();
+    for (int index = 0; index < batchCount; index++) {
+      script.await(script.table.mutateBatch(batch)).throwIfFailed();
+      script.simulation.runFor(Duration.ofMillis(125));
+    }
   }
 }

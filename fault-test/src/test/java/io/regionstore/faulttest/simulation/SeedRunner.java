@@ -27,8 +27,16 @@ final class SeedRunner {
   /** A prime above any number of cases, which spreads a few seeds over the whole list. */
   private static final int CASE_STRIDE = 1009;
 
-  /** A scenario and the name under which its failures are reported. */
-  record Case(String name, Consumer<Scenarios> scenario) {}
+  /**
+   * A scenario and the name under which its failures are reported.
+   *
+   * @param fixedSettings replace the seed's choices
+   */
+  record Case(String name, Map<String, String> fixedSettings, Consumer<Scenarios> scenario) {
+    Case(String name, Consumer<Scenarios> scenario) {
+      this(name, Map.of(), scenario);
+    }
+  }
 
   private SeedRunner() {}
 
@@ -64,8 +72,9 @@ final class SeedRunner {
 
   /** The seed alone selects the case, so that it is all that a replay needs. */
   static ClusterRun.Result runSeed(List<Case> cases, long seed) {
+    Case selected = selectCase(cases, seed);
     return ClusterRun.runScenario(
-        seed, run -> selectCase(cases, seed).scenario().accept(new Scenarios(run)));
+        seed, selected.fixedSettings(), run -> selected.scenario().accept(new Scenarios(run)));
   }
 
   private static Case selectCase(List<Case> cases, long seed) {

@@ -31,11 +31,6 @@ final class SimulatedCluster {
   private final Settings settings;
   private final List<Node> nodes = new ArrayList<>();
 
-  /** Starts all servers. */
-  SimulatedCluster(Simulation simulation) {
-    this(simulation, Map.of());
-  }
-
   /** Starts all servers, with {@code fixedSettings} in place of the seed's choices. */
   SimulatedCluster(Simulation simulation, Map<String, String> fixedSettings) {
     this(simulation, fixedSettings, Math.max(3, simulation.getRandom().nextInt(2, 6)));
