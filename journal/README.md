@@ -26,6 +26,10 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [flush-and-replay](flush-and-replay.md) | Flushes under saturation, the replay after a crash, and splits by load |
 | [background-pacing](background-pacing.md) | Pacing flushes and compactions, a cache that grows, and what limits the main job |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
+| [cpu-scheduling](cpu-scheduling.md) | Work taken off the event loop, scheduling groups, a CPU for each loop, and shorter turns |
+| [settled-receipts](settled-receipts.md) | Leaving out the receipts that no retry can need |
+| [store-file-recycling](store-file-recycling.md) | Why freeing disk blocks delayed commits |
+| [heap-sizing](heap-sizing.md) | A region server that ran out of heap, and the room that it has now |
 | [series-index](series-index.md) | Why a dashboard read opened every file, and bounds for each series |
 | [metadata-commits](metadata-commits.md) | Validating and group-committing changes to the metadata table |
 | [failure-detection](failure-detection.md) | Heartbeats, master election and balancing |

@@ -1,0 +1,25 @@
+# The heap of a region server under overload
+
+## Problem
+
+Offered more than it could write, on a busy machine, a region server ended with `OutOfMemoryError`. Its heap was 1,232 MiB, for 512 MiB of memtables and a 384 MiB cache. Even before that limit,
+the collector ran constantly: in another run it took a whole core, and throughput fell from 200,000 to 164,000 rows/s.
+
+## Causes
+
+- A memtable chunk had 64 KiB and a header, so only seven fitted a 512 KiB region of the collector. Chunks are now 64 bytes shorter.
+- Nothing bounded the write requests that waited for blocks. They are now refused above 128 MiB.
+- With full memtables, requests and jobs left the collector almost no room.
+
+## Options for the room
+
+| option | resident at 80,000 rows/s | result |
+| --- | --- | --- |
+| 1,232 MiB | 6.1 GiB | Fails under overload |
+| 1,792 MiB, with a soft limit that follows the rate of collections, up and down | not measured | Stalls of 200 to 300 ms every few seconds at 200,000 rows/s. The likely cause is that returned memory had to be faulted in again |
+| The same, only up (commit "Let the heap grow under load, and share one scheduling group") | 8.1 GiB | Generational Shenandoah filled the whole heap, whatever its soft limit |
+| The same with Shenandoah's single generation | 7.0 GiB | The limit rose to 1,594 MiB anyway, and collections took four times the CPU |
+| **A fixed 1,456 MiB** | see [performance.md](../docs/performance.md) | Offered 380,000 rows/s for 50 s, no server failed, and the three collectors took 0.4 cores |
+
+The fixed size moves the cluster further from its memory target of 6 GB. A server that survives overload is worth more. Memory that really follows the load needs
+memtables outside the heap, and the engine's cursors work on `byte[]`.
