@@ -14,7 +14,7 @@ so scheduling modes were switched every 6 s within one run.
 | --- | --- | --- | --- | --- |
 | With [settled receipts](settled-receipts.md) | 200,000 | 77 | 32.6 | 180 |
 | Bulk sockets on a second thread, with [recycled store files](store-file-recycling.md) | 200,000 | 78, of which system time fell from 21 to 17 | 32.7 | 166 |
-| Group commits up to 8 ms apart, not 4 | 200,000 | 73 | 30.2 | 128 |
+| Group commits up to 8 ms apart, not 4 (here by doubling the interval) | 200,000 | 73 | 30.2 | 128 |
 | No merge before an imminent split: 433 MB/s to disk, not 510; 7.9 files a region, not 5.2 | 200,000 | 76 | 30.5 | 113 |
 | Log compression on another thread | 200,000 | 71 | 30.6 | 129 |
 

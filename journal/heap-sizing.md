@@ -3,7 +3,7 @@
 ## Problem
 
 Offered more than it could write, on a busy machine, a region server ended with `OutOfMemoryError`. Its heap was 1,232 MiB, for 512 MiB of memtables and a 384 MiB cache. Even before that limit,
-the collector ran constantly: in another run it took a whole core, and throughput fell from 200,000 to 164,000 rows/s.
+the collector ran constantly: in another run, on a host that also stole CPU time, it took a whole core, and throughput fell from 200,000 to 164,000 rows/s.
 
 ## Causes
 

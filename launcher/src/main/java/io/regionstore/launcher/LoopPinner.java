@@ -1,6 +1,6 @@
 package io.regionstore.launcher;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
@@ -52,7 +52,9 @@ final class LoopPinner {
   }
 
   private void confineNewThreads() {
-    Set<String> threadIds = Set.copyOf(List.of(requireNonNull(new File("/proc/self/task").list())));
+    // The listing fails while the process has no free file descriptor. The next check repeats it.
+    Set<String> threadIds =
+        Set.copyOf(List.of(requireNonNullElse(new File("/proc/self/task").list(), new String[0])));
     for (String name : threadIds) {
       int threadId = Integer.parseInt(name);
       if (threadId != loopThreadId && !knownThreadIds.contains(name)) {

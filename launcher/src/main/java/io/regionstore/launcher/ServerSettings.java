@@ -43,7 +43,7 @@ public final class ServerSettings {
       new Setting<>(
           "server.event-loop-cpu",
           "",
-          "On Linux, a CPU that the event loop shares only with the process's background threads. Set it on a region server if the machine's CPUs are busy, and keep other programs off that CPU. It halved the write p99 there. `cluster start --cpus` sets it.",
+          "On Linux, a CPU that the event loop shares only with the process's background threads. On a machine with busy CPUs, that halves a region server's write p99 (journal/cpu-scheduling.md). It is off by default, because other programs must keep off that CPU. `cluster start --cpus` sets it.",
           text ->
               text.isEmpty()
                   ? OptionalInt.empty()

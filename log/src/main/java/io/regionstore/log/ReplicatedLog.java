@@ -88,8 +88,9 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
             environment, context.settings().get(LogSettings.COMPRESSION), this::sendBatches);
     this.batches = new BatchQueue(loop);
     this.barriers = new BarrierQueue(loop);
-    this.appendPacer = new SendPacer(loop, interval, this::sendBatches);
-    this.barrierPacer = new SendPacer(loop, interval, this::sendBarrier);
+    Duration maxSilence = interval.multipliedBy(2);
+    this.appendPacer = new SendPacer(loop, maxSilence, this::sendBatches);
+    this.barrierPacer = new SendPacer(loop, maxSilence, this::sendBarrier);
     this.segments =
         new SegmentChain(
             environment, fileService, new LogRecordWriter(records, logId), logId, this);

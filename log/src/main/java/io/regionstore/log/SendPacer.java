@@ -56,7 +56,7 @@ final class SendPacer {
   private void continueWait() {
     hasArrival = false;
     loop.schedule(
-        Duration.ofNanos(Math.min(getRemainingNanos(), 2 * maxSilenceNanos)),
+        Duration.ofNanos(Math.min(getRemainingNanos(), maxSilenceNanos)),
         () -> {
           if (hasArrival && getRemainingNanos() > 0) {
             continueWait();

@@ -47,12 +47,6 @@ final class Sockets {
   private static final int FIRST_READ_BYTES = 4 << 10;
   private static final int MAX_READ_BYTES = 64 << 10;
 
-  /**
-   * Requests wait for three turns of the event loop, so a turn takes only one read of them from
-   * each connection. See journal/cpu-scheduling.md.
-   */
-  private static final int REQUEST_READS_PER_TURN = 1;
-
   /** For responses, and for the rest of a large request, which take little time to receive. */
   private static final int MAX_READS_PER_TURN = 8;
 
@@ -140,17 +134,15 @@ final class Sockets {
   }
 
   /**
-   * Sets the reads of an accepted channel's next turn, after a read that left a frame incomplete by
-   * {@code missingBytes}.
+   * Limits an accepted channel's next turn to one read, and what completes a frame that lacks
+   * {@code missingBytes}. A write waits for three turns, so they must be short. See
+   * journal/cpu-scheduling.md.
    */
   static void limitRequestReads(Channel channel, int missingBytes) {
     channel
         .config()
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-        .maxMessagesPerRead(
-            Math.max(
-                REQUEST_READS_PER_TURN,
-                Math.min(MAX_READS_PER_TURN, 1 + missingBytes / MAX_READ_BYTES)));
+        .maxMessagesPerRead(Math.min(MAX_READS_PER_TURN, 1 + missingBytes / MAX_READ_BYTES));
   }
 
   private static void configureChannel(Channel channel) {
