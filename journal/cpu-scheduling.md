@@ -21,7 +21,9 @@ so scheduling modes were switched every 6 s within one run.
 **Wrong guess:** that the loop's share would fall by what was taken from it. A loop with time to spare makes more, smaller turns, and each has its system calls.
 The gain is capacity. Skipping merges trades disk writes for reads, whose share of the loop rose from 15% to between 16 and 21%.
 
-A closed loop with few writers would lose throughput to a long interval. So the interval ends once no entry has arrived for 2 ms.
+**The longer interval was taken back.** It ends once no entry has arrived for 2 ms, and the guess was that this protects closed loops. It does not when their requests are spread
+over several servers: the closed-loop peak fell to 202,000 rows/s. With 4 ms, a shorter run on fewer vehicles gave 377,000, against 307,000 for commit `034a107`. Once the loops had CPUs of their own, 4 ms was also no worse at 260,000 rows/s: write p50 11 ms
+against 16, and p99 67 ms against 93. The early end stayed, and its gain was not measured alone.
 
 ## Nice values were void between servers
 
@@ -59,7 +61,7 @@ The two were not measured apart.
 
 ## All together
 
-Commit `034a107` against `daec0ef`, by turns on an idle machine, at 200,000 rows/s for 50 s. This includes the [larger heap](heap-sizing.md).
+Commit `034a107` against `daec0ef`, by turns on an idle machine, at 200,000 rows/s for 50 s. This includes the [larger heap](heap-sizing.md) and the 8 ms interval.
 
 | | before | after |
 | --- | --- | --- |

@@ -18,7 +18,7 @@ public final class LogSettings {
           "log.group-commit-interval",
           "1ms",
           "The least time between two group commits while requests overlap."
-              + " It grows up to eightfold with the size of the commits, while writes keep arriving. A longer interval saves"
+              + " It grows up to fourfold with the size of the commits, while writes keep arriving. A longer interval saves"
               + " fsyncs and messages. A single writer never waits for it.");
 
   public static final Setting<Boolean> COMPRESSION =

@@ -41,7 +41,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   /** Each such share of a batch lengthens the pause after it by one group commit interval. */
   private static final int BYTES_PER_INTERVAL = 32 << 10;
 
-  private static final int MAX_INTERVAL_FACTOR = 8;
+  private static final int MAX_INTERVAL_FACTOR = 4;
 
   /** Barriers that no append carries may be this much more frequent, since they need no fsync. */
   private static final int BARRIERS_PER_INTERVAL = 4;

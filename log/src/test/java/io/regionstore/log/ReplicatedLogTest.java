@@ -61,7 +61,7 @@ class ReplicatedLogTest {
       CompletableFuture<Void> _ = large.appendEntry(log, 8 << 10);
       large.simulation.runFor(Duration.ofNanos(125_000));
     }
-    assertThat(large.files.appendCount).as("appends in 100 ms").isBetween(10, 20);
+    assertThat(large.files.appendCount).as("appends in 100 ms").isBetween(22, 32);
     int appendCount = large.files.appendCount;
     while (large.files.appendCount == appendCount) {
       CompletableFuture<Void> _ = large.appendEntry(log, 8 << 10);
@@ -69,7 +69,7 @@ class ReplicatedLogTest {
     }
 
     CompletableFuture<Void> last = large.appendEntry(log, 1);
-    large.simulation.runFor(Duration.ofMillis(6));
+    large.simulation.runFor(Duration.ofNanos(3_600_000));
 
     assertThat(large.files.appendCount).isEqualTo(appendCount + 2);
     large.await(last);
