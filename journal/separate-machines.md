@@ -121,10 +121,10 @@ No run had a violation in its history or its audit. In L, an empty machine repla
 
 Fixes 7 to 11 were measured only together.
 
-## The check of the final code
+## The check before the speed work
 
 A model that had written none of the code listed the promises, read the changes since `4484915`, and wrote this section.
-[guarantees.md](../docs/guarantees.md#on-one-machine) has the totals. The layout is that of the first round. The gateway clients now
+The layout is that of the first round. The gateway clients now
 write to a table with `max-age=120s`, and require each acknowledged row that is under 117 s old, and none that is over 123 s old.
 
 | run | commit | seeds | load | faults | splits | violations |
@@ -138,6 +138,7 @@ write to a table with `max-age=120s`, and require each acknowledged row that is 
 | `ClusterSimulationTest` | `a405413` with fix 13 | from 7100000 and from 8100000 | 4,552 schedules | | | none |
 | `EngineModelTest`, `ClusterModelTest` | the same | from 0 | 10,000 and 1,800 runs | | | none |
 
+The eight runs on one machine had a split stall p99 of 0.6 to 1.4 s, and of 1.3 to 3.0 s among the splits that a fault overlapped. M and N had 0.3 and 0.5 s, and 2.0 and 1.3 s.
 No run was repeated. The soak started before the last changes, so it lacks, among others, fix 13, the placement of takeovers and the trimming of
 the memtable's chunk pool. Its machines were 40% to 55% busy, with up to 7% steal time, and it had no partitions.
 Runs of 40 s without faults chose the rate of M and N: the write p99 was 114 ms at 80,000 rows/s, and 3.4 s at 100,000.
@@ -192,7 +193,60 @@ These suspicions were wrong:
 | Command tests run with 15 s failure timeouts and no balancer | They inject no fault |
 | `SecureClusterTest` waits until the gateway has a new right; Awaitility's default timeout is 2 minutes; four properties have fixed seeds | Looser in time or in coverage, but no fault test's limit. That a grant has reached the gateway when `grant` returns is no longer tested |
 
+## The check after the speed work
+
+Another model that had written none of the code read the changes since `034a107` for what a history cannot reach, and wrote this section.
+[guarantees.md](../docs/guarantees.md#the-independent-check) has the totals.
+
+| run | commit | seeds | load | faults | splits | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| Calibration | `6a7fb5a` | 71001 | 60,000 rows/s, 45 s | 0 | 202 | none |
+| O | `6a7fb5a` | 71002 | 60,000 rows/s, 300 s | 7 | 1,053 | none |
+| P | `6a7fb5a` | 71003 | 60,000 rows/s, 270 s | 8 | 1,189 | none |
+| Q | `6a7fb5a` | 71004 | 60,000 rows/s, 130 s | 2 | 709 | none |
+| `fault-test` | `6a7fb5a` | 162301 to 162303 | 4 minutes each | 178 | 3,409 | none |
+| `ClusterSimulationTest` | `6a7fb5a` | from 16300000 | 2,160 schedules | | | none |
+| Its large values alone | `25a613f` | from 16100000 and from 16200000 | 400 schedules | 23,224 | 23,878 | none |
+| `fault-test soak` | `daec0ef` | 160601 | 61 minutes | 909 | 17,740 | none | |
+
+The soak started before the last changes, so it lacks the shorter limit on the commit interval, and the fix that sends no request before its connection is open.
+
+O to Q ran on one cluster of four servers, with a coordinator on three, and a master and a gateway on two each. Their faults were added to
+the histories afterwards, each until the end of its stall. A program that is not in the repository ran three more loads beside the history and the fleet:
+
+- 60 counters of one client, each with one increment in flight, on a table that was flushed about once a second and had 1,122 moves. Each result had to be the last one plus 1.
+- A bulk writer that wrote each key twice in a row, with values of 100 to 300 KB, and compared every byte of a read.
+- Four gRPC clients as before, with an age limit of 60 s.
+
+### What reaches the new code
+
+Counters in a temporary build showed what the simulation's schedules reach.
+
+| mechanism | 32 random schedules | evidence now |
+| --- | --- | --- |
+| Flushes that drop settled receipts | 14,077 receipts | The counters above, also while replies were lost. A scripted attempt that arrives after the flush |
+| Log compression on another thread | **Never** | 1,078 batches in the 4 schedules of `keepsLargeValuesUnderRandomFaults`. The large values above |
+| Recycled store files | **Never** | 324 files in those 4 schedules. The fleet's audits after eight real power losses, where recycling was on but not counted |
+| A move's target logs the last entries | Not counted | The moves of every run |
+| The transfer loop with TLS, and shorter read turns | It has no sockets | O to Q |
+| Pacing by the slowest replica | Not counted | Only one disk at 8 MiB/s for 20 s, which stalled nothing |
+| One cluster-time vote per host | Not counted | No live row was hidden and no expired one read while the active master's machine was a day ahead |
+
+The other promises have the evidence of the [last check](#promises-1), and the same exceptions but for the bulk writer. None of 440 `check` calls in O to Q had a finding.
+
+### Findings
+
+No wrong answer or lost write was found, and no server code changed.
+
+| | gap | fix |
+| --- | --- | --- |
+| 16 | The history's rows are too small for the two mechanisms above | `LargeValueWorkload`. With the seed's own sizes it still recycled nothing, so its case fixes four settings |
+| 17 | The test of large batches that a roll sends again passed without the rule that it was written for: no roll fell into a compression | `keepsTheOrderIfARollOvertakesACompression`, and a mutant |
+| 18 | After the power loss of all machines in O, the fleet load stayed 32 s behind, and 9% of its operations were unsent at the end. It also completed nothing for 8 s, while the history's clients were served | None. The machines had little spare CPU, and one server had taken 745 of 1,253 regions. The cause of the 8 s was not found |
+
 ## Open
+
+These date from the check before the speed work. The three resources have since been [bounded](resource-plateaus.md).
 
 - **Losing a whole machine takes 2 to 6 s.** Detection takes 1 s, a coordinator election or a master's activation about 1.3 s, and
   the replay of 50 to 110 MB over the tunnels 0.4 to 2.3 s. So promise 4 still fails if over 1% of the splits meet such a loss.
