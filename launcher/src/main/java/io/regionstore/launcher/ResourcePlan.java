@@ -35,6 +35,12 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   private static final long FILE_SERVER_USUAL_HEAP_BYTES = 80 * MIB;
   private static final long OTHER_HEAP_BYTES = 768 * MIB;
 
+  /**
+   * A larger heap is collected every second. Until its first collection, the event loop would
+   * otherwise take a page fault for all that it allocates. See journal/heap-sizing.md.
+   */
+  private static final long LARGE_HEAP_BYTES = 2048 * MIB;
+
   static ResourcePlan createForMachine(ClusterDefinition cluster) {
     return new ResourcePlan(
         cluster.cpuList().countCpus(),
@@ -126,6 +132,9 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     if (hasShenandoah()) {
       options.add("-XX:SoftMaxHeapSize=" + usualHeapBytes / MIB + "m");
       options.addAll(JvmOptionFile.SHENANDOAH.readOptions());
+      if (usualHeapBytes > LARGE_HEAP_BYTES) {
+        options.add("-XX:ShenandoahGuaranteedYoungGCInterval=1000");
+      }
     } else {
       options.add("-XX:+UseG1GC");
       options.addAll(JvmOptionFile.G1.readOptions());
