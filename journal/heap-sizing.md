@@ -23,3 +23,15 @@ the collector ran constantly: in another run, on a host that also stole CPU time
 
 The fixed size moves the cluster further from its memory target of 6 GB. A server that survives overload is worth more. Memory that really follows the load needs
 memtables outside the heap, and the engine's cursors work on `byte[]`.
+
+## Large heaps and page faults
+
+With a heap of 5 GiB, a closed loop's event loop spent over half of its time in the kernel, before and after these changes. Shenandoah starts no collection while much of the heap is free, so every
+allocation touches new memory. `cluster start` now has a heap above 2 GiB collected every second. Cells are runs of 8 s after 45 s of light writes.
+
+| a second | before | after |
+| --- | --- | --- |
+| Rows of `full-scan` | 1,226,000; 1,243,500 | 3,527,750; 3,566,500; 3,582,000 |
+| Gets | 96,738; 78,083 | 240,639; 230,717; 281,717 |
+
+Its effect on writes was not measured. Touching the heap at the start was not tried, because it would lengthen the start.
