@@ -73,6 +73,16 @@ Commit `034a107` against `daec0ef`, by turns on an idle machine, at 200,000 rows
 | Disk writes, MB/s | 577, 512, 478 | 418, 424, 426 |
 | Resident GiB | 7.9, 7.9, 8.0 | 9.0, 9.2, 9.1 |
 
+Against `6a7fb5a`, with the 4 ms interval, in closed loops of 5 to 12 s with the memory of the HBase comparison:
+
+| a second | before | after |
+| --- | --- | --- |
+| Rows at the fleet's peak, without splits | 283,000; 425,000; 447,000 | 430,000; 478,000; 485,000 |
+| Rows in batches of 2,000 | 613,000; 644,000; 807,000 | 710,000; 636,000; 817,000 |
+| 12-row scans | 172,000; 196,000; 203,000 | 187,000; 199,000; 224,000 |
+
+**Wrong guess:** that runs of 50 s predict runs of 3 minutes. [Those](../docs/performance.md) met slow periods of the writes, which set their p99.
+
 ## What failed or was not built
 
 - **Tree nodes in an arena of their own**, to touch fewer pages. The profile did not change. Removed.
