@@ -1,5 +1,6 @@
 package io.regionstore.fileservice;
 
+import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
@@ -88,6 +89,12 @@ final class DiskScheduler {
           run(Priority.CLEANUP, openFiles.removeFirst()::close), "closing a replica");
     }
     return call(priority, () -> file.access(operation));
+  }
+
+  /** Deletes a closed file in the background, and logs a failure. */
+  void deleteFile(Disk disk, String fileName) {
+    Futures.logFailure(
+        run(Priority.CLEANUP, () -> disk.deleteFile(fileName)), "deleting " + fileName);
   }
 
   /** Closes {@code file} for good. */

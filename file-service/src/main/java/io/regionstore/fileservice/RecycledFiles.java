@@ -4,7 +4,6 @@ import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
 import io.regionstore.runtime.EventLoop;
-import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
@@ -79,7 +78,7 @@ final class RecycledFiles {
             sizeBytes -> {
               var file = new RecycledFile(recycledName, sizeBytes, loop.getMonotonicNanos());
               if (file.sizeBytes() > Math.min(MAX_FILE_BYTES, 2 * usedBytes)) {
-                deleteFile(file);
+                scheduler.deleteFile(disk, recycledName);
                 return;
               }
               files.add(file);
@@ -122,18 +121,12 @@ final class RecycledFiles {
     while (!files.isEmpty() && condition.test(files.element())) {
       RecycledFile oldest = files.element();
       removeFile(oldest);
-      deleteFile(oldest);
+      scheduler.deleteFile(disk, oldest.name);
     }
   }
 
   private void removeFile(RecycledFile file) {
     files.remove(file);
     totalBytes -= file.sizeBytes;
-  }
-
-  private void deleteFile(RecycledFile file) {
-    Futures.logFailure(
-        scheduler.run(Priority.CLEANUP, () -> disk.deleteFile(file.name())),
-        "deleting " + file.name());
   }
 }

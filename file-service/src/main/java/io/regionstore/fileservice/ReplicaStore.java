@@ -53,7 +53,7 @@ final class ReplicaStore {
         .forEach(
             name -> {
               if (name.isTemporary()) {
-                deleteDiskFile(name.toString());
+                scheduler.deleteFile(disk, name.toString());
               } else {
                 adoptFile(name);
               }
@@ -197,10 +197,5 @@ final class ReplicaStore {
                         ? recycledFiles.recycleFile(replica.getName(), replica.getUsedBytes())
                         : scheduler.run(Priority.CLEANUP, () -> disk.deleteFile(fileName))),
         "deleting replica " + fileName);
-  }
-
-  private void deleteDiskFile(String fileName) {
-    Futures.logFailure(
-        scheduler.run(Priority.CLEANUP, () -> disk.deleteFile(fileName)), "deleting " + fileName);
   }
 }

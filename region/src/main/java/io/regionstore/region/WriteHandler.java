@@ -52,8 +52,6 @@ final class WriteHandler {
 
   CompletableFuture<WriteResponse> write(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
-    // Counting also rejects a malformed request before any of its rows is applied.
-    var appliedRows = new BitSet(countEntries(request));
     if (heldBytes > MAX_HELD_BYTES) {
       return completedFuture(
           WriteResponse.newBuilder()
@@ -62,6 +60,8 @@ final class WriteHandler {
                       "too many writes are waiting for blocks or for the log"))
               .build());
     }
+    // Counting also rejects a malformed request before any of its rows is applied.
+    var appliedRows = new BitSet(countEntries(request));
     int length = request.length();
     heldBytes += length;
     return applyRequest(request, appliedRows).whenComplete((_, _) -> heldBytes -= length);
