@@ -6,8 +6,6 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.SecuritySettings;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +29,7 @@ public record ServerConfiguration(
     var settings = new Settings(PropertiesFiles.readFile(file));
     SettingCatalog.validateSettings(settings);
     Address address = settings.get(ServerSettings.ADDRESS);
-    checkAddress(address, settings.get(ServerSettings.SECURITY_MODE));
+    AddressRules.checkAddress(role, address, settings);
     String dataDirectory = settings.get(ServerSettings.DATA_DIRECTORY);
     if (role.hasDataDirectory() && dataDirectory.isEmpty()) {
       throw new StoreException(
@@ -62,32 +60,5 @@ public record ServerConfiguration(
           "expected the arguments ROLE CONFIGURATION_FILE, got " + Arrays.toString(arguments));
     }
     return load(Role.parse(arguments[0]), Path.of(arguments[1]));
-  }
-
-  private static void checkAddress(Address address, String securityMode) {
-    InetAddress[] hostAddresses;
-    try {
-      hostAddresses = InetAddress.getAllByName(address.host());
-    } catch (UnknownHostException exception) {
-      throw createAddressError(
-          address, "the host name does not resolve: " + exception.getMessage());
-    }
-    if (securityMode.equals(ServerSettings.LOOPBACK_SECURITY_MODE)
-        && !Arrays.stream(hostAddresses).allMatch(InetAddress::isLoopbackAddress)) {
-      throw createAddressError(
-          address,
-          "it is not a loopback address. Connections are neither authenticated nor encrypted;"
-              + " set security.mode=tls, or security.mode=none to accept that on a trusted network");
-    }
-    if (Arrays.stream(hostAddresses).anyMatch(InetAddress::isAnyLocalAddress)) {
-      throw createAddressError(
-          address, "other processes connect to this address, so it cannot be a wildcard");
-    }
-  }
-
-  private static StoreException createAddressError(Address address, String reason) {
-    return new StoreException(
-        ErrorCode.INVALID_ARGUMENT,
-        "invalid setting %s=%s: %s".formatted(ServerSettings.ADDRESS.key(), address, reason));
   }
 }

@@ -6,15 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.security.SecurityDirectory;
 import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.NetworkInterface;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ServerConfigurationTest {
+  /** The second address is reserved for documentation. Loading a file connects to nothing. */
+  private static final String REMOTE_COORDINATOR_SETTING =
+      "coordinators=127.0.0.1:7430,203.0.113.7:7430";
+
   @TempDir Path directory;
 
   @Test
@@ -49,6 +56,34 @@ class ServerConfigurationTest {
   void refusesWildcardAddressWithoutSecurity() {
     assertThatThrownBy(() -> load(Role.MASTER, "server.address=0.0.0.0:9\nsecurity.mode=none"))
         .hasMessageContaining("cannot be a wildcard");
+  }
+
+  @Test
+  void refusesLoopbackAddressWithRemoteCoordinator() {
+    assertThatThrownBy(() -> load(Role.REGION_SERVER, REMOTE_COORDINATOR_SETTING))
+        .hasMessageStartingWith(
+            "invalid setting server.address=127.0.0.1:7400: 127.0.0.1 is a loopback address, but"
+                + " the coordinator 203.0.113.7:7430 is on another machine");
+    assertThatThrownBy(
+            () -> load(Role.MASTER, "server.address=localhost:9\n" + REMOTE_COORDINATOR_SETTING))
+        .hasMessageContainingAll("server.address=localhost:9", "is a loopback address");
+  }
+
+  @Test
+  void acceptsLoopbackGatewayWithRemoteCoordinator() throws IOException {
+    assertThat(load(Role.GATEWAY, REMOTE_COORDINATOR_SETTING).name()).isEqualTo("127.0.0.1:7400");
+  }
+
+  @Test
+  void acceptsLoopbackAddressWithCoordinatorsOnAnyLocalInterface() throws IOException {
+    String coordinators =
+        NetworkInterface.networkInterfaces()
+            .flatMap(NetworkInterface::inetAddresses)
+            .filter(Inet4Address.class::isInstance)
+            .map(host -> host.getHostAddress() + ":7430")
+            .collect(Collectors.joining(","));
+    assertThat(load(Role.MASTER, "coordinators=" + coordinators).name())
+        .isEqualTo("127.0.0.1:7400");
   }
 
   @Test

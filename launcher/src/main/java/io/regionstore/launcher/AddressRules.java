@@ -1,0 +1,75 @@
+package io.regionstore.launcher;
+
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+import java.net.UnknownHostException;
+import java.util.Arrays;
+
+/** The rules for a valid {@code server.address}. Checking them resolves host names, and blocks. */
+final class AddressRules {
+  private AddressRules() {}
+
+  /** Throws {@code INVALID_ARGUMENT} if a process of {@code role} cannot use {@code address}. */
+  static void checkAddress(Role role, Address address, Settings settings) {
+    InetAddress[] hostAddresses;
+    try {
+      hostAddresses = InetAddress.getAllByName(address.host());
+    } catch (UnknownHostException exception) {
+      throw createError(address, "the host name does not resolve: " + exception.getMessage());
+    }
+    if (settings.get(ServerSettings.SECURITY_MODE).equals(ServerSettings.LOOPBACK_SECURITY_MODE)
+        && !Arrays.stream(hostAddresses).allMatch(InetAddress::isLoopbackAddress)) {
+      throw createError(
+          address,
+          "it is not a loopback address. Connections are neither authenticated nor encrypted;"
+              + " set security.mode=tls, or security.mode=none to accept that on a trusted network");
+    }
+    if (Arrays.stream(hostAddresses).anyMatch(InetAddress::isAnyLocalAddress)) {
+      throw createError(
+          address, "other processes connect to this address, so it cannot be a wildcard");
+    }
+    // The process binds the first address. A gateway advertises none, and may serve only its host.
+    if (hostAddresses[0].isLoopbackAddress() && role != Role.GATEWAY) {
+      checkCoordinatorsAreLocal(address, hostAddresses[0], settings);
+    }
+  }
+
+  private static void checkCoordinatorsAreLocal(
+      Address address, InetAddress loopbackAddress, Settings settings) {
+    if (!settings.values().containsKey(CoordinatorSettings.COORDINATORS.key())) {
+      return;
+    }
+    for (Address coordinator : settings.get(CoordinatorSettings.COORDINATORS)) {
+      if (isKnownToBeRemote(coordinator)) {
+        throw createError(
+            address,
+            ("%s is a loopback address, but the coordinator %s is on another machine. Set it to"
+                    + " an address at which the cluster's other machines reach this one")
+                .formatted(loopbackAddress.getHostAddress(), coordinator));
+      }
+    }
+  }
+
+  private static boolean isKnownToBeRemote(Address address) {
+    try {
+      InetAddress host = InetAddress.getByName(address.host());
+      return !host.isLoopbackAddress()
+          && !host.isAnyLocalAddress()
+          && NetworkInterface.getByInetAddress(host) == null;
+    } catch (UnknownHostException | SocketException lookupFailure) {
+      return false; // The name may resolve later: a process waits for its coordinators.
+    }
+  }
+
+  private static StoreException createError(Address address, String reason) {
+    return new StoreException(
+        ErrorCode.INVALID_ARGUMENT,
+        "invalid setting %s=%s: %s".formatted(ServerSettings.ADDRESS.key(), address, reason));
+  }
+}
