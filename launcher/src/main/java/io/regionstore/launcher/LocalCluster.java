@@ -116,12 +116,13 @@ public final class LocalCluster {
    * Stores {@code options}, launches every process that is not running, and waits until a master is
    * active, all region servers and file servers are live, and every region is online. After a
    * failure, none of the processes that this call launched is running, and the stored settings are
-   * as before.
+   * as before. A signal that shuts this JVM down is such a failure.
    *
    * @return the number of processes launched. The others keep their earlier options
    */
   public synchronized int start(ClusterOptions options) throws IOException {
-    try (FileChannel _ = lockDirectory()) {
+    try (FileChannel _ = lockDirectory();
+        var shutdownGuard = new ShutdownGuard()) {
       ClusterDefinition oldDefinition =
           Files.exists(getDefinitionFile()) ? readDefinition() : ClusterDefinition.EMPTY;
       ClusterDefinition definition = oldDefinition.applyOptions(options);
@@ -138,7 +139,7 @@ public final class LocalCluster {
       definition.writeFile(getDefinitionFile());
       var launchedProcesses = new ArrayList<LocalProcess>();
       try {
-        launchAndWait(definition, options.startTimeout, launchedProcesses);
+        launchAndWait(definition, options.startTimeout, shutdownGuard, launchedProcesses);
         return launchedProcesses.size();
       } catch (IOException | RuntimeException failure) {
         killProcesses(launchedProcesses);
@@ -195,7 +196,10 @@ public final class LocalCluster {
   }
 
   private void launchAndWait(
-      ClusterDefinition definition, Duration timeout, List<LocalProcess> launchedProcesses)
+      ClusterDefinition definition,
+      Duration timeout,
+      ShutdownGuard shutdownGuard,
+      List<LocalProcess> launchedProcesses)
       throws IOException {
     ResourcePlan plan = ResourcePlan.createForMachine(definition);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -207,6 +211,7 @@ public final class LocalCluster {
     try (var probe = new ReadinessProbe(definition, credential)) {
       while (true) {
         Optional<String> unmetCondition = probe.findUnmetCondition();
+        shutdownGuard.checkNotShuttingDown();
         // Also finds a process that had been killed, but had not yet exited, at the first pass.
         boolean hasLaunched = launchStoppedProcesses(definition, plan, launchedProcesses);
         if (unmetCondition.isEmpty() && !hasLaunched) {

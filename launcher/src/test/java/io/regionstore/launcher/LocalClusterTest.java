@@ -18,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Starts that fail, and stops that must not hit another process. */
 class LocalClusterTest {
+  private static final Duration PROCESS_TIMEOUT = Duration.ofMinutes(2);
+
   private final int basePort = LocalPorts.reserveBlock();
   private final ClusterOptions options = new ClusterOptions().setBasePort(basePort);
   private LocalCluster cluster;
@@ -29,6 +31,19 @@ class LocalClusterTest {
         throw new IllegalStateException("injected start failure");
       }
       Thread.currentThread().join();
+    }
+  }
+
+  /** Starts a cluster that never serves. Takes {@code DIRECTORY BASE_PORT}. */
+  static final class StartMain {
+    public static void main(String[] arguments) throws IOException {
+      LocalCluster.openOrCreate(Path.of(arguments[0]))
+          .start(
+              new ClusterOptions()
+                  .setBasePort(Integer.parseInt(arguments[1]))
+                  .setMainClass(IdleMain.class)
+                  .setJvmOptions(List.of("-Dinterrupted-start=true"))
+                  .setStartTimeout(Duration.ofHours(1)));
     }
   }
 
@@ -61,6 +76,35 @@ class LocalClusterTest {
     assertThat(cluster.getDirectory().resolve("cluster.properties"))
         .content()
         .doesNotContain("fail-master");
+  }
+
+  /** SIGINT takes the same path, but a JVM ignores it if it runs as a shell's background job. */
+  @Test
+  void sigtermDuringStartStopsLaunchedProcessesAndRestoresOptions() throws Exception {
+    Path errorFile = cluster.getDirectory().resolve("starter.log");
+    Process starter =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                StartMain.class.getName(),
+                cluster.getDirectory().toString(),
+                Integer.toString(basePort))
+            .redirectError(errorFile.toFile())
+            .start();
+    try {
+      Path firstPidFile = cluster.getDirectory().resolve("coordinator-3/server.pid");
+      assertThat(Polling.waitUntil(PROCESS_TIMEOUT, () -> Files.exists(firstPidFile))).isTrue();
+      starter.destroy();
+      assertThat(starter.waitFor(PROCESS_TIMEOUT)).isTrue();
+    } finally {
+      starter.destroyForcibly();
+    }
+    assertThat(cluster.listProcesses()).hasSize(12).noneMatch(ProcessStatus::isRunning);
+    assertThat(cluster.getDirectory().resolve("cluster.properties"))
+        .content()
+        .doesNotContain("interrupted-start");
+    assertThat(errorFile).content().contains("Interrupted. Stopping the processes");
   }
 
   @Test
