@@ -2,6 +2,7 @@ package io.regionstore.cli;
 
 import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.Retention;
+import io.regionstore.protocol.Limits;
 import io.regionstore.runtime.Units;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ final class FamilyText {
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       if (character == '(') {
-        depth++;
+        checkDepth(++depth);
       } else if (character == ')') {
         depth--;
       } else if (character == separator && depth == 0) {
@@ -80,6 +81,15 @@ final class FamilyText {
     }
     operands.add(parser.apply(text.substring(startIndex)));
     return operands.toArray(Retention[]::new);
+  }
+
+  /** Bounds the parser's recursion, which descends once for each opening parenthesis. */
+  private static void checkDepth(int depth) {
+    if (depth > Limits.MAX_RETENTION_DEPTH) {
+      throw new IllegalArgumentException(
+          "the parentheses of the retention rule are nested deeper than "
+              + Limits.MAX_RETENTION_DEPTH);
+    }
   }
 
   private static Retention parseRule(String text) {

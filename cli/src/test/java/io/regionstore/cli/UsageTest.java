@@ -2,6 +2,7 @@ package io.regionstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.Retention;
 import io.regionstore.rpc.LocalPorts;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Help and errors that need no cluster. */
@@ -58,6 +60,23 @@ class UsageTest {
           """)
   void wrongUsageExitsWithStatus2(String commandLine, String expectedText) {
     CommandResult.execute(commandLine).expectError(2, expectedText);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 50_000})
+  void refusesRetentionRuleWithTooManyParentheses(int depth) {
+    String family = "f:" + "(".repeat(depth) + "max-versions=1" + ")".repeat(depth);
+    CommandResult.execute("table create t --family", family).expectError(2, "nested deeper than 8");
+  }
+
+  @Test
+  void parsesItsOwnTextOfDeepestRetentionRule() {
+    Retention rule = Retention.DEFAULT;
+    for (int depth = 2; depth <= 8; depth++) {
+      rule = Retention.expireOnAny(rule, Retention.keepVersions(depth));
+    }
+    assertThat(FamilyText.parse("f:" + FamilyText.formatRetention(rule)).retention())
+        .isEqualTo(rule);
   }
 
   @Test

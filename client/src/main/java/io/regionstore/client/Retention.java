@@ -1,10 +1,14 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Selects the cells of a family that have expired. Reads never return an expired cell. */
+/**
+ * Selects the cells of a family that have expired. Reads never return an expired cell. Combining
+ * rules to more than 8 levels throws {@link InvalidRequestException}.
+ */
 public sealed interface Retention {
   /** The default of a family: only the newest version of each column. */
   Retention DEFAULT = new MaxVersions(1);
@@ -70,6 +74,22 @@ public sealed interface Retention {
 
   private static List<Retention> copyRules(List<Retention> rules) {
     Arguments.checkRange("the number of rules", rules.size(), 1, Integer.MAX_VALUE);
+    if (1 + computeMaxDepth(rules) > Limits.MAX_RETENTION_DEPTH) {
+      throw new InvalidRequestException(
+          "the retention rule is nested deeper than " + Limits.MAX_RETENTION_DEPTH);
+    }
     return List.copyOf(rules);
+  }
+
+  /** The constructors bound this recursion, and every other one over a rule. */
+  private static int computeMaxDepth(List<Retention> rules) {
+    return rules.stream().mapToInt(rule -> 1 + computeMaxDepth(getOperands(rule))).max().orElse(0);
+  }
+
+  private static List<Retention> getOperands(Retention rule) {
+    if (rule instanceof AnyOf anyOf) {
+      return anyOf.rules();
+    }
+    return rule instanceof AllOf allOf ? allOf.rules() : List.of();
   }
 }

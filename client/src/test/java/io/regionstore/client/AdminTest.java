@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,26 @@ class AdminTest extends SimulatedClientTest {
   void electFirstServer() {
     cluster.masterAddress = "server0:1";
     admin = client.getAsyncAdmin();
+  }
+
+  @Test
+  void refusesRetentionRuleOfMoreThanEightLevels() {
+    Retention deepestRule =
+        Stream.iterate(Retention.DEFAULT, Retention::expireOnAll).skip(7).findFirst().orElseThrow();
+    assertThatThrownBy(() -> Retention.expireOnAny(Retention.DEFAULT, deepestRule))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessage("the retention rule is nested deeper than 8");
+    assertThatThrownBy(() -> new Retention.AllOf(List.of(deepestRule)))
+        .hasMessage("the retention rule is nested deeper than 8");
+  }
+
+  @Test
+  void refusesDeepFilterWithoutOverflowingStack() {
+    RowFilter filter =
+        Stream.iterate(RowFilter.PASS_ALL, RowFilter::chain).skip(50_000).findFirst().orElseThrow();
+    assertThatThrownBy(() -> Selection.NEWEST.withFilter(filter))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("nested deeper than 20");
   }
 
   @Test

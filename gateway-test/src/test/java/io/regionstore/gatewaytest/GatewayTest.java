@@ -227,6 +227,18 @@ class GatewayTest {
   }
 
   @Test
+  void refusesFilterThatIsNestedTooDeeply() {
+    Table table = createTable("nested");
+    assertThatThrownBy(() -> readWithNestedFilter(table, 21))
+        .hasMessageStartingWith("INVALID_ARGUMENT")
+        .hasMessageContaining("nested deeper than 20");
+    assertThatThrownBy(() -> readWithNestedFilter(table, 60))
+        .hasMessageStartingWith("INVALID_ARGUMENT")
+        .hasMessageContaining("too many levels of nesting");
+    assertThat(readWithNestedFilter(table, 20)).isEmpty();
+  }
+
+  @Test
   void returnsPresentRowsWithoutCellsInKeysOnlyGet() {
     Table table = createTable("keys");
     writeRows(table, 2, 10);
@@ -305,6 +317,16 @@ class GatewayTest {
                 RowFilter.branchOn(
                     RowFilter.matchValue("3"), RowFilter.STRIP_VALUES, RowFilter.BLOCK_ALL)))
         .isEqualTo(",,");
+  }
+
+  private static List<ReadRowsResponse> readWithNestedFilter(Table table, int chainCount) {
+    ReadRowsRequest.Builder request = createRequest(table);
+    var filter = request.getFilterBuilder();
+    for (int count = 0; count < chainCount; count++) {
+      filter = filter.getChainBuilder().addFiltersBuilder();
+    }
+    filter.setPassAllFilter(true);
+    return collectResponses(createStub().readRows(request.build()));
   }
 
   private static Table createTable(String name) {

@@ -76,29 +76,10 @@ final class AccessInterceptor extends ServerTransportFilter implements ServerInt
     return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(
         Contexts.interceptCall(
             Context.current().withValue(CURRENT_CALLER, caller), call, headers, next)) {
-      private boolean isRefused;
-
       @Override
       public void onMessage(Q request) {
-        if (isRefused) {
-          return;
-        }
-        try {
-          checkRequest(caller.getRights(), request);
-        } catch (RuntimeException denial) {
-          isRefused = true;
-          call.close(Statuses.convertFailure(denial), new Metadata());
-          return;
-        }
+        checkRequest(caller.getRights(), request); // RefusalInterceptor reports a denial.
         super.onMessage(request);
-      }
-
-      // Every method takes one request, and its handler runs here.
-      @Override
-      public void onHalfClose() {
-        if (!isRefused) {
-          super.onHalfClose();
-        }
       }
     };
   }

@@ -1,6 +1,7 @@
 package io.regionstore.gateway;
 
 import io.grpc.Server;
+import io.grpc.ServerInterceptor;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.regionstore.client.ClientOptions;
@@ -17,6 +18,8 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.security.AccessControl;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -77,10 +80,8 @@ public final class Gateway implements Service {
             .maxInboundMessageSize(MAX_REQUEST_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .permitKeepAliveTime(MIN_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
-            .permitKeepAliveWithoutCalls(true)
-            .addService(new DataService(client, readPermits))
-            .addService(new TableAdminService(client))
-            .intercept(new FeatureInterceptor());
+            .permitKeepAliveWithoutCalls(true);
+    var interceptors = new ArrayList<ServerInterceptor>(List.of(new FeatureInterceptor()));
     if (accessControl != null) {
       Credential credential = accessControl.getCredential();
       var interceptor = new AccessInterceptor(accessControl);
@@ -89,10 +90,15 @@ public final class Gateway implements Service {
               credential.buildContext(
                   GrpcSslContexts.configure(credential.configureServer())
                       .protocols(Credential.TLS_PROTOCOL)))
-          .addTransportFilter(interceptor)
-          .intercept(interceptor);
+          .addTransportFilter(interceptor);
+      interceptors.add(interceptor);
     }
-    this.server = builder.build();
+    this.server =
+        builder
+            .addService(
+                RefusalInterceptor.wrapService(new DataService(client, readPermits), interceptors))
+            .addService(RefusalInterceptor.wrapService(new TableAdminService(client), interceptors))
+            .build();
   }
 
   @Override

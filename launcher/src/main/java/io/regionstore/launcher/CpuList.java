@@ -15,8 +15,10 @@ import java.util.stream.IntStream;
  * @param text a list such as {@code 0-3,8}, or empty for all CPUs
  */
 record CpuList(String text) {
+  /** The repetition is possessive, because a greedy one recurses once for each element. */
   private static final Pattern LIST =
-      Pattern.compile("|\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*");
+      Pattern.compile("|\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*+");
+
   private static final Pattern RANGE = Pattern.compile("(\\d+)(?:-(\\d+))?");
 
   CpuList {

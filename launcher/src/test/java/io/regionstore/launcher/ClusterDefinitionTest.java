@@ -69,6 +69,7 @@ class ClusterDefinitionTest {
   @Test
   void countsEachCpuOnce() {
     assertThat(definition.cpuList().countCpus()).isEqualTo(5);
+    assertThat(new CpuList("7" + ",7".repeat(50_000)).countCpus()).isEqualTo(1);
   }
 
   @Test

@@ -28,7 +28,6 @@ final class SchemaRules {
   private static final long MIN_REGION_SIZE_BYTES = 1 << 10;
   private static final int MAX_FAMILY_COUNT = 256;
   private static final int MAX_RULE_BYTES = 500;
-  private static final int MAX_RULE_DEPTH = 8;
 
   /** Holds over 5,000 changes to one family's simple rule, or one to the longest rule of all. */
   private static final int MAX_RETIRED_RULES_BYTES = 256 << 10;
@@ -196,7 +195,9 @@ final class SchemaRules {
   }
 
   private static void checkRule(RetentionRule rule, String subject, int depth) {
-    checkArgument(depth <= MAX_RULE_DEPTH, subject + " is nested deeper than " + MAX_RULE_DEPTH);
+    checkArgument(
+        depth <= Limits.MAX_RETENTION_DEPTH,
+        subject + " is nested deeper than " + Limits.MAX_RETENTION_DEPTH);
     switch (rule.getRuleCase()) {
       case MAX_VERSIONS ->
           checkArgument(rule.getMaxVersions() > 0, subject + " must keep at least 1 version");

@@ -22,6 +22,9 @@ public final class Limits {
   /** The longest time for which a client repeats an operation. Receipts are kept longer. */
   public static final Duration MAX_RETRY_WINDOW = Duration.ofMinutes(2);
 
+  /** The levels of a retention rule, of which a rule without operands has one. */
+  public static final int MAX_RETENTION_DEPTH = 8;
+
   private Limits() {}
 
   /** Throws {@code INVALID_ARGUMENT} unless a row key may have {@code length} bytes. */

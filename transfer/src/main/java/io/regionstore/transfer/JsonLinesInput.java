@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.regionstore.client.Cell;
 import io.regionstore.protocol.Limits;
 import java.io.BufferedReader;
@@ -17,11 +18,15 @@ import java.util.Map;
 
 /** Reads one object per line: named fields, or a row as {@link Exporter} writes it. */
 final class JsonLinesInput {
+  private static final int MAX_NESTING_DEPTH = 1000;
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(4 * Limits.MAX_VALUE_BYTES).build())
+              StreamReadConstraints.builder()
+                  .maxStringLength(4 * Limits.MAX_VALUE_BYTES)
+                  .maxNestingDepth(MAX_NESTING_DEPTH)
+                  .build())
           .build();
 
   private final ColumnMapping mapping;
@@ -53,6 +58,11 @@ final class JsonLinesInput {
         throw new IllegalArgumentException("expected one JSON object per line, and found more");
       }
       return row;
+    } catch (StreamConstraintsException exception) {
+      throw new IllegalArgumentException(
+          "the JSON exceeds a limit: "
+              + exception.getOriginalMessage().replaceFirst(", from `.*`", ""),
+          exception);
     } catch (JsonProcessingException exception) {
       throw new IllegalArgumentException(
           "expected one JSON object per line: "

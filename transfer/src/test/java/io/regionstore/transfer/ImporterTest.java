@@ -84,6 +84,20 @@ class ImporterTest {
   }
 
   @Test
+  void refusesJsonLineThatIsNestedTooDeeply() throws IOException {
+    for (int arrayCount : List.of(999, 1000, 100_000)) {
+      String arrays = "[".repeat(arrayCount) + "]".repeat(arrayCount);
+      readText("{\"van\":\"v\",\"time\":1,\"a\":" + arrays + "}");
+    }
+
+    assertThat(rows).hasSize(1);
+    assertThat(messages)
+        .hasSize(2)
+        .containsOnly(
+            "1: the JSON exceeds a limit: Document nesting depth (1001) exceeds the maximum allowed (1000)");
+  }
+
+  @Test
   void badJsonLineDoesNotAffectNextLine() throws IOException {
     String valid = "{\"van\":\"v\",\"time\":1,\"a\":2}";
     readText(
