@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,7 @@ public final class RegionHost {
     releaser = new RegionReleaser(host, process.transport(), flusher, commitQueue);
     acceptor = new RegionAcceptor(host, opener, commitQueue);
 
-    Futures.logFailure(log.awaitFenced().thenRun(engine::freeNativeMemory), "Freeing the cache");
+    Futures.logFailure(log.awaitFenced().thenRun(engine::releaseCache), "Freeing the cache");
     new FlushScheduler(host, flusher).start();
     new CompactionScheduler(host, compactor).start();
     new SizeSplitScheduler(host, splitter).start();
@@ -185,8 +186,10 @@ public final class RegionHost {
 
   /** Closes the regions of the tables that the {@link ClusterView} no longer knows. */
   public void closeDroppedTables() {
+    Predicate<Long> isDropped = tableId -> host.cluster().findSchema(tableId) == null;
+    host.engine().forgetTables(isDropped);
     host.regions().listTableIds().stream()
-        .filter(tableId -> host.cluster().findSchema(tableId) == null)
+        .filter(isDropped)
         .flatMap(tableId -> host.regions().listOverlapping(tableId, KeyRange.ALL).stream())
         .forEach(host.regions()::remove);
   }

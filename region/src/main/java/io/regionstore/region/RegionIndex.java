@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The regions of one host, by id and by key. The regions of a table are disjoint. */
 final class RegionIndex {
+  private static final RangeIndex<Region> NO_RANGES = new RangeIndex<>(List.of(), Region::getRange);
+
   private final Map<Long, Region> regionsById = new LinkedHashMap<>();
   private final Map<Long, NavigableMap<ByteString, Region>> regionsByTableId = new HashMap<>();
 
@@ -80,6 +82,9 @@ final class RegionIndex {
   }
 
   RangeIndex<Region> getRanges(long tableId) {
+    if (!regionsByTableId.containsKey(tableId)) {
+      return NO_RANGES; // Only a region's removal would remove the table's entry.
+    }
     return rangesByTableId.computeIfAbsent(
         tableId, id -> new RangeIndex<>(getTableRegions(id).values(), Region::getRange));
   }

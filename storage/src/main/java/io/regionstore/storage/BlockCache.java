@@ -41,8 +41,9 @@ final class BlockCache {
     missRate.recordMiss();
   }
 
-  /** Frees the native memory. */
+  /** Evicts every block, and frees all slabs but one for good. */
   void shrink() {
+    decodedBlocks.evictAll();
     compressedBlocks.shrink();
   }
 

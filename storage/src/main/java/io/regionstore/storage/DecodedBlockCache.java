@@ -55,6 +55,12 @@ final class DecodedBlockCache {
     sizeBytes += getEntryBytes(block);
   }
 
+  void evictAll() {
+    while (!evictionQueue.isEmpty()) {
+      evictOrRequeueEntry();
+    }
+  }
+
   private void evictOrRequeueEntry() {
     Entry entry = evictionQueue.remove();
     if (entry.isUsed) {

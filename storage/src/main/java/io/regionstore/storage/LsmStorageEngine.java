@@ -87,7 +87,7 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   @Override
-  public void freeNativeMemory() {
+  public void releaseCache() {
     jobResources.cache().shrink();
   }
 
@@ -225,6 +225,11 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public double getStoredBytesRatio(long tableId) {
     return storedBytesRatios.getOrDefault(tableId, 1.0);
+  }
+
+  @Override
+  public void forgetTables(Predicate<Long> isDropped) {
+    storedBytesRatios.keySet().removeIf(isDropped);
   }
 
   @Override

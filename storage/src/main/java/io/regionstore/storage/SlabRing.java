@@ -45,7 +45,7 @@ final class SlabRing {
     if (++currentIndex < slabs.size()) {
       return;
     }
-    if (currentIndex < baseSlabCount) {
+    if (currentIndex < Math.min(baseSlabCount, maxSlabCount)) {
       slabs.add(ByteBuffer.allocate(slabBytes));
     } else if (mayGrow && currentIndex < maxSlabCount) {
       slabs.add(allocateNativeSlab());
@@ -54,11 +54,11 @@ final class SlabRing {
     }
   }
 
-  /** Empties all slabs, and frees the native ones for good. */
+  /** Empties the first slab, and frees the others for good. */
   void shrink() {
-    maxSlabCount = Math.min(slabs.size(), baseSlabCount);
+    maxSlabCount = 1;
     slabs.subList(maxSlabCount, slabs.size()).clear();
-    slabs.forEach(ByteBuffer::clear);
+    slabs.getFirst().clear();
     currentIndex = 0;
     if (nativeArena != null) {
       nativeArena.close();

@@ -22,8 +22,11 @@ public interface StorageEngine {
   /** Returns the memory of all memtables that have a holder. */
   long getMemtableBytes();
 
-  /** Frees what the garbage collector would not. The engine still works, with a smaller cache. */
-  void freeNativeMemory();
+  /**
+   * Frees the block cache's memory, on and off the heap. Timers keep an engine reachable for up to
+   * a minute, while its successor fills a cache of its own. The engine still works.
+   */
+  void releaseCache();
 
   ReadContext createReadContext();
 
@@ -77,6 +80,9 @@ public interface StorageEngine {
 
   /** Returns the size in a file of one byte of a table's keys and mutations. */
   double getStoredBytesRatio(long tableId);
+
+  /** Discards the statistics of each table whose id satisfies {@code isDropped}. */
+  void forgetTables(Predicate<Long> isDropped);
 
   /**
    * Returns a row key near the size median that is above the lowest row in {@code range}, or

@@ -70,7 +70,7 @@ final class CompressedBlockCacheTest {
 
     cache.shrink();
     assertThat(cache.containsBlock(FILE_ID, 1_999)).isFalse();
-    assertThat(countBlocksKept(2_000)).isBetween(56L, 64L);
+    assertThat(countBlocksKept(2_000)).isBetween(1L, 8L);
   }
 
   @Test

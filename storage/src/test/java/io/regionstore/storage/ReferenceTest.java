@@ -52,6 +52,35 @@ final class ReferenceTest {
   }
 
   @Test
+  void holdsNoBlockAfterReleaseOfCacheAndStillServes() {
+    List<String> expectedKeys = writeRows(shuffleIndexes(400), 20);
+    parent.flushMemtables();
+    assertThat(parent.scanKeys()).isEqualTo(expectedKeys);
+    fixture.fileAccess.readBytes = 0;
+
+    fixture.engine.releaseCache();
+
+    assertThat(parent.scanKeys()).isEqualTo(expectedKeys);
+    long readBytesAfterRelease = fixture.fileAccess.readBytes;
+    fixture.restartEngine();
+    fixture.fileAccess.readBytes = 0;
+    assertThat(parent.scanKeys()).isEqualTo(expectedKeys);
+    assertThat(readBytesAfterRelease).isPositive().isEqualTo(fixture.fileAccess.readBytes);
+  }
+
+  @Test
+  void forgetsSizeRatioOfDroppedTable() {
+    long tableId = fixture.schema.getTableId();
+    writeRows(shuffleIndexes(4000), 20);
+    parent.flushMemtables();
+
+    fixture.engine.forgetTables(droppedId -> droppedId != tableId);
+    assertThat(fixture.engine.getStoredBytesRatio(tableId)).isLessThan(1);
+    fixture.engine.forgetTables(droppedId -> droppedId == tableId);
+    assertThat(fixture.engine.getStoredBytesRatio(tableId)).isEqualTo(1);
+  }
+
+  @Test
   void readsTheReceiptsOfAFileOnceForAllItsReferences() {
     List<Integer> indexes = shuffleIndexes(4000);
     for (int index : indexes) {
