@@ -48,10 +48,13 @@ final class CompactionScheduler {
   }
 
   private void startCompactions() {
+    if (maxConcurrentCompactions > 0) {
+      updateAssessments();
+    }
+    host.engine().setCompactionBacklog(getBacklogBytes());
     if (!hasFreeSlot()) {
       return;
     }
-    updateAssessments();
     assessmentsByRegionId.values().stream()
         .filter(assessment -> assessment.plan.isPresent())
         .sorted(Comparator.comparingDouble(assessment -> -assessment.plan.orElseThrow().priority()))
@@ -62,6 +65,17 @@ final class CompactionScheduler {
                 startCompaction(assessment);
               }
             });
+  }
+
+  /** A requested compaction runs at the highest rate. */
+  private long getBacklogBytes() {
+    if (compactor.hasWaiter()) {
+      return Long.MAX_VALUE;
+    }
+    return compactor.getRunningInputBytes()
+        + assessmentsByRegionId.values().stream()
+            .mapToLong(assessment -> assessment.plan.map(CompactionPlan::getInputBytes).orElse(0L))
+            .sum();
   }
 
   private boolean hasFreeSlot() {

@@ -32,6 +32,10 @@ final class Compactor {
 
   private int runningCount;
   private int runningWeight;
+  private long runningInputBytes;
+
+  /** The calls of {@link #compactRegions} in progress. */
+  private int waiterCount;
 
   Compactor(HostContext host, JobCommitter jobCommitter) {
     this.host = host;
@@ -44,6 +48,15 @@ final class Compactor {
 
   int getRunningCount() {
     return runningCount;
+  }
+
+  long getRunningInputBytes() {
+    return runningInputBytes;
+  }
+
+  /** Returns whether a request waits for a compaction. */
+  boolean hasWaiter() {
+    return waiterCount > 0;
   }
 
   /** Returns the number of slots that the running jobs fill completely. */
@@ -63,7 +76,8 @@ final class Compactor {
               .get(laneIndex)
               .thenComposeAsync(_ -> compactAllFiles(region), host.environment().getEventLoop()));
     }
-    return Futures.awaitAll(lanes);
+    waiterCount++;
+ return Futures.awaitAll(lanes).whenComplete((_, _) -> waiterCount--);
   }
 
   /** Rewrites every file of {@code region} or, if it has split, of its descendants. */
@@ -91,6 +105,7 @@ final class Compactor {
     int weight = isSmall(plan.inputs()) ? 1 : SMALL_JOBS_PER_SLOT;
     runningCount++;
     runningWeight += weight;
+ runningInputBytes += plan.getInputBytes();
     host.environment().reachFailpoint(Failpoint.COMPACTION_STARTED);
     CompletableFuture<Void> permit = awaitReferencePermit(plan);
     return job.endWith(
@@ -101,6 +116,7 @@ final class Compactor {
                 (_, _) -> {
                   runningCount--;
                   runningWeight -= weight;
+ runningInputBytes -= plan.getInputBytes();
                 }));
   }
 

@@ -4,64 +4,67 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Throttle;
 
 /**
- * Chooses the bytes a second that all compactions together may append. The maximum is a fixed rate
- * plus a multiple of the recent flush rate. Compactions get a share of it that keeps them busy most
- * of the time, so that their work is spread out and no backlog remains. Owned by the event loop.
+ * Chooses the bytes a second that all compactions together may append, so that a server's flushes
+ * and compactions add up to an even load. Compactions follow the flush rate between flushes, and
+ * work off their backlog over a fixed time. See journal/compaction-pacing.md. Owned by the event
+ * loop.
  */
 final class CompactionPacer {
+  /** The time constant of the flush rate's moving average, and of a backlog's decay. */
+  private static final double DECAY_SECONDS = 20;
+
+  /** Flushes run a third of the time, so this covers a write amplification of 4/3. */
+  private static final int USUAL_FLUSH_RATE_FACTOR = 2;
+
   /** Above the write amplification of {@link CompactionPolicy}. */
-  private static final int FLUSH_RATE_FACTOR = 16;
+  private static final int MAX_FLUSH_RATE_FACTOR = 16;
 
-  /** The time constant of the flush rate's moving average. */
-  private static final double DECAY_SECONDS = 30;
-
-  private static final double MIN_SHARE = 1.0 / 8;
-  private static final double SHARE_GAIN_PER_BUSY_SECOND = 1.0 / 30;
-  private static final double SHARE_LOSS_PER_IDLE_SECOND = 1.0 / 10;
-
-  /** A busy compaction also has gaps between appends, in which it reads, merges and commits. */
-  private static final double MAX_BUSY_GAP_SECONDS = 0.1;
+  private static final double MIN_BASE_RATE_SHARE = 1.0 / 8;
 
   private final EventLoop loop;
   private final long baseBytesPerSecond;
   private final Throttle throttle;
   private double flushBytesPerSecond;
-  private double share = MIN_SHARE;
   private long lastFlushNanos;
-  private long lastAppendNanos;
+  private int runningFlushCount;
+  private long backlogBytes;
 
   CompactionPacer(EventLoop loop, long baseBytesPerSecond) {
     this.loop = loop;
     this.baseBytesPerSecond = baseBytesPerSecond;
-    throttle = new Throttle(loop, this::updateRate);
+    throttle = new Throttle(loop, this::getBytesPerSecond);
     lastFlushNanos = loop.getMonotonicNanos();
-    lastAppendNanos = lastFlushNanos;
   }
 
   Throttle getThrottle() {
     return throttle;
   }
 
-  void recordFlush(long fileBytes) {
+  void setBacklog(long backlogBytes) {
+    this.backlogBytes = backlogBytes;
+  }
+
+  void recordFlushStart() {
+    runningFlushCount++;
+  }
+
+  void recordFlushEnd(long fileBytes) {
+    runningFlushCount--;
     flushBytesPerSecond = getFlushBytesPerSecond() + fileBytes / DECAY_SECONDS;
     lastFlushNanos = loop.getMonotonicNanos();
   }
 
-  /** Records an append, and returns the bytes a second for it. */
-  private double updateRate() {
-    double idleSeconds = Math.max(0, throttle.getIdleNanos() / 1e9 - MAX_BUSY_GAP_SECONDS);
-    double busySeconds = getSecondsSince(lastAppendNanos) - idleSeconds;
-    lastAppendNanos = loop.getMonotonicNanos();
-    share += busySeconds * SHARE_GAIN_PER_BUSY_SECOND - idleSeconds * SHARE_LOSS_PER_IDLE_SECOND;
-    share = Math.clamp(share, MIN_SHARE, 1);
-    return share * (baseBytesPerSecond + FLUSH_RATE_FACTOR * getFlushBytesPerSecond());
+  private double getBytesPerSecond() {
+    double flushRate = getFlushBytesPerSecond();
+    return Math.clamp(
+        backlogBytes / DECAY_SECONDS
+            + (runningFlushCount > 0 ? 0 : USUAL_FLUSH_RATE_FACTOR * flushRate),
+        MIN_BASE_RATE_SHARE * baseBytesPerSecond,
+        baseBytesPerSecond + MAX_FLUSH_RATE_FACTOR * flushRate);
   }
 
   private double getFlushBytesPerSecond() {
-    return flushBytesPerSecond * StrictMath.exp(-getSecondsSince(lastFlushNanos) / DECAY_SECONDS);
-  }
-
-  private double getSecondsSince(long startNanos) {
-    return (loop.getMonotonicNanos() - startNanos) / 1e9;
+    double elapsedSeconds = (loop.getMonotonicNanos() - lastFlushNanos) / 1e9;
+    return flushBytesPerSecond * StrictMath.exp(-elapsedSeconds / DECAY_SECONDS);
   }
 }

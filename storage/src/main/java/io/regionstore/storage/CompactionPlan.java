@@ -16,4 +16,8 @@ public record CompactionPlan(
   public boolean includesOldestFile() {
     return olderFiles.isEmpty();
   }
+
+  public long getInputBytes() {
+    return inputs.stream().mapToLong(FileReference::getSizeEstimateBytes).sum();
+  }
 }

@@ -118,7 +118,7 @@ public final class LsmStorageEngine implements StorageEngine {
                     input.memtables().stream()
                         .mapToLong(memtable -> estimateRowBytes(memtable, input.range())))
             .sum();
-    return new FlushJob(
+    var job = new FlushJob(
             jobResources.withOutput(
                 throttle,
                 /* cachesOutput= */ true,
@@ -126,22 +126,30 @@ public final class LsmStorageEngine implements StorageEngine {
             inputs,
             schema,
             nowMicros,
-            getMinOperationTimeNanos(nowMicros))
-        .runJob()
-        .thenApply(
-            outputs -> {
-              long fileBytes =
-                  outputs.stream()
-                      .flatMap(output -> output.files().stream())
-                      .mapToLong(FileReference::getFileSizeBytes)
-                      .sum();
-              compactionPacer.recordFlush(fileBytes);
-              if (rowBytes >= MIN_RATIO_SAMPLE_BYTES) {
+            getMinOperationTimeNanos(nowMicros));
+    compactionPacer.recordFlushStart();
+    return Futures.invoke(job::runJob)
+        .whenComplete(
+            (outputs, failure) -> {
+              long fileBytes = failure == null ? sumFileSizes(outputs) : 0;
+              compactionPacer.recordFlushEnd(fileBytes);
+              if (failure == null && rowBytes >= MIN_RATIO_SAMPLE_BYTES) {
                 storedBytesRatios.put(
                     schema.getTableId(), Math.min(1, (double) fileBytes / rowBytes));
               }
-              return outputs;
             });
+  }
+
+  private static long sumFileSizes(List<JobOutput> outputs) {
+    return outputs.stream()
+        .flatMap(output -> output.files().stream())
+        .mapToLong(FileReference::getFileSizeBytes)
+        .sum();
+  }
+
+  @Override
+  public void setCompactionBacklog(long inputBytes) {
+    compactionPacer.setBacklog(inputBytes);
   }
 
   @Override
@@ -263,7 +271,7 @@ public final class LsmStorageEngine implements StorageEngine {
 
   /** A small output replaces its inputs in the cache. A large one would evict everything else. */
   private MergeJob.Resources selectResources(CompactionPlan plan) {
-    long inputBytes = plan.inputs().stream().mapToLong(FileReference::getSizeEstimateBytes).sum();
+    long inputBytes = plan.getInputBytes();
     return jobResources.withOutput(
         compactionPacer.getThrottle(), inputBytes <= maxCachedOutputBytes, inputBytes);
   }

@@ -54,6 +54,9 @@ public interface StorageEngine {
       TableSchema schema,
       long nowMicros);
 
+    /** Sets the input size of the compactions that are running or due, which their pace follows. */
+  void setCompactionBacklog(long inputBytes);
+
   /**
    * Merges the plan's inputs, within their bounds, into files that take their position in {@code
    * store}.

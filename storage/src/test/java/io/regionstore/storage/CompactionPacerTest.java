@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
+import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 
 /** All times are simulated. */
@@ -12,6 +13,7 @@ class CompactionPacerTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int BYTES_PER_SECOND = 1000;
   private static final int APPEND_BYTES = 5;
+  private static final Percentage TOLERANCE = Percentage.withPercentage(10);
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop =
@@ -19,23 +21,41 @@ class CompactionPacerTest {
   private final CompactionPacer pacer = new CompactionPacer(loop, BYTES_PER_SECOND);
 
   @Test
-  void reachesBaseRateOnlyWithABacklog() {
-    assertThat(measureRate(1)).isBetween(125.0, 160.0);
-    measureRate(30);
-    assertThat(measureRate(10)).isBetween(990.0, 1010.0);
-
-    simulation.runFor(Duration.ofSeconds(10));
-    assertThat(measureRate(1)).isBetween(125.0, 160.0);
+  void followsTheBacklogBetweenTheLimits() {
+    assertThat(measureRate(10)).isCloseTo(125, TOLERANCE);
+    pacer.setBacklog(20 * 400);
+    assertThat(measureRate(10)).isCloseTo(400, TOLERANCE);
+    pacer.setBacklog(Long.MAX_VALUE);
+    assertThat(measureRate(10)).isCloseTo(1000, TOLERANCE);
   }
 
   @Test
-  void raisesRateOnlyWhileFlushesAreRecent() {
-    measureRate(30);
-    pacer.recordFlush(30 * BYTES_PER_SECOND);
-    assertThat(measureRate(1)).isBetween(16_000.0, 17_100.0);
+  void keepsItsRateWhileTheBacklogIsConstant() {
+    pacer.setBacklog(20 * 400);
+    measureRate(60);
+    assertThat(measureRate(10)).isCloseTo(400, TOLERANCE);
+  }
 
-    measureRate(300);
-    assertThat(measureRate(10)).isBetween(990.0, 1010.0);
+  @Test
+  void followsTheFlushRateOnlyBetweenFlushes() {
+    recordFlush(20 * 1000);
+    assertThat(measureRate(1)).isCloseTo(2000, TOLERANCE);
+    pacer.recordFlushStart();
+    assertThat(measureRate(1)).isCloseTo(125, TOLERANCE);
+  }
+
+  @Test
+  void raisesTheLimitOnlyWhileFlushesAreRecent() {
+    pacer.setBacklog(Long.MAX_VALUE);
+    recordFlush(20 * 1000);
+    assertThat(measureRate(1)).isCloseTo(17_000, TOLERANCE);
+    simulation.runFor(Duration.ofMinutes(5));
+    assertThat(measureRate(10)).isCloseTo(1000, TOLERANCE);
+  }
+
+  private void recordFlush(long fileBytes) {
+    pacer.recordFlushStart();
+    pacer.recordFlushEnd(fileBytes);
   }
 
   /** Appends without a pause for {@code seconds}, and returns the bytes a second. */
