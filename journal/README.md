@@ -25,6 +25,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [shared-memtable](shared-memtable.md) | One memtable per server and table, flushed into one packed file |
 | [flush-and-replay](flush-and-replay.md) | Flushes under saturation, the replay after a crash, and splits by load |
 | [background-pacing](background-pacing.md) | Pacing flushes and compactions, a cache that grows, and what limits the main job |
+| [compaction-pacing](compaction-pacing.md) | A pace that follows the backlog, and the three causes of slow seconds |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
 | [cpu-scheduling](cpu-scheduling.md) | Work taken off the event loop, scheduling groups, a CPU for each loop, and shorter turns |
 | [settled-receipts](settled-receipts.md) | Leaving out the receipts that no retry can need |

@@ -77,7 +77,7 @@ final class Compactor {
               .thenComposeAsync(_ -> compactAllFiles(region), host.environment().getEventLoop()));
     }
     waiterCount++;
- return Futures.awaitAll(lanes).whenComplete((_, _) -> waiterCount--);
+    return Futures.awaitAll(lanes).whenComplete((_, _) -> waiterCount--);
   }
 
   /** Rewrites every file of {@code region} or, if it has split, of its descendants. */
@@ -105,7 +105,7 @@ final class Compactor {
     int weight = isSmall(plan.inputs()) ? 1 : SMALL_JOBS_PER_SLOT;
     runningCount++;
     runningWeight += weight;
- runningInputBytes += plan.getInputBytes();
+    runningInputBytes += plan.getInputBytes();
     host.environment().reachFailpoint(Failpoint.COMPACTION_STARTED);
     CompletableFuture<Void> permit = awaitReferencePermit(plan);
     return job.endWith(
@@ -116,7 +116,7 @@ final class Compactor {
                 (_, _) -> {
                   runningCount--;
                   runningWeight -= weight;
- runningInputBytes -= plan.getInputBytes();
+                  runningInputBytes -= plan.getInputBytes();
                 }));
   }
 

@@ -118,7 +118,8 @@ public final class LsmStorageEngine implements StorageEngine {
                     input.memtables().stream()
                         .mapToLong(memtable -> estimateRowBytes(memtable, input.range())))
             .sum();
-    var job = new FlushJob(
+    var job =
+        new FlushJob(
             jobResources.withOutput(
                 throttle,
                 /* cachesOutput= */ true,

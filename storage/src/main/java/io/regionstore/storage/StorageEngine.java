@@ -54,7 +54,7 @@ public interface StorageEngine {
       TableSchema schema,
       long nowMicros);
 
-    /** Sets the input size of the compactions that are running or due, which their pace follows. */
+  /** Sets the input size of the compactions that are running or due, which their pace follows. */
   void setCompactionBacklog(long inputBytes);
 
   /**

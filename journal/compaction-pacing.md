@@ -1,0 +1,58 @@
+# Slow seconds of the main job
+
+## Problem
+
+Long runs near the highest rate had slow periods about 35 s apart, which set their p99. The guess was the host's write-back of the virtual disk.
+
+The figures below are single runs of `bench fleet` on a 32-core virtual machine, with the servers on 8 cores. A monitor recorded each role's CPU time, the disk's counters and the p99 every 3 s.
+**The host's other tenants changed the cost of the same code from 16 to 29 µs a row within half an hour**, so only a pattern within one run is evidence.
+
+## The disk alone
+
+A script with nine log writers and 400 MB/s of large files ran for 100 s. The commits' p99 of each 2 s was 2 to 13 ms, with no period. **The guess was wrong** for that rate.
+
+## First cause: the pacer oscillated
+
+Compactions got a share of their maximum rate, which rose while they were busy and fell while they were idle. That integrates the backlog, which is itself an integral, so nothing damped it.
+At 210,000 rows/s the share's lower bound already exceeded the demand, and each busy second added a third of the demand. The disk's writes swung between 392 and 668 MB/s, with peaks about 30 s apart.
+
+| option | verdict |
+| --- | --- |
+| Smaller gains | The same oscillation, more slowly. `table compact` would take minutes to reach its rate |
+| A fixed multiple of the flush rate | The write amplification differs between tables, and a debt without flushes would never drain |
+| **The backlog divided by 20 s, plus twice the flush rate between flushes** | Built. It is a first-order lag, and a flush no longer coincides with a compaction at full pace |
+
+| 230,000 rows/s for 100 s | write p50; p99, ms | read p99 | µs a row | references at the end |
+| --- | --- | --- | --- | --- |
+| Before | 17; 88 | 50 | 29.2 | 34 |
+| After | 14; 75 | 45 | 28.5 | 71 |
+
+In the second run, 32 of 33 samples of the disk's writes lay between 463 and 609 MB/s. The difference in latency is within the machine's noise, so **no gain in rate is claimed**.
+The cost is that references stay for longer, and that the backlog of a preload drains more slowly.
+
+## Second cause: collections of the old generation
+
+At 350,000 rows/s, reads and writes together rose to 120 to 290 ms in seconds in which the collector's CPU time tripled. About 100 MB is promoted between two old collections, 5 to 12 s apart. After each, Shenandoah
+ran up to 13 cycles back to back ("Expedite mixed evacuation"), for about a second. No cycle degenerated, and pacing delayed the event loop by at most 5 ms.
+
+| 320,000 rows/s for 100 s | young cycles of a server | old cycles | write p99, ms |
+| --- | --- | --- | --- |
+| `-XX:-ShenandoahPacing` | 129 to 137, of which about 50 were expedited | 8 to 9 | 168 |
+| `-XX:ShenandoahExpediteMixedThreshold=100000 -XX:ShenandoahOldGarbageThreshold=30` | 91 to 99 | 26 to 31 | 144, in a slow period of the third kind |
+
+Neither was kept. The second trades bursts for three times the old cycles, and was not tried under overload. The fix is to promote less. The decoded tier of the block cache is the suspect, and was not confirmed.
+
+## Third cause: the disk at 700 MB/s
+
+At 350,000 rows/s the disk's mean write time rose from 0.4 ms to between 1.5 and 5.6 ms for 40 s, with idle CPUs, and writes slowed more than reads. It then returned to 0.4 ms at a higher throughput, so the
+cause is outside the guest. Only fewer bytes would help: a row causes 2.2 KB of writes, of which about half is compaction.
+
+## What else failed
+
+| attempt | result |
+| --- | --- |
+| Scheduling modes, switched every 6 s within a run: nice -5 for file servers, nice 19 or `SCHED_IDLE` for background threads, time slices of 0.2 and 20 ms | Nice -5 lowered the median of the one-second p99s from 55 to 26 ms, from 32 to 26, and in a third run not at all (16 to 17 for both). No mode removed the slow seconds |
+| In the memtable's tree: a binary search without branches, reuse of the last path for ascending keys, and no second read of an inserted key | Side by side on one thread, medians of 0.98 to 1.48 µs an insert against 0.97 to 1.42. Cache misses set the cost. Removed |
+| Clients' sockets on a second thread | Gets rose from 170,000 to 182,000 a second and scans from 138,000 to 154,000, for 17 to 20% more CPU time, which the main job cannot spare. Removed |
+| A first buffer of 16 times what has arrived of a frame, not 4, since its growth takes 7% of a file server's event loop | It breaks the tested bound on the memory that a peer can claim. Removed, although the runs at 80,000 and from 240,000 rows/s above had it |
+| A collection every second, an old one every 15 s, and a heap that shrinks after 15 s | 6.0 GiB resident at the end of a run at 80,000 rows/s, against 6.8, for 7% more CPU time. That still misses 6 GB. Not kept |
