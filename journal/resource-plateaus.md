@@ -24,3 +24,23 @@ was rejected too, since a cold file would then need the coordinators.
 - A restart frees every leak, so one process of each role is never stopped.
 - Regions never merge, so each cycle drops its table.
 - A cycle makes descriptors and znodes rise and fall threefold, so the verdict compares medians and allows for their spread.
+
+## A region server's heap
+
+In the soak of an hour, a region server's live heap rose from 31 to 37 MiB in the last ten minutes.
+
+Twelve class histograms of a 9-minute soak (`--cycle 40s --rate 300 --seed 7`, 2,206 splits) showed no class that grew with splits,
+moves or connections. Byte arrays rose and fell by 7 MiB, about the size of the soak's block cache.
+
+Heap dumps showed two block caches. Each incarnation has its own, and a timer of `ReceiptSplitter` kept a fenced one reachable for
+up to a minute. Fencing freed only its native memory, although the heap is sized for one cache. It now evicts every block, and frees all slabs but one.
+
+| `--cycle 60s --rate 1000 --seed 8`, one run each | fencings | most slabs in 9 dumps | their size |
+| --- | --- | --- | --- |
+| before, 5 minutes | 8 | 16 | 10.7 MiB |
+| after, 4 minutes | 7 | 9 | 6.0 MiB |
+
+One cache has 8 slabs. The size fits the rise in the soak of an hour, which was not repeated, so this cause is likely but unconfirmed.
+Periodic timers can still keep a fenced incarnation's memtables reachable for 3 s.
+
+Reading found two leaks of one small map entry for each dropped table, in `RegionIndex` and in the engine's size ratios. Both are fixed.
