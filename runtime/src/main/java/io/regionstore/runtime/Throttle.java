@@ -25,11 +25,6 @@ public final class Throttle {
     return new Throttle(loop, () -> Double.POSITIVE_INFINITY);
   }
 
-  /** Returns how long ago the last transfer's time ended, or 0 if it has not. */
-  public long getIdleNanos() {
-    return Math.max(0, loop.getMonotonicNanos() - nextPermitNanos);
-  }
-
   /** Completes, in a later turn of the loop, when a transfer of {@code byteCount} may start. */
   public CompletableFuture<Void> awaitPermit(int byteCount) {
     long nowNanos = loop.getMonotonicNanos();
