@@ -12,8 +12,11 @@ import org.junit.jupiter.api.Test;
 class CompactionPacerTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int BYTES_PER_SECOND = 1000;
-  private static final int APPEND_BYTES = 5;
-  private static final Percentage TOLERANCE = Percentage.withPercentage(10);
+  private static final int APPEND_BYTES = 1;
+  private static final Percentage TOLERANCE = Percentage.withPercentage(1);
+
+  /** The mean of exp(-t / 20 s), by which the flush rate decays, over the first second. */
+  private static final double FIRST_SECOND_DECAY = 0.975;
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop =
@@ -39,16 +42,26 @@ class CompactionPacerTest {
   @Test
   void followsTheFlushRateOnlyBetweenFlushes() {
     recordFlush(20 * 1000);
-    assertThat(measureRate(1)).isCloseTo(2000, TOLERANCE);
+    assertThat(measureRate(1)).isCloseTo(2000 * FIRST_SECOND_DECAY, TOLERANCE);
     pacer.recordFlushStart();
-    assertThat(measureRate(1)).isCloseTo(125, TOLERANCE);
+    assertThat(measureRate(10)).isCloseTo(125, TOLERANCE);
+  }
+
+  @Test
+  void addsTheDecayedFlushRateOnceAllFlushesHaveEnded() {
+    pacer.setBacklog(20 * 400);
+    pacer.recordFlushStart();
+    recordFlush(20 * 1000);
+    assertThat(measureRate(20)).isCloseTo(400, TOLERANCE);
+    pacer.recordFlushEnd(0);
+    assertThat(measureRate(1)).isCloseTo(400 + 2000 / Math.E * FIRST_SECOND_DECAY, TOLERANCE);
   }
 
   @Test
   void raisesTheLimitOnlyWhileFlushesAreRecent() {
     pacer.setBacklog(Long.MAX_VALUE);
     recordFlush(20 * 1000);
-    assertThat(measureRate(1)).isCloseTo(17_000, TOLERANCE);
+    assertThat(measureRate(1)).isCloseTo(1000 + 16_000 * FIRST_SECOND_DECAY, TOLERANCE);
     simulation.runFor(Duration.ofMinutes(5));
     assertThat(measureRate(10)).isCloseTo(1000, TOLERANCE);
   }

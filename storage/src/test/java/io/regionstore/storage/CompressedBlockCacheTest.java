@@ -69,8 +69,8 @@ final class CompressedBlockCacheTest {
     assertThat(countBlocksKept(1_000)).isBetween(120L, 128L);
 
     cache.shrink();
-    assertThat(cache.containsBlock(FILE_ID, 1_999)).isFalse();
-    assertThat(countBlocksKept(2_000)).isBetween(1L, 8L);
+    assertThat(IntStream.range(0, 2_000)).noneMatch(offset -> cache.containsBlock(FILE_ID, offset));
+    assertThat(countBlocksKept(2_000)).isEqualTo(8);
   }
 
   @Test
