@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.Retention;
 import io.regionstore.rpc.LocalPorts;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,14 @@ class UsageTest {
     CommandResult.execute(
             "cluster start --set region.flushsize=1MiB --directory", directory.toString())
         .expectError(1, "region.flushsize=1MiB", "region.flush-size");
+  }
+
+  @Test
+  void verifyRefusesFileThatIsNotAHistory() throws IOException {
+    Path file = Files.writeString(directory.resolve("vans.jsonl"), "{\"type\":\"Van\"}");
+    CommandResult.execute("fault-test verify", file.toString())
+        .expectError(
+            1, "error: " + file + " is not a fault-test history: line 1: unknown type 'Van'");
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.regionstore.faulttest.history;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,9 @@ public sealed interface Action {
     }
   }
 
-  record CheckAndPut(long expectedValue, long value, @Nullable Boolean result) implements Action {
+  record CheckAndPut(
+      long expectedValue, long value, @JsonSetter(nulls = Nulls.SET) @Nullable Boolean result)
+      implements Action {
     @Override
     public @Nullable RowState applyTo(RowState state) {
       boolean isMatch = state.value() == expectedValue;
@@ -54,7 +58,8 @@ public sealed interface Action {
     }
   }
 
-  record Increment(long amount, @Nullable Long result) implements Action {
+  record Increment(long amount, @JsonSetter(nulls = Nulls.SET) @Nullable Long result)
+      implements Action {
     @Override
     public @Nullable RowState applyTo(RowState state) {
       long sum = state.counter() + amount;
@@ -64,7 +69,8 @@ public sealed interface Action {
     }
   }
 
-  record Append(String suffix, @Nullable String result) implements Action {
+  record Append(String suffix, @JsonSetter(nulls = Nulls.SET) @Nullable String result)
+      implements Action {
     @Override
     public @Nullable RowState applyTo(RowState state) {
       String text = state.text() + suffix;

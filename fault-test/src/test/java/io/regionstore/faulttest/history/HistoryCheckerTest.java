@@ -199,6 +199,8 @@ class HistoryCheckerTest {
         List.of(
             FIRST_PUT,
             createFailed(Outcome.UNKNOWN, new CheckAndPut(1, 2, null)),
+            createFailed(Outcome.UNKNOWN, new Action.Increment(1, null)),
+            createFailed(Outcome.REFUSED, new Action.Append("a", null)),
             createAcknowledged(2, 3, new Action.DeleteRow()),
             createScan(true, 9, 5),
             createListing(2, "", "\u00ff", "\u00ff", ""),
