@@ -90,7 +90,9 @@ final class FrameWriter {
     }
     for (ByteBuf buffer = buffers.poll(); buffer != null; buffer = buffers.poll()) {
       int length = buffer.readableBytes();
-      nextBufferBytes = Math.max(MIN_BUFFER_BYTES, Math.min(length, 2 * FULL_BUFFER_BYTES));
+      // A large frame is often followed by another, and growth copies a buffer's whole capacity.
+      nextBufferBytes =
+          length > 2 * FULL_BUFFER_BYTES ? MIN_BUFFER_BYTES : Math.max(MIN_BUFFER_BYTES, length);
       // Netty closes the channel after a failed write.
       ChannelFuture written = channel.write(buffer);
       written.addListener(unused -> queuedBytes.addAndGet(-length));
