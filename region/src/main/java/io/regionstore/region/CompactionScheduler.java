@@ -26,6 +26,7 @@ final class CompactionScheduler {
 
   private final HostContext host;
   private final Compactor compactor;
+  private final WriteAdmission writeAdmission;
   private final int maxConcurrentCompactions;
 
   /** Planning every region after every compaction would take milliseconds of the event loop. */
@@ -37,6 +38,7 @@ final class CompactionScheduler {
   CompactionScheduler(HostContext host, Compactor compactor) {
     this.host = host;
     this.compactor = compactor;
+    writeAdmission = new WriteAdmission(host);
     maxConcurrentCompactions =
         host.settings().get(RegionSettings.AUTOMATIC_COMPACTION)
             ? host.settings().get(RegionSettings.MAX_CONCURRENT_COMPACTIONS)
@@ -67,9 +69,10 @@ final class CompactionScheduler {
             });
   }
 
-  /** A requested compaction runs at the highest rate. */
+  /** Compactions run at the maximum rate while a request or a region's writes wait for one. */
   private long getBacklogBytes() {
-    if (compactor.hasWaiter()) {
+    if (compactor.hasWaiter()
+        || host.regions().listAll().stream().anyMatch(writeAdmission::hasTooManyFiles)) {
       return Long.MAX_VALUE;
     }
     return compactor.getRunningInputBytes()

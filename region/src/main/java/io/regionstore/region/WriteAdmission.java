@@ -44,9 +44,13 @@ final class WriteAdmission {
           .setDiscardedOperationTimeNanos(discardedTimeNanos)
           .build();
     }
-    if (region.getRecord().getFilesCount() > maxFileCount) {
+    if (hasTooManyFiles(region)) {
       return Refusals.createOverloaded("the region has more than region.max-file-count files");
     }
     return null;
+  }
+
+  boolean hasTooManyFiles(Region region) {
+    return region.getRecord().getFilesCount() > maxFileCount;
   }
 }
