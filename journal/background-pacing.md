@@ -51,7 +51,7 @@ a miss costs a region server and a file server more than the read itself.
 | option | verdict |
 | --- | --- |
 | A larger default | Uses the memory at every rate |
-| A larger maximum heap, with a soft limit that the process raises | Depends on one collector's heuristics, and a preload would raise it for good |
+| A larger maximum heap, with a soft limit that the process raises | Depends on one collector's heuristics, and a preload would raise it permanently |
 | **Further slabs outside the heap, while misses exceed 1,300 a second** | Built. The cluster stayed at 6.1 GiB at 80,000 rows/s and grew to 8.5 at 200,000, with 1,000 to 1,500 disk reads a second |
 
 At 200,000 rows/s the collectors of the three region servers then took 33 to 66% of a core, against 5 to 9% with the large

@@ -3,7 +3,7 @@
 ## Problem
 
 Every write waits for the log and every read for its barrier, so the log sets both latencies and
-much of the CPU cost. It must also survive any file server or coordinator failing, and stop for good
+much of the CPU cost. It must also survive any file server or coordinator failing, and stop permanently
 when it is fenced.
 
 ## Group commit

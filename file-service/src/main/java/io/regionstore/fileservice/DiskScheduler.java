@@ -97,7 +97,7 @@ final class DiskScheduler {
         run(Priority.CLEANUP, () -> disk.deleteFile(fileName)), "deleting " + fileName);
   }
 
-  /** Closes {@code file} for good. */
+  /** Closes {@code file} permanently. */
   CompletableFuture<Void> retireFile(ReplicaFile file) {
     openFiles.remove(file);
     return run(Priority.CLEANUP, file::retire);

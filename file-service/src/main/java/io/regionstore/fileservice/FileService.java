@@ -36,7 +36,7 @@ public interface FileService {
    */
   CompletableFuture<Long> fenceAndSeal(long fileId);
 
-  /** Deletes a file for good. Succeeds if it is absent. */
+  /** Deletes a file permanently. Succeeds if it is absent. */
   CompletableFuture<Void> deleteFile(long fileId);
 
   /** Returns every file in the catalog. */

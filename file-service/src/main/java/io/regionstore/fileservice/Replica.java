@@ -229,7 +229,7 @@ final class Replica {
             });
   }
 
-  /** Fences the replica, and closes its disk file for good after the queued writes. */
+  /** Fences the replica, and closes its disk file permanently after the queued writes. */
   CompletableFuture<Void> retire() {
     fence();
     return writeQueue.submit(() -> scheduler.retireFile(file));

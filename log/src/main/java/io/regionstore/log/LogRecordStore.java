@@ -70,7 +70,7 @@ final class LogRecordStore {
                     : completedFuture(false));
   }
 
-  /** Marks the log as deleted, for good. */
+  /** Marks the log as deleted permanently. */
   CompletableFuture<?> createTombstone(long logId) {
     return tombstones.addLog(logId);
   }

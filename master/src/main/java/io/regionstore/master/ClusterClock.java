@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /**
  * The median of the wall clocks of the hosts that run a region server or this master. A host has
  * one vote, because its processes share a clock. Of two middle clocks it takes the earlier, because
- * a clock that is ahead would expire cells for good.
+ * a clock that is ahead would expire cells permanently.
  */
 final class ClusterClock {
   /** The clocks that outvote one wrong clock. */

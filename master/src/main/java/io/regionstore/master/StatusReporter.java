@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import static io.regionstore.protocol.FileReferences.sumSizes;
+
 import io.regionstore.protocol.ClusterStatus;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionList;
@@ -99,7 +101,7 @@ final class StatusReporter {
         .setStartKey(record.getStartKey())
         .setEndKey(record.getEndKey())
         .setEpoch(record.getEpoch())
-        .setSizeBytes(files.stream().mapToLong(FileReference::getSizeEstimateBytes).sum())
+        .setSizeBytes(sumSizes(files))
         .setFileCount(files.size())
         .setReferenceCount((int) files.stream().filter(FileReference::getIsPartial).count());
   }

@@ -1,5 +1,7 @@
 package io.regionstore.operations;
 
+import static io.regionstore.protocol.FileReferences.sumSizes;
+
 import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.master.RegionLoad;
 import io.regionstore.protocol.FileReference;
@@ -61,9 +63,5 @@ record RegionRow(RegionRecord record, String serverName, RegionState state, Tota
             record.getFilesCount(),
             references.size(),
             sumSizes(references)));
-  }
-
-  private static long sumSizes(List<FileReference> files) {
-    return files.stream().mapToLong(FileReference::getSizeEstimateBytes).sum();
   }
 }

@@ -1,5 +1,7 @@
 package io.regionstore.region;
 
+import static io.regionstore.protocol.FileReferences.sumSizes;
+
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Failpoint;
@@ -131,7 +133,7 @@ final class Compactor {
   }
 
   private static boolean isSmall(List<FileReference> files) {
-    return files.stream().mapToLong(FileReference::getSizeEstimateBytes).sum() < SMALL_JOB_BYTES;
+    return sumSizes(files) < SMALL_JOB_BYTES;
   }
 
   private CompletableFuture<JobOutput> writeFiles(Region region, CompactionPlan plan) {

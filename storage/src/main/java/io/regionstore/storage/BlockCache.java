@@ -41,7 +41,7 @@ final class BlockCache {
     missRate.recordMiss();
   }
 
-  /** Evicts every block, and frees all slabs but one for good. */
+  /** Evicts every block, and frees all slabs but one permanently. */
   void shrink() {
     decodedBlocks.evictAll();
     compressedBlocks.shrink();

@@ -6,8 +6,7 @@ import io.regionstore.runtime.Throttle;
 /**
  * Chooses the bytes a second that all compactions together may append, so that a server's flushes
  * and compactions add up to an even load. Compactions follow the flush rate between flushes, and
- * work off their backlog over a fixed time. See journal/compaction-pacing.md. Owned by the event
- * loop.
+ * drain their backlog over a fixed time. See journal/compaction-pacing.md. Owned by the event loop.
  */
 final class CompactionPacer {
   /** The time constant of the flush rate's moving average, and of a backlog's decay. */

@@ -1,5 +1,7 @@
 package io.regionstore.storage;
 
+import static io.regionstore.protocol.FileReferences.sumSizes;
+
 import io.regionstore.protocol.FileReference;
 import java.util.List;
 
@@ -18,6 +20,6 @@ public record CompactionPlan(
   }
 
   public long getInputBytes() {
-    return inputs.stream().mapToLong(FileReference::getSizeEstimateBytes).sum();
+    return sumSizes(inputs);
   }
 }

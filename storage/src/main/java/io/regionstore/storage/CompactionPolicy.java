@@ -1,5 +1,7 @@
 package io.regionstore.storage;
 
+import static io.regionstore.protocol.FileReferences.sumSizes;
+
 import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
@@ -318,9 +320,5 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
 
   private static long getDeadBytes(FileReference file) {
     return Math.max(0, file.getFileSizeBytes() - file.getSizeEstimateBytes());
-  }
-
-  private static long sumSizes(List<FileReference> files) {
-    return files.stream().mapToLong(FileReference::getSizeEstimateBytes).sum();
   }
 }

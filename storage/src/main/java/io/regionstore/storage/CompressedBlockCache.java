@@ -51,7 +51,7 @@ final class CompressedBlockCache {
     slots = new long[Math.toIntExact(1 + maxBytes / CAPACITY_BYTES_PER_BUCKET) * SLOTS_PER_BUCKET];
   }
 
-  /** Evicts everything, and frees all slabs but one for good. */
+  /** Evicts everything, and frees all slabs but one permanently. */
   void shrink() {
     Arrays.fill(slots, EMPTY_SLOT);
     slabs.shrink();

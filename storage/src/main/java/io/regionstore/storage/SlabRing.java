@@ -54,7 +54,7 @@ final class SlabRing {
     }
   }
 
-  /** Empties the first slab, and frees the others for good. */
+  /** Empties the first slab, and frees the others permanently. */
   void shrink() {
     maxSlabCount = 1;
     slabs.subList(maxSlabCount, slabs.size()).clear();

@@ -23,8 +23,9 @@ public interface StorageEngine {
   long getMemtableBytes();
 
   /**
-   * Frees the block cache's memory, on and off the heap. Timers keep an engine reachable for up to
-   * a minute, while its successor fills a cache of its own. The engine still works.
+   * Empties the block cache, and frees its slabs on and off the heap. Timers keep an engine
+   * reachable for up to a minute, while its successor fills a cache of its own. The engine still
+   * works.
    */
   void releaseCache();
 

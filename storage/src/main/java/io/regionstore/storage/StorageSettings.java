@@ -39,7 +39,7 @@ public final class StorageSettings {
       Setting.ofSize(
           "storage.compaction-rate",
           "48MiB",
-          "The most bytes a second that a server's compactions write, plus 16 times what its flushes do. Below that, they work off their backlog over 20 s, and write at least an eighth of this value.");
+          "The most bytes a second that a server's compactions write, plus 16 times what its flushes do. Below that, they drain their backlog over 20 s, and write at least an eighth of this value.");
 
   public static final Setting<Long> MAX_ROW_SIZE =
       new Setting<>(
