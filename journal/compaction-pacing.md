@@ -29,6 +29,7 @@ At 210,000 rows/s the share's lower bound already exceeded the demand, and each 
 
 In the second run, 32 of 33 samples of the disk's writes lay between 463 and 609 MB/s. The difference in latency is within the machine's noise, so **no gain in rate is claimed**.
 The cost is that references stay for longer, and that the backlog of a preload drains more slowly.
+A region with too many files refuses writes until it is compacted, which a small backlog made take 7.8 s in a simulation. Such a region now lifts the rate to its maximum.
 
 ## Second cause: collections of the old generation
 
@@ -40,7 +41,38 @@ ran up to 13 cycles back to back ("Expedite mixed evacuation"), for about a seco
 | `-XX:-ShenandoahPacing` | 129 to 137, of which about 50 were expedited | 8 to 9 | 168 |
 | `-XX:ShenandoahExpediteMixedThreshold=100000 -XX:ShenandoahOldGarbageThreshold=30` | 91 to 99 | 26 to 31 | 144, in a slow period of the third kind |
 
-Neither was kept. The second trades bursts for three times the old cycles, and was not tried under overload. The fix is to promote less. The decoded tier of the block cache is the suspect, and was not confirmed.
+**Wrong guess:** that the second row's extra old cycles were the price of ending the bursts. They came from the garbage threshold. Each option was then tried alone, for 60 s. Counts are sums over the three servers.
+
+| run | option | young cycles; expedited | old cycles | collectors, % of a core |
+| --- | --- | --- | --- | --- |
+| 250,000 rows/s, on a memory file system | None | 242; 100 | 13 | 23 |
+| | `ShenandoahGenerationalMinTenuringAge=15` | 279; 55 | 10 | 25 |
+| | One generation (`ShenandoahGCMode=satb`) | 322 of the whole heap | | 43, and the load fell 29 s behind |
+| | **`ShenandoahExpediteMixedThreshold=100000`** | 199; 0 | 7 | 18 |
+| 300,000 rows/s, the same | None | 357; 122 | 16 | 29 |
+| | `ShenandoahOldGarbageThreshold=60` | 819; 16 | 278 | 83, and the load fell 9 s behind |
+| 290,000 rows/s, on disk | None | 232; 77 | 14 | 20 |
+| | **`ShenandoahExpediteMixedThreshold=100000`** | 156; 0 | 9 | 16 |
+
+That option is now the default. In the last pair, the median of the one-second write p99s fell from 40 to 34 ms, which is within the noise, so **only the fewer cycles are claimed**.
+Offered 430,000 rows/s for 70 s, no server failed and no cycle degenerated.
+
+The decoded tier of the block cache was suspected of the promotions. A profile of the allocations that were still live after 25 s showed the buffers of flushes and compactions and the series indexes, and no data block among its largest entries.
+
+### Young collections remain
+
+At 290,000 rows/s, an event loop ran 80% of the time and waited for its CPU 7%. Its scheduler statistics, sampled every 10 ms for 40 s, showed 26 periods of over 250 ms in which one of the three loops hardly slept.
+**23 of them contained a young collection.** Their profile was the usual one, except that the collector's method entry barrier had 3% instead of 1%. Safepoints were not the cause: with the time to reach them, the longest took 5 ms.
+So a collection slows all of the loop's code a little, and a loop with 13% to spare falls behind. A server allocates about 230 MB/s:
+
+| allocation | share |
+| --- | --- |
+| The copy of a write request | 18% |
+| Decoded blocks | 17% |
+| The copy of a scan's page | 10% |
+| The file writer's unsent bytes; responses of file reads; their concatenation in a compaction | 9%; 9%; 6% |
+
+Pooling these would halve the collections. It was not built. One copy was removed: the send buffer after a large frame had 128 KiB, all of which its growth copied, for 3% of the loop's samples.
 
 ## Third cause: the disk at 700 MB/s
 
