@@ -209,6 +209,9 @@ Another model that had written none of the code read the changes since `034a107`
 | Its large values alone | `25a613f` | from 16100000 and from 16200000 | 400 schedules | 23,224 | 23,878 | none |
 | `fault-test soak` | `daec0ef` | 160601 | 61 minutes | 909 | 17,740 | none | |
 
+The three `fault-test` runs shared 8 CPUs, and acknowledged 614,000 operations. Their split stall p99 was 0.4 to 0.5 s, and 0.7 to 1.3 s among the splits
+that a fault overlapped. The longest stall was 18 s, and the longest settling 13.7 s.
+
 The soak started before the last changes, so it lacks the shorter limit on the commit interval, and the fix that sends no request before its connection is open.
 
 O to Q ran on one cluster of four servers, with a coordinator on three, and a master and a gateway on two each. Their faults were added to
@@ -243,6 +246,54 @@ No wrong answer or lost write was found, and no server code changed.
 | 16 | The history's rows are too small for the two mechanisms above | `LargeValueWorkload`. With the seed's own sizes it still recycled nothing, so its case fixes four settings |
 | 17 | The test of large batches that a roll sends again passed without the rule that it was written for: no roll fell into a compression | `keepsTheOrderIfARollOvertakesACompression`, and a mutant |
 | 18 | After the power loss of all machines in O, the fleet load stayed 32 s behind, and 9% of its operations were unsent at the end. It also completed nothing for 8 s, while the history's clients were served | None. The machines had little spare CPU, and one server had taken 745 of 1,253 regions. The cause of the 8 s was not found |
+
+## The check of the final code
+
+Another model that had written none of the code listed the promises, read the changes from `6a7fb5a` to `d11a510`, and wrote this section.
+All runs used `d11a510` on 16 CPUs of one machine, with data on tmpfs. None was repeated. [guarantees.md](../docs/guarantees.md#on-one-machine) has the stalls.
+
+| run | seeds | load | faults | splits | violations |
+| --- | --- | --- | --- | --- | --- |
+| `fault-test` without disk faults | 235101 | 4 minutes | 74 | 1,170 | none |
+| `fault-test` with all kinds | 235102 | 4 minutes | 64 | 1,077 | none |
+| `fault-test` with kills, pauses, lost writes, power losses, and wiped, rolled-back and corrupted disks, since 235102 drew none of the last three | 235103 | 4 minutes | 57 | 1,023 | none |
+| `ClusterSimulationTest` | from 23500000 | 1,080 schedules | 22,701 | 31,995 | none |
+| Calibration | 235200 | 2,000 rows/s, 8 s | 0 | 148 | none |
+| R: 24 MiB block caches that may grow fourfold, 64 MiB flushes | 235201, 235211 | 80,000 rows/s, 220 s | 25 | 907 | none |
+| S: 640 MiB block caches, 1 GiB of memtables | 235202, 235212 | 80,000 rows/s, 200 s | 24 | 1,210 | none |
+
+R and S had TLS, a gateway, and 20 s of overload from a second fleet. A script sent SIGKILL, or SIGSTOP for 3 to 5 s, to region servers, file servers,
+coordinators and the active master, and waited 2 to 4 s after each restart or resumption. R also lost its gateway twice, and shared the CPUs with run 235103.
+The faults were added to the histories afterwards. None of 352 `check` calls had a finding.
+
+A model-written program that is not in the repository recorded every call of Google's Java client, with its retries of writes off. A checker read that record:
+
+| promise | rule |
+| --- | --- |
+| 1, row atomicity | A read of a register has equal values in two families, and is no older than any earlier write or read |
+| 2 | A scan, in either direction, is in order and has every row that was acknowledged or seen before it, with its checksum |
+| Exactly once | A row with a server timestamp has one version. Increments return distinct, rising results. At most one of four conditional writes wins |
+| Rights; refusals have no effect | 16,090 writes that lacked the right, named an unknown family or were truncated had the expected status, and never appeared |
+
+The checker was tested with 12 alterations of one recorded answer each. In R it first missed a doubled increment, because 3,859 increments had failed while the gateway
+was down and so raised the upper bound. It now also requires a failed call within 10 s of each skipped value. With that rule it detects all 12 in both records, and both pass unaltered.
+
+Reading found no defect.
+
+| change | evidence |
+| --- | --- |
+| A fenced server frees its block cache | In 11 pauses, a region server resumed under load and found its log fenced. The only exceptions logged were broken connections and refused commits of dead incarnations. A read holds only decoded copies of blocks, never a slab |
+| Compaction pacing | Every run, and one `table compact` during the faults of R and of S |
+| `RefusalInterceptor` | The refused writes above |
+| Collector options | S had heaps of 2,320 MiB, which selects the collection every second |
+| Refusal of a write before parsing | Four bursts of 160 writes of 1 MiB while three file servers were paused. Whether they reached the limit was not counted |
+
+**R's fleet load did not catch up after the overload.** Its p99 latency rose to 21 s, 7% of its operations failed or were unsent at the end, and its files per region grew
+from 4 to 16. The CPUs were 91% busy, and the restarts had left the regions uneven: one server had 698 when it was killed, and others later had 9 and 4.
+The cause was not isolated. It resembles finding 18. S kept up.
+
+Not covered: real disks and their fsync, separate machines, partitions with TLS, a soak, age limits through the gateway, the bulk writer outside the simulation,
+Google's Node client, import and export, lookups per split, and the figures for speed, scale and recovery time. In R and S, settling was timed only at the end.
 
 ## Open
 
