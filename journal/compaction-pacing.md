@@ -55,7 +55,7 @@ ran up to 13 cycles back to back ("Expedite mixed evacuation"), for about a seco
 | | **`ShenandoahExpediteMixedThreshold=100000`** | 156; 0 | 9 | 16 |
 
 That option is now the default. In the last pair, the median of the one-second write p99s fell from 40 to 34 ms, which is within the noise, so **only the fewer cycles are claimed**.
-Offered 430,000 rows/s for 70 s, no server failed and no cycle degenerated.
+Offered 430,000 rows/s for 70 s, no server failed and no cycle degenerated. Two later runs that fell behind had three pauses of 63 to 74 ms in degenerated cycles.
 
 The decoded tier of the block cache was suspected of the promotions. A profile of the allocations that were still live after 25 s showed the buffers of flushes and compactions and the series indexes, and no data block among its largest entries.
 

@@ -81,7 +81,13 @@ Against `6a7fb5a`, with the 4 ms interval, in closed loops of 5 to 12 s with the
 | Rows in batches of 2,000 | 613,000; 644,000; 807,000 | 710,000; 636,000; 817,000 |
 | 12-row scans | 172,000; 196,000; 203,000 | 187,000; 199,000; 224,000 |
 
-**Wrong guess:** that runs of 50 s predict runs of 3 minutes. [Those](../docs/performance.md) met slow periods of the writes, which set their p99.
+**Wrong guess:** that runs of 50 s predict runs of 3 minutes. Those met [slow periods](compaction-pacing.md) of the writes, which set their p99. They ran on three machines:
+
+| rows/s | 80,000 | 165,000 | 190,000 | 200,000 | 205,000 | 250,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Commit | `75b4dba` | `6a7fb5a` | `6a7fb5a` | `6a7fb5a` | `75b4dba` | `75b4dba` |
+| Write; read; stall p99, ms | 8.9; 6.6; 13 | 119; 25; 137 | 58; 12; 131 | 43; 19; 44 | 93; 28; 90 | 140; 50; 101 |
+| Server µs a row | 48 | 28 | 25 | 26 | 25 | 21 |
 
 ## What failed or was not built
 
