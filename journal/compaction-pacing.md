@@ -79,6 +79,19 @@ Pooling these would halve the collections. It was not built. One copy was remove
 At 350,000 rows/s the disk's mean write time rose from 0.4 ms to between 1.5 and 5.6 ms for 40 s, with idle CPUs, and writes slowed more than reads. It then returned to 0.4 ms at a higher throughput, so the
 cause is outside the guest. Only fewer bytes would help: a row causes 2.2 KB of writes, of which about half is compaction.
 
+## All together
+
+The [long runs](../docs/performance.md) of `d11a510` were worse than earlier ones, on a host with up to 0.6 of the 8 cores stolen. To tell the host from a regression, it ran by turns with `a331364`, which precedes these changes:
+180,000 rows/s and 200,000 vehicles for 30 s, on a memory file system, while other work used 16 other cores.
+
+| | `a331364` | `d11a510` |
+| --- | --- | --- |
+| Write p99, ms | 44; 31; 29 | 22; 22; 26 |
+| Read p99, ms | 18; 17; 15 | 13; 13; 14 |
+| Server µs a row | 30.5; 31.2; 30.0 | 29.9; 28.8; 28.9 |
+
+That shows no regression below saturation. The two were not compared in long or saturated runs.
+
 ## What else failed
 
 | attempt | result |
