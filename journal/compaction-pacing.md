@@ -72,7 +72,7 @@ So a collection slows all of the loop's code a little, and a loop with 13% to sp
 | The copy of a scan's page | 10% |
 | The file writer's unsent bytes; responses of file reads; their concatenation in a compaction | 9%; 9%; 6% |
 
-Pooling these would halve the collections. It was not built. One copy was removed: the send buffer after a large frame had 128 KiB, all of which its growth copied, for 3% of the loop's samples.
+By calculation, pooling these would halve the collections. It was not built. One copy was removed: the send buffer after a large frame had 128 KiB, all of which its growth copied, for 3% of the loop's samples.
 
 ## Third cause: the disk at 700 MB/s
 
