@@ -54,13 +54,23 @@ final class Catalog {
         SERVERS_PATH + "/" + name, ServerRecord.parser(), ServerRecord::getFormatVersion);
   }
 
-  /** Writes {@code server}, and returns false unless the stored record was {@code expected}. */
-  CompletableFuture<Boolean> replaceServer(
+  /**
+   * Writes {@code server}, or fails with {@code UNAVAILABLE} unless the record is {@code expected}.
+   */
+  CompletableFuture<Void> replaceServer(
       String name, Optional<Versioned<ServerRecord>> expected, ServerRecord server) {
     String path = SERVERS_PATH + "/" + name;
-    return expected.isEmpty()
-        ? store.create(path, server.toByteArray())
-        : store.compareAndSet(path, expected.get().version(), server.toByteArray());
+    CompletableFuture<Boolean> write =
+        expected.isEmpty()
+            ? store.create(path, server.toByteArray())
+            : store.compareAndSet(path, expected.get().version(), server.toByteArray());
+    return write.thenCompose(
+        isWritten ->
+            isWritten
+                ? Futures.completedVoid()
+                : Futures.fail(
+                    ErrorCode.UNAVAILABLE,
+                    "the record of file server %s changed concurrently".formatted(name)));
   }
 
   CompletableFuture<Boolean> createFile(long fileId, FileRecord file) {

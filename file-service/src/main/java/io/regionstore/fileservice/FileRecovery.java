@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -39,16 +41,23 @@ final class FileRecovery {
   private final Environment environment;
   private final Catalog catalog;
   private final ServerDirectory directory;
+  private final AwaitedServers awaitedServers;
   private final long fileId;
   private final Duration lostReplicaTimeout;
 
   /** When the first replica answered a fence, which starts the wait for the others. */
   private OptionalLong firstAnswerNanos = OptionalLong.empty();
 
-  FileRecovery(ProcessContext context, Catalog catalog, ServerDirectory directory, long fileId) {
+  FileRecovery(
+      ProcessContext context,
+      Catalog catalog,
+      ServerDirectory directory,
+      AwaitedServers awaitedServers,
+      long fileId) {
     this.environment = context.environment();
     this.catalog = catalog;
     this.directory = directory;
+    this.awaitedServers = awaitedServers;
     this.fileId = fileId;
     this.lostReplicaTimeout = context.settings().get(FileServiceSettings.LOST_REPLICA_TIMEOUT);
   }
@@ -56,17 +65,23 @@ final class FileRecovery {
   /** Returns the sealed record. */
   CompletableFuture<FileRecord> run() {
     return Futures.retryFor(
-        environment,
-        lostReplicaTimeout.plus(EXTRA_RETRY_TIME),
-        Futures::isTransient,
-        () ->
-            catalog
-                .readExistingFile(fileId)
-                .thenCompose(
-                    file ->
-                        file.value().hasSealedLength()
-                            ? completedFuture(file.value())
-                            : new Attempt(file).run()));
+            environment,
+            lostReplicaTimeout.plus(EXTRA_RETRY_TIME),
+            Futures::isTransient,
+            () ->
+                catalog
+                    .readExistingFile(fileId)
+                    .thenCompose(
+                        file ->
+                            file.value().hasSealedLength()
+                                ? completedFuture(file.value())
+                                : new Attempt(file).run()))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null || !Futures.isTransient(failure)) {
+                awaitedServers.endWait(fileId);
+              }
+            });
   }
 
   private boolean isLastReplicaLost() {
@@ -80,6 +95,7 @@ final class FileRecovery {
     private final Versioned<FileRecord> file;
     private final List<Answer> answers = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
+    private final Set<String> lostServerNames = new TreeSet<>();
     private final CompletableFuture<Long> decidedLength = new CompletableFuture<>();
 
     Attempt(Versioned<FileRecord> file) {
@@ -132,26 +148,53 @@ final class FileRecovery {
       }
     }
 
+    private SealDecision createDecision() {
+      return new SealDecision(file.value().getReplicasList(), answers, lostServerNames);
+    }
+
     private void decideLength() {
-      int replicaCount = file.value().getReplicasCount();
-      boolean isRoundOver = answers.size() + failures.size() == replicaCount;
-      // A replica counts as lost only if it has failed in this round as well.
-      OptionalLong length =
-          SealDecision.decideLength(replicaCount, answers, isRoundOver && isLastReplicaLost());
-      if (length.isPresent()) {
-        decidedLength.complete(length.getAsLong());
-      } else if (isRoundOver) {
-        List<String> unreliableNames =
-            answers.stream()
-                .filter(answer -> !answer.isIntact() || !answer.isCurrent())
-                .map(answer -> answer.location().getServerName())
-                .toList();
-        decidedLength.completeExceptionally(
-            new StoreException(
-                ErrorCode.UNAVAILABLE,
-                "cannot seal fileId=%d: it needs the file servers %s; damaged, empty or old: %s"
-                    .formatted(fileId, failures, unreliableNames)));
+      SealDecision decision = createDecision();
+      decision.decideLength().ifPresent(decidedLength::complete);
+      boolean isRoundOver = answers.size() + failures.size() == file.value().getReplicasCount();
+      if (isRoundOver && !decidedLength.isDone()) {
+        // A server counts as lost only if it has failed in this round as well.
+        Futures.forward(
+            Futures.awaitAll(
+                    decision.findAbsentServerNames().stream().map(this::addIfLost).toList())
+                .thenApply(_ -> requireLength()),
+            decidedLength);
       }
+    }
+
+    private CompletableFuture<Void> addIfLost(String serverName) {
+      return directory
+          .getServer(serverName)
+          .loadRecord()
+          .thenAccept(
+              server -> {
+                if (server.getIsDeclaredLost() || isLastReplicaLost()) {
+                  lostServerNames.add(serverName);
+                }
+              });
+    }
+
+    /** Returns the length to seal at, or records the wait and throws {@code UNAVAILABLE}. */
+    private long requireLength() {
+      SealDecision decision = createDecision();
+      OptionalLong length = decision.decideLength();
+      if (length.isPresent()) {
+        return length.getAsLong();
+      }
+      awaitedServers.recordWait(fileId, decision.findAbsentServerNames());
+      List<String> unreliableNames =
+          answers.stream()
+              .filter(answer -> !answer.isIntact() || !answer.isCurrent())
+              .map(answer -> answer.location().getServerName())
+              .toList();
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "cannot seal fileId=%d: it needs the file servers %s; damaged, empty or old: %s; counted as lost: %s"
+              .formatted(fileId, failures, unreliableNames, lostServerNames));
     }
 
     /** Returns the sealed record once two servers hold the first {@code length} bytes. */

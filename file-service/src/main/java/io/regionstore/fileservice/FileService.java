@@ -1,6 +1,7 @@
 package io.regionstore.fileservice;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,6 +42,19 @@ public interface FileService {
 
   /** Returns every file in the catalog. */
   CompletableFuture<List<FileSummary>> listFiles();
+
+  /**
+   * Records durably that the disk of the file server {@code serverName} will not return. No seal in
+   * any process then waits for the server, it is no longer listed, and repair replaces its replicas
+   * without delay. If the server runs again, it revokes the declaration.
+   *
+   * <p>Fails with {@code NOT_FOUND} if no file server has ever had that name, and with {@code
+   * INVALID_ARGUMENT} if the server responds.
+   */
+  CompletableFuture<Void> declareServerLost(String serverName);
+
+  /** Returns the absent file servers that a seal in this process waits for, sorted by name. */
+  Set<String> getAwaitedServerNames();
 
   /** Selects how a file's replicas are written. */
   enum FileKind {

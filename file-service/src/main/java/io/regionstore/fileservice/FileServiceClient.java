@@ -42,6 +42,7 @@ public final class FileServiceClient implements FileService {
   private final SealedFileCache cache;
   private final ServerDirectory directory;
   private final HedgedReader reader;
+  private final AwaitedServers awaitedServers;
   private final DeferredDeletions deferredDeletions;
   private final Map<Long, ReplicatedFileWriter> openWriters = new TreeMap<>();
 
@@ -58,6 +59,7 @@ public final class FileServiceClient implements FileService {
     this.cache = new SealedFileCache(environment.getEventLoop(), catalog);
     this.directory = new ServerDirectory(context, catalog);
     this.reader = new HedgedReader(context, directory);
+    this.awaitedServers = new AwaitedServers(environment.getEventLoop());
     this.deferredDeletions = new DeferredDeletions(environment.getEventLoop(), this::deleteFile);
     environment.getEventLoop().execute(directory::start);
   }
@@ -122,7 +124,7 @@ public final class FileServiceClient implements FileService {
     }
     CompletableFuture<FileRecord> recovery = recoveriesByFileId.get(fileId);
     if (recovery == null) {
-      recovery = new FileRecovery(context, catalog, directory, fileId).run();
+      recovery = new FileRecovery(context, catalog, directory, awaitedServers, fileId).run();
       recoveriesByFileId.put(fileId, recovery);
     }
     return recovery
@@ -165,9 +167,22 @@ public final class FileServiceClient implements FileService {
                             .toList()));
   }
 
-  /** Returns every file server that has ever registered, sorted by name. */
+  @Override
+  public CompletableFuture<Void> declareServerLost(String serverName) {
+    return retryBriefly(() -> directory.declareServerLost(serverName));
+  }
+
+  @Override
+  public Set<String> getAwaitedServerNames() {
+    return awaitedServers.getServerNames();
+  }
+
+  /** Returns every file server that has registered and is not declared lost, sorted by name. */
   public List<FileServerSummary> listFileServers() {
-    return directory.getServers().stream().map(FileServerSummary::fromServer).toList();
+    return directory.getServers().stream()
+        .filter(server -> !server.isDeclaredLost())
+        .map(FileServerSummary::fromServer)
+        .toList();
   }
 
   Catalog getCatalog() {

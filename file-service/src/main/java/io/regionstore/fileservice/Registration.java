@@ -150,7 +150,7 @@ final class Registration {
   private CompletableFuture<Void> publishGeneration(
       Optional<Versioned<ServerRecord>> stored, ServerRecord.Builder next) {
     long generation = Math.max(identity.getGeneration(), next.getGeneration()) + 1;
-    ServerRecord server = next.setGeneration(generation).build();
+    ServerRecord server = next.setGeneration(generation).clearIsDeclaredLost().build();
     DiskIdentity nextIdentity =
         identity.toBuilder().setDiskId(server.getDiskId()).setGeneration(generation).build();
     return scheduler
@@ -160,14 +160,6 @@ final class Registration {
               identity = nextIdentity;
               return catalog.replaceServer(context.name(), stored, server);
             })
-        .thenAccept(
-            isReplaced -> {
-              if (!isReplaced) {
-                throw new StoreException(
-                    ErrorCode.UNAVAILABLE,
-                    "the record of file server %s changed concurrently".formatted(context.name()));
-              }
-              published = server;
-            });
+        .thenRun(() -> published = server);
   }
 }

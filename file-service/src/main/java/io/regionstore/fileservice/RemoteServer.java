@@ -39,6 +39,7 @@ final class RemoteServer {
   private long readPenaltyEndNanos;
   private boolean isSilentSinceReadFailure;
   private long bulkAnswerCount;
+  private boolean isDeclaredLost;
 
   RemoteServer(ProcessContext context, Catalog catalog, String name) {
     this.context = context;
@@ -84,9 +85,15 @@ final class RemoteServer {
     return status != null;
   }
 
-  /** Returns whether the server has answered no probe for {@code duration}. */
+  /** Returns whether the server's record declared it lost, and it has not responded since. */
+  boolean isDeclaredLost() {
+    return isDeclaredLost;
+  }
+
+  /** Returns whether the server has answered no probe for {@code duration}, or is declared lost. */
   boolean isUnresponsiveFor(Duration duration) {
-    return status == null && loop.getMonotonicNanos() - lastResponsiveNanos >= duration.toNanos();
+    return status == null
+        && (isDeclaredLost || loop.getMonotonicNanos() - lastResponsiveNanos >= duration.toNanos());
   }
 
   boolean hasWritePenalty() {
@@ -173,6 +180,7 @@ final class RemoteServer {
                     }
                     published = stored.get().value();
                     address = Address.parse(published.getAddress());
+                    isDeclaredLost = published.getIsDeclaredLost();
                     return published;
                   });
     }
@@ -189,5 +197,6 @@ final class RemoteServer {
       writePenaltyEndNanos = lastResponsiveNanos;
     }
     status = newStatus;
+    isDeclaredLost = false;
   }
 }

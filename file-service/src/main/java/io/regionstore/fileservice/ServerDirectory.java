@@ -5,9 +5,12 @@ import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -162,6 +166,36 @@ final class ServerDirectory {
         .flatMap(source -> source.getAddress().stream())
         .forEach(address -> completed.addSourceAddresses(address.toString()));
     return target.call(FileMethods.COPY, completed.build(), timeout);
+  }
+
+  /** Makes one attempt at {@link FileService#declareServerLost}. */
+  CompletableFuture<Void> declareServerLost(String name) {
+    // The name is user input, so it becomes part of a path only if it is listed.
+    return catalog
+        .listServerNames()
+        .thenCompose(
+            names ->
+                names.contains(name)
+                    ? catalog.readServer(name)
+                    : Futures.fail(ErrorCode.NOT_FOUND, "no file server is named " + name))
+        .thenCompose(stored -> declareLostIfUnresponsive(getServer(name), stored.orElseThrow()));
+  }
+
+  /** The write fails if the server has published anything since {@code stored} was read. */
+  private CompletableFuture<Void> declareLostIfUnresponsive(
+      RemoteServer server, Versioned<ServerRecord> stored) {
+    ServerRecord declared = stored.value().toBuilder().setIsDeclaredLost(true).build();
+    return rediscoverServer(server)
+        .thenCompose(
+            _ -> {
+              StoreException.checkArgument(
+                  !server.isResponsive(),
+                  "file server %s responds at %s: stop it before declaring it lost"
+                      .formatted(server.getName(), declared.getAddress()));
+              return catalog.replaceServer(server.getName(), Optional.of(stored), declared);
+            })
+        .thenCompose(_ -> server.loadRecord())
+        .thenRun(() -> {});
   }
 
   static boolean acceptsKind(ServerStatus status, FileKind kind) {

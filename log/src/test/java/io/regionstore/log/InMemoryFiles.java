@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -119,6 +120,16 @@ final class InMemoryFiles {
     public CompletableFuture<Void> deleteFile(long fileId) {
       return callRemotely(() -> Optional.ofNullable(filesById.remove(fileId)))
           .thenAccept(removed -> removed.ifPresent(file -> file.isFenced = true));
+    }
+
+    @Override
+    public CompletableFuture<Void> declareServerLost(String serverName) {
+      throw new UnsupportedOperationException("in-memory files have no file servers");
+    }
+
+    @Override
+    public Set<String> getAwaitedServerNames() {
+      return Set.of();
     }
 
     @Override

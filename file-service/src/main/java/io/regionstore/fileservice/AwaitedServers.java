@@ -1,0 +1,61 @@
+package io.regionstore.fileservice;
+
+import io.regionstore.runtime.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The absent file servers that the seals of one process wait for. Owned by the event loop. */
+final class AwaitedServers {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AwaitedServers.class);
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
+
+  /** A wait outlasts its last attempt by this long, so that it spans the caller's retries. */
+  private static final Duration WAIT_EXPIRY = Duration.ofSeconds(10);
+
+  private record Wait(Set<String> serverNames, long lastAttemptNanos) {}
+
+  private final EventLoop loop;
+  private final Map<Long, Wait> waitsByFileId = new HashMap<>();
+  private final Map<String, Long> lastWarningNanosByServerName = new HashMap<>();
+
+  AwaitedServers(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Records that an attempt to seal {@code fileId} lacked the responses of {@code serverNames}. */
+  void recordWait(long fileId, Set<String> serverNames) {
+    long nowNanos = loop.getMonotonicNanos();
+    waitsByFileId.put(fileId, new Wait(serverNames, nowNanos));
+    for (String name : serverNames) {
+      Long lastWarningNanos = lastWarningNanosByServerName.get(name);
+      if (lastWarningNanos == null || nowNanos - lastWarningNanos >= WARNING_INTERVAL.toNanos()) {
+        lastWarningNanosByServerName.put(name, nowNanos);
+        LOGGER.warn(
+            "waiting for file server {}, which may have the only copy of acknowledged writes to"
+                + " fileId={}. Start it. If its disk is lost, start it with an empty data"
+                + " directory, or run `regionstore node declare-lost {} --yes`",
+            name,
+            fileId,
+            name);
+      }
+    }
+  }
+
+  void endWait(long fileId) {
+    waitsByFileId.remove(fileId);
+  }
+
+  /** Returns the names of the awaited servers, sorted. */
+  Set<String> getServerNames() {
+    long nowNanos = loop.getMonotonicNanos();
+    waitsByFileId.values().removeIf(it -> nowNanos - it.lastAttemptNanos() > WAIT_EXPIRY.toNanos());
+    var names = new TreeSet<String>();
+    waitsByFileId.values().forEach(wait -> names.addAll(wait.serverNames()));
+    return names;
+  }
+}
