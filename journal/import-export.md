@@ -28,6 +28,27 @@ was refused, and a comment above JSON Lines got a message about CSV headers. Bot
 unit rows are reported as bad rows because a key column is empty; one that fills all key columns cannot
 be told from data. Numbers and dates are stored as typed, since cells are bytes.
 
+## Truncated exports
+
+A CSV export that ended inside an unquoted value imported the shortened value with status 0: the value is the last
+field, and CSV allows a last record without a terminator. JSON Lines was safe, since no prefix of an object parses.
+
+| option | result |
+| --- | --- |
+| Require a final line break in every CSV file | Rejects files that many editors save |
+| Quote every value | `"a""b"` truncated to `"a"` is still valid, and exports of 0.1.0 stay unprotected |
+| End with a trailer that counts the records | Also detects truncation between records, but other CSV readers see a false record, and exports of 0.1.0 have none |
+| **Require the line break only under the export's own header** | Chosen. It covers exports of 0.1.0, and changes no format |
+
+Other CSV files get a note instead. The reader submits a record only when it has read the next, because the decoder
+is a buffer ahead of the parser. `TruncatedExportTest` imports every prefix of both formats, also with CRLF and in UTF-16.
+
+## The timestamp column
+
+With server timestamps, a year-old reading got a new 100 days. A number's unit is not inferred from its length:
+`2027010608` is both an hour and a time in seconds, and a wrong guess expires the data or keeps it for years. Only 16
+digits, the store's own microseconds, need no option. A local time needs `--time-zone`, so that the result does not depend on the machine.
+
 ## Rate
 
 The medians were 117,721 rows a second for `import` and 157,586 for the bulk writer alone, a ratio of

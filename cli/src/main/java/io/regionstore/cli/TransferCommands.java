@@ -9,6 +9,7 @@ import io.regionstore.transfer.Exporter;
 import io.regionstore.transfer.ImportOptions;
 import io.regionstore.transfer.Importer;
 import io.regionstore.transfer.Progress;
+import io.regionstore.transfer.TimestampColumn;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -18,11 +19,13 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -68,6 +71,26 @@ final class TransferCommands {
     private String family = "";
 
     @Option(
+        names = "--timestamp-column",
+        paramLabel = "COLUMN",
+        description =
+            "The column with the cells' timestamp, from which max-age counts: an ISO 8601 time, or a number since 1970. Default: the time of the import.")
+    private String timestampColumn = "";
+
+    @Option(
+        names = "--timestamp-unit",
+        paramLabel = "UNIT",
+        description =
+            "The unit of a numeric timestamp: s, ms, us or ns. Needed except for 16-digit microseconds.")
+    private TimestampColumn.@Nullable Unit timestampUnit;
+
+    @Option(
+        names = "--time-zone",
+        paramLabel = "ZONE",
+        description = "The zone of a timestamp without a UTC offset, such as UTC or Europe/Berlin.")
+    private @Nullable ZoneId timeZone;
+
+    @Option(
         names = "--encoding",
         paramLabel = "NAME",
         description = "The encoding of a file without a byte order mark. Default: UTF-8.")
@@ -89,16 +112,7 @@ final class TransferCommands {
 
     @Override
     void execute(RegionStoreClient client) throws IOException {
-      if (keyColumns.isEmpty() && !family.isEmpty()) {
-        throw new ParameterException(command.commandLine(), "--family requires --key-columns");
-      }
-      var options =
-          new ImportOptions(
-              keyColumns.stream().map(String::strip).toList(),
-              family,
-              encoding,
-              hasEscapes,
-              maxErrorCount);
+      ImportOptions options = createImportOptions();
       double sizeBytes = isStandardInput() ? 0 : (double) file.toFile().length();
       Importer.Result result;
       String rate;
@@ -119,6 +133,31 @@ final class TransferCommands {
                     ? ""
                     : ", and --max-errors stopped the import before line "
                         + result.stopLineNumber()));
+      }
+    }
+
+    private ImportOptions createImportOptions() {
+      checkUsage(family.isEmpty() || !keyColumns.isEmpty(), "--family requires --key-columns");
+      checkUsage(
+          timestampColumn.isEmpty() || !keyColumns.isEmpty(),
+          "--timestamp-column requires --key-columns");
+      checkUsage(
+          !timestampColumn.isEmpty() || (timestampUnit == null && timeZone == null),
+          "--timestamp-unit and --time-zone require --timestamp-column");
+      return new ImportOptions(
+          keyColumns.stream().map(String::strip).toList(),
+          family,
+          timestampColumn.isEmpty()
+              ? null
+              : new TimestampColumn(timestampColumn.strip(), timestampUnit, timeZone),
+          encoding,
+          hasEscapes,
+          maxErrorCount);
+    }
+
+    private void checkUsage(boolean isValid, String message) {
+      if (!isValid) {
+        throw new ParameterException(command.commandLine(), message);
       }
     }
 

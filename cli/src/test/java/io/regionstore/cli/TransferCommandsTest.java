@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
@@ -98,6 +101,54 @@ class TransferCommandsTest {
     assertThat(
             cluster.execute("import mixed --key-columns van,time --max-errors 1 " + file).errors())
         .contains("stopped the import before line 4");
+  }
+
+  @Test
+  void missingFinalLineBreakFailsOnlyAnExport() throws IOException {
+    cluster.execute("table create truncated --family f").expectSuccess();
+
+    CommandResult truncated =
+        cluster.execute(
+            "import truncated "
+                + writeFile("key,family,qualifier,timestamp,value\na,f,q,7,12345\nb,f,q,7,12"));
+    CommandResult handMade =
+        cluster.execute("import truncated --key-columns k " + writeFile("k,v\nc,12"));
+
+    assertThat(truncated.exitStatus()).isEqualTo(1);
+    assertThat(truncated.errors()).contains("line 3: the export seems truncated");
+    assertThat(handMade.exitStatus()).isZero();
+    assertThat(handMade.errors()).contains("line 2 was taken as complete");
+    assertThat(cluster.queryField("scan truncated", "key")).containsExactly("a", "c");
+  }
+
+  @Test
+  void ageLimitCountsFromTimestampColumn() throws IOException {
+    cluster.execute("table create aged --family f:max-age=100d").expectSuccess();
+    Instant recentTime = Instant.now().minus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS);
+    Instant expiredTime = recentTime.minus(Duration.ofDays(365));
+    String command = "import aged --timestamp-column time --key-columns ";
+
+    cluster
+        .execute(
+            command
+                + "van,time "
+                + writeFile(
+                    "van,time,speed\nv1,%s,50\nv1,%s,60\n".formatted(expiredTime, recentTime)))
+        .expectSuccess();
+    cluster
+        .execute(
+            command
+                + "van --timestamp-unit ms "
+                + writeFile(
+                    "{\"van\":\"v2\",\"time\":%d,\"speed\":70}"
+                        .formatted(recentTime.toEpochMilli())))
+        .expectSuccess();
+
+    long expectedMicros = recentTime.toEpochMilli() * 1000;
+    assertThat(cluster.execute("export aged").expectSuccess().lines().skip(1))
+        .containsExactly(
+            "v1#%s,f,speed,%d,60".formatted(recentTime, expectedMicros),
+            "v2,f,speed,%d,70".formatted(expectedMicros));
   }
 
   @Test

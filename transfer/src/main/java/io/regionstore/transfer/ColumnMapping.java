@@ -4,6 +4,7 @@ import io.regionstore.client.Cell;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns named fields into a key and cells. Methods throw {@link IllegalArgumentException}. */
@@ -15,14 +16,34 @@ final class ColumnMapping {
 
   private final ImportOptions options;
   private final List<String> families;
+  private final List<String> requiredColumns;
 
   ColumnMapping(ImportOptions options, List<String> families) {
     this.options = options;
     this.families = families;
+    this.requiredColumns =
+        Stream.concat(
+                options.keyColumns().stream(),
+                Stream.ofNullable(options.timestampColumn()).map(TimestampColumn::name))
+            .distinct()
+            .toList();
   }
 
-  List<String> getKeyColumns() {
-    return options.keyColumns();
+  boolean isExported() {
+    return options.isExport();
+  }
+
+  /** Returns the key columns and the timestamp column, none of which becomes a cell. */
+  List<String> getRequiredColumns() {
+    return requiredColumns;
+  }
+
+  /** Returns the timestamp of a record's cells, or {@link InputRow#NO_TIMESTAMP}. */
+  long parseTimestamp(Function<String, ? extends @Nullable String> fieldsByName) {
+    TimestampColumn column = options.timestampColumn();
+    return column == null
+        ? InputRow.NO_TIMESTAMP
+        : column.parseMicros(fieldsByName.apply(column.name()));
   }
 
   /** Joins the key fields. Only the last may hold the separator, so that no two keys collide. */
@@ -64,11 +85,11 @@ final class ColumnMapping {
     return createColumn(families.getFirst(), name);
   }
 
-  Cell createCell(Column column, String field) {
+  Cell createCell(Column column, long timestampMicros, String field) {
     return new Cell(
         column.family(),
         column.qualifier(),
-        InputRow.NO_TIMESTAMP,
+        timestampMicros,
         FieldText.encodeText(field, options.hasEscapes()));
   }
 

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads CSV that has one row per record, or one cell per record as {@link Exporter} writes it. */
 final class CsvInput {
@@ -46,26 +47,27 @@ final class CsvInput {
         throw new IllegalArgumentException(
             "the header names the column %s twice".formatted(FieldText.quoteText(name)));
       }
-      if (!isExported() && !mapping.getKeyColumns().contains(name)) {
+      if (!mapping.isExported() && !mapping.getRequiredColumns().contains(name)) {
         valueColumns.add(new ValueColumn(index, mapping.resolveColumn(name)));
       }
     }
-    if (isExported() && indexesByName.size() != Exporter.CSV_COLUMNS.size()) {
+    if (mapping.isExported() && indexesByName.size() != Exporter.CSV_COLUMNS.size()) {
       throw new IllegalArgumentException(
           "expected only the columns %s, or --key-columns".formatted(Exporter.CSV_COLUMNS));
     }
   }
 
   /** Throws {@link IllegalArgumentException} if the header or the quoting is wrong. */
-  static void readRecords(BufferedReader input, ColumnMapping mapping, RowConsumer consumer)
+  static void readRecords(
+      BufferedReader input, LineEndTracker lineEnd, ColumnMapping mapping, RowConsumer consumer)
       throws IOException {
-    CsvHeader header = findHeader(input, mapping.getKeyColumns(), consumer);
-    new CsvInput(mapping, header).readBody(input, consumer);
+    CsvHeader header = findHeader(input, mapping.getRequiredColumns(), consumer);
+    new CsvInput(mapping, header).readBody(input, lineEnd, consumer);
   }
 
   private static CsvHeader findHeader(
-      BufferedReader input, List<String> keyColumns, RowConsumer consumer) throws IOException {
-    List<String> requiredNames = keyColumns.isEmpty() ? Exporter.CSV_COLUMNS : keyColumns;
+      BufferedReader input, List<String> requiredColumns, RowConsumer consumer) throws IOException {
+    List<String> requiredNames = requiredColumns.isEmpty() ? Exporter.CSV_COLUMNS : requiredColumns;
     var titlesByLineNumber = new TreeMap<Long, String>();
     long lineNumber = 0;
     for (String line;
@@ -79,7 +81,7 @@ final class CsvInput {
               .filter(
                   found ->
                       found.names().stream().filter(name -> !name.isEmpty()).count()
-                          > keyColumns.size());
+                          > requiredColumns.size());
       if (header.isPresent()) {
         FieldText.checkEncoding(line);
         titlesByLineNumber.forEach(consumer::reportSkippedLine);
@@ -88,10 +90,10 @@ final class CsvInput {
       titlesByLineNumber.put(lineNumber, line);
     }
     String expectation =
-        keyColumns.isEmpty()
+        requiredColumns.isEmpty()
             ? "give --key-columns, because no header has the columns %s of an exported file"
                 .formatted(requiredNames)
-            : "found no header with the key columns %s and a value column, separated by commas, semicolons, tabs or |"
+            : "found no header with the columns %s and a value column, separated by commas, semicolons, tabs or |"
                 .formatted(requiredNames);
     throw new IllegalArgumentException(
         titlesByLineNumber.isEmpty()
@@ -103,30 +105,65 @@ final class CsvInput {
                     FieldText.quoteText(titlesByLineNumber.firstEntry().getValue())));
   }
 
-  private void readBody(BufferedReader input, RowConsumer consumer) throws IOException {
-    long lineNumber = header.lineNumber();
+  /** Submits each record when the next has been read, because only the last can be truncated. */
+  private void readBody(BufferedReader input, LineEndTracker lineEnd, RowConsumer consumer)
+      throws IOException {
+    CsvRecord lastRecord = null;
     try (CsvReader<CsvRecord> reader = createReader(input)) {
       for (CsvRecord record : reader) {
-        lineNumber = header.lineNumber() + record.getStartingLineNumber();
-        long startLineNumber = lineNumber;
-        List<String> fields = record.getFields();
-        if (!fields.stream().allMatch(String::isBlank)
-            && !consumer.acceptRecord(lineNumber, () -> parseRecord(startLineNumber, fields))) {
+        if (!submitRecord(lastRecord, consumer)) {
           return;
         }
+        lastRecord = record;
       }
     } catch (CsvParseException exception) {
+      if (!submitRecord(lastRecord, consumer)) {
+        return;
+      }
       throw new IllegalArgumentException(
-          "the record after line %d has an unclosed or misplaced quote, or is too long. Nothing from there on was imported"
-              .formatted(lineNumber),
+          "the record after line %d has an unclosed or misplaced quote, is truncated, or is too long. Nothing from there on was imported"
+              .formatted(getLineNumber(lastRecord)),
           exception);
     }
+    if (lineEnd.isLastLineUnterminated()) {
+      handleUnterminatedRecord(lastRecord, consumer);
+    } else {
+      submitRecord(lastRecord, consumer);
+    }
+  }
+
+  /** {@link Exporter} terminates every record. Other programs often omit the last terminator. */
+  private void handleUnterminatedRecord(@Nullable CsvRecord record, RowConsumer consumer) {
+    if (header.delimiter() == ',' && header.names().equals(Exporter.CSV_COLUMNS)) {
+      consumer.acceptRecord(
+          getLineNumber(record),
+          () -> {
+            throw new IllegalArgumentException(
+                "the export seems truncated, because this line has no line break at its end. Export again, or add the line break if the line is complete");
+          });
+    } else if (submitRecord(record, consumer)) {
+      consumer.reportUnterminatedLine(getLineNumber(record));
+    }
+  }
+
+  /** Ignores an absent or blank {@code record}. Returns false if reading must stop. */
+  private boolean submitRecord(@Nullable CsvRecord record, RowConsumer consumer) {
+    List<String> fields = record == null ? List.of() : record.getFields();
+    long lineNumber = getLineNumber(record);
+    return fields.stream().allMatch(String::isBlank)
+        || consumer.acceptRecord(lineNumber, () -> parseRecord(lineNumber, fields));
+  }
+
+  /** Returns the header's line number if {@code record} is null. */
+  private long getLineNumber(@Nullable CsvRecord record) {
+    return header.lineNumber() + (record == null ? 0 : record.getStartingLineNumber());
   }
 
   private CsvReader<CsvRecord> createReader(BufferedReader input) {
     return CsvReader.builder()
         .fieldSeparator(header.delimiter())
         .allowUnclosedQuote(false)
+        .skipEmptyLines(false)
         .trimWhitespacesAroundQuotes(header.isPadded())
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -143,7 +180,7 @@ final class CsvInput {
   private InputRow parseRecord(long lineNumber, List<String> fields) {
     checkShape(fields);
     Function<String, String> getField = name -> fields.get(requireNonNull(indexesByName.get(name)));
-    if (isExported()) {
+    if (mapping.isExported()) {
       return new InputRow(
           lineNumber,
           FieldText.encodeText(getField.apply("key"), /* hasEscapes= */ true),
@@ -155,8 +192,9 @@ final class CsvInput {
                   getField.apply("value"))));
     }
     var cells = new ArrayList<Cell>(valueColumns.size());
+    long timestampMicros = mapping.parseTimestamp(getField);
     for (ValueColumn column : valueColumns) {
-      cells.add(mapping.createCell(column.column(), fields.get(column.index())));
+      cells.add(mapping.createCell(column.column(), timestampMicros, fields.get(column.index())));
     }
     return new InputRow(lineNumber, mapping.createKey(getField), cells);
   }
@@ -180,9 +218,5 @@ final class CsvInput {
                 .formatted(index + 1, FieldText.quoteText(fields.get(index))));
       }
     }
-  }
-
-  private boolean isExported() {
-    return mapping.getKeyColumns().isEmpty();
   }
 }

@@ -8,6 +8,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class Importer {
         client.getAdmin().describeTable(tableName).families().stream()
             .map(FamilyDefinition::name)
             .toList();
-    var loader = new RowLoader(client.getTable(tableName), options.maxErrorCount(), progress);
+    var loader = new RowLoader(client.getTable(tableName), options, progress);
     try (loader) {
       readRecords(input, options, families, loader);
     } catch (IllegalArgumentException exception) {
@@ -73,7 +74,8 @@ public final class Importer {
     if (!options.family().isEmpty()) {
       mapping.checkFamily(options.family());
     }
-    BufferedReader input = decodeInput(bytes, options.encoding());
+    var lineEnd = new LineEndTracker(decodeInput(bytes, options.encoding()));
+    var input = new BufferedReader(lineEnd, 1 << 16);
     String prefix = peekPrefix(input);
     if (BINARY_START.matcher(prefix).lookingAt()) {
       throw new IllegalArgumentException(
@@ -86,15 +88,13 @@ public final class Importer {
     }
     if (JSON_OBJECT_START.matcher(prefix).lookingAt()) {
       new JsonLinesInput(mapping).readRecords(input, consumer);
-    } else if (!prefix.isEmpty()
-        || !options.keyColumns().isEmpty()) { // An empty table's JSON export is empty.
-      CsvInput.readRecords(input, mapping, consumer);
+    } else if (!prefix.isEmpty() || !options.isExport()) { // An empty table's JSON export is empty.
+      CsvInput.readRecords(input, lineEnd, mapping, consumer);
     }
   }
 
   /** Marks undecodable bytes and reads on, so that the error is reported with its line. */
-  private static BufferedReader decodeInput(InputStream bytes, Charset defaultEncoding)
-      throws IOException {
+  private static Reader decodeInput(InputStream bytes, Charset defaultEncoding) throws IOException {
     BOMInputStream input =
         BOMInputStream.builder()
             .setInputStream(bytes)
@@ -102,15 +102,13 @@ public final class Importer {
             .get();
     Charset encoding =
         input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : defaultEncoding;
-    return new BufferedReader(
-        new InputStreamReader(
-            input,
-            encoding
-                .newDecoder()
-                .onMalformedInput(CodingErrorAction.REPLACE)
-                .onUnmappableCharacter(CodingErrorAction.REPLACE)
-                .replaceWith(FieldText.DECODING_ERROR_MARK)),
-        1 << 16);
+    return new InputStreamReader(
+        input,
+        encoding
+            .newDecoder()
+            .onMalformedInput(CodingErrorAction.REPLACE)
+            .onUnmappableCharacter(CodingErrorAction.REPLACE)
+            .replaceWith(FieldText.DECODING_ERROR_MARK));
   }
 
   private static String peekPrefix(BufferedReader input) throws IOException {

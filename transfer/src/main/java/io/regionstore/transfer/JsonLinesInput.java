@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import io.regionstore.client.Cell;
 import io.regionstore.protocol.Limits;
 import java.io.BufferedReader;
@@ -51,7 +52,7 @@ final class JsonLinesInput {
     try (JsonParser parser = FACTORY.createParser(line)) {
       parser.nextToken();
       InputRow row =
-          mapping.getKeyColumns().isEmpty()
+          mapping.isExported()
               ? parseExportedRow(lineNumber, parser, line)
               : parseNamedFields(lineNumber, parser, line);
       if (parser.nextToken() != null) {
@@ -62,6 +63,10 @@ final class JsonLinesInput {
       throw new IllegalArgumentException(
           "the JSON exceeds a limit: "
               + exception.getOriginalMessage().replaceFirst(", from `.*`", ""),
+          exception);
+    } catch (JsonEOFException exception) {
+      throw new IllegalArgumentException(
+          "expected one JSON object per line, but the line ends inside one: it is truncated, or the object spans lines",
           exception);
     } catch (JsonProcessingException exception) {
       throw new IllegalArgumentException(
@@ -78,10 +83,11 @@ final class JsonLinesInput {
       throws IOException {
     Map<String, String> fields = readFields(parser, line);
     var cells = new ArrayList<Cell>();
+    long timestampMicros = mapping.parseTimestamp(fields::get);
     fields.forEach(
         (name, value) -> {
-          if (!mapping.getKeyColumns().contains(name)) {
-            cells.add(mapping.createCell(mapping.resolveColumn(name), value));
+          if (!mapping.getRequiredColumns().contains(name)) {
+            cells.add(mapping.createCell(mapping.resolveColumn(name), timestampMicros, value));
           }
         });
     return new InputRow(lineNumber, mapping.createKey(fields::get), cells);

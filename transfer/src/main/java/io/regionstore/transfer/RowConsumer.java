@@ -14,4 +14,7 @@ interface RowConsumer {
 
   /** Reports a line that is not data. */
   void reportSkippedLine(long lineNumber, String text);
+
+  /** Reports that the last line was accepted, although it cannot be told from a truncated one. */
+  void reportUnterminatedLine(long lineNumber);
 }

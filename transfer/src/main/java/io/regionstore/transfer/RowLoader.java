@@ -16,8 +16,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes records to a table, and reports each one that is not written. Adjacent cells of one key
- * that have timestamps form one mutation, because mutations of one row wait for each other.
+ * Writes records to a table, and reports each one that is not written. Adjacent records of one key
+ * in an export form one mutation, because mutations of one row wait for each other.
  */
 final class RowLoader implements RowConsumer, AutoCloseable {
   /** A larger row is written in several mutations, since it may exceed the limit of one. */
@@ -27,6 +27,7 @@ final class RowLoader implements RowConsumer, AutoCloseable {
 
   private final Progress progress;
   private final int maxErrorCount;
+  private final boolean isExport;
   private final BulkWriter writer;
   private final LineIndex lines = new LineIndex();
 
@@ -50,9 +51,10 @@ final class RowLoader implements RowConsumer, AutoCloseable {
     }
   }
 
-  RowLoader(Table table, int maxErrorCount, Progress progress) {
+  RowLoader(Table table, ImportOptions options, Progress progress) {
     this.progress = progress;
-    this.maxErrorCount = maxErrorCount;
+    this.maxErrorCount = options.maxErrorCount();
+    this.isExport = options.isExport();
     writer = table.newBulkWriter(BulkWriter.DEFAULT_MAX_BUFFERED_BYTES, this::reportWriteFailure);
   }
 
@@ -78,6 +80,13 @@ final class RowLoader implements RowConsumer, AutoCloseable {
     progress.printMessage(
         "line %d: skipped %s, which is above the header"
             .formatted(lineNumber, FieldText.quoteText(text)));
+  }
+
+  @Override
+  public void reportUnterminatedLine(long lineNumber) {
+    progress.printMessage(
+        "note: the input ends without a line break, and line %d was taken as complete"
+            .formatted(lineNumber));
   }
 
   /** Waits until every accepted record has an outcome. */
@@ -109,8 +118,7 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   }
 
   private void addRow(InputRow row) {
-    if (row.cells().getFirst().timestampMicros() == InputRow.NO_TIMESTAMP
-        || !Arrays.equals(row.key(), lastKey)) {
+    if (!isExport || !Arrays.equals(row.key(), lastKey)) {
       submitPending();
       lastKey = row.key();
       rowCount++;

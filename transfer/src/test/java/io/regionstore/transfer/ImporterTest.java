@@ -10,7 +10,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,24 +141,9 @@ class ImporterTest {
   private void readBytes(byte[] bytes, Charset encoding) throws IOException {
     Importer.readRecords(
         new ByteArrayInputStream(bytes),
-        new ImportOptions(List.of("van", "time"), "", encoding, false, 100),
+        new ImportOptions(List.of("van", "time"), "", null, encoding, false, 100),
         List.of("f"),
-        new RowConsumer() {
-          @Override
-          public boolean acceptRecord(long lineNumber, Supplier<InputRow> parser) {
-            try {
-              rows.add(formatRow(parser.get()));
-            } catch (IllegalArgumentException exception) {
-              messages.add(lineNumber + ": " + exception.getMessage());
-            }
-            return true;
-          }
-
-          @Override
-          public void reportSkippedLine(long lineNumber, String text) {
-            messages.add("skipped " + lineNumber);
-          }
-        });
+        new RecordingConsumer(row -> rows.add(formatRow(row)), messages));
   }
 
   private static String formatRow(InputRow row) {
