@@ -10,6 +10,7 @@ import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -21,9 +22,10 @@ import java.util.concurrent.Future;
  * quorum and election ports, then the port on which the caller makes {@code transport} listen.
  *
  * <p>{@link #start} does not wait for the other members. A new ensemble forms when all of them have
- * started, and after that any majority serves. See {@link DiskGuard} for when a member may vote.
+ * started, and after that a majority serves. See {@link DiskGuard} for when a member may vote.
  */
 public final class Coordinator implements Service {
+  private final String name;
   private final Settings settings;
   private final Address clientAddress;
   private final Path dataDirectory;
@@ -33,11 +35,13 @@ public final class Coordinator implements Service {
       Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has not started");
 
   public Coordinator(
+      String name,
       Settings settings,
       Address clientAddress,
       Path dataDirectory,
       Environment environment,
       Transport transport) {
+    this.name = name;
     this.settings = settings;
     this.clientAddress = clientAddress;
     this.dataDirectory = dataDirectory;
@@ -67,6 +71,13 @@ public final class Coordinator implements Service {
         : Optional.of("it is starting");
   }
 
+  /** Returns the absent members without which this one does not vote. Call it on the event loop. */
+  public List<String> getAwaitedMemberNames() {
+    return guard.state() == Future.State.SUCCESS
+        ? guard.resultNow().getAwaitedMemberNames()
+        : List.of();
+  }
+
   @Override
   public void reportMetrics(MetricSink sink) {
     if (guard.state() == Future.State.SUCCESS) {
@@ -77,12 +88,13 @@ public final class Coordinator implements Service {
   private CompletableFuture<DiskGuard> createGuard() {
     var ensemble = Ensemble.create(settings.get(CoordinatorSettings.COORDINATORS), clientAddress);
     var zooKeeper = new EmbeddedZooKeeper(settings, ensemble, dataDirectory);
-    Duration absentMemberTimeout = settings.get(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT);
+    Optional<Duration> absentMemberTimeout =
+        settings.get(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT);
     return DiskTasks.supplyOnDisk(
             environment,
             () -> {
               zooKeeper.checkPorts();
-              return GenerationFile.open(environment, dataDirectory, ensemble);
+              return GenerationFile.open(environment, dataDirectory, ensemble, name);
             })
         .thenApply(
             generations ->

@@ -2,8 +2,10 @@ package io.regionstore.coordination;
 
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.Units;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** The settings of the coordinators, and how other roles find them. */
 public final class CoordinatorSettings {
@@ -28,13 +30,19 @@ public final class CoordinatorSettings {
           "10s",
           "The time that a follower has to connect to a new leader and copy its data.");
 
-  public static final Setting<Duration> ABSENT_MEMBER_TIMEOUT =
-      Setting.ofDuration(
+  /**
+   * Gains a restart without an operator when a coordinator never returns from a power loss. It is
+   * off because a rolled-back disk beside the absent member then loses committed records. Turn it
+   * on only where no disk can be rolled back. See journal/coordinator-disk-guard.md.
+   */
+  public static final Setting<Optional<Duration>> ABSENT_MEMBER_TIMEOUT =
+      new Setting<>(
           "coordinator.absent-member-timeout",
-          "15s",
-          "How long a restarted coordinator waits for a member that might know its disk to be old."
-              + " After that, the absent member counts as the ensemble's one lost disk, unless the coordinator"
-              + " was last in a quorum with that member alone.");
+          "",
+          "If set, how long a restarted coordinator waits for an absent member that might know its"
+              + " disk to be old. If empty, it waits until that member returns, is replaced or is"
+              + " declared lost. With a timeout, a rolled-back disk can lose committed records.",
+          text -> text.isEmpty() ? Optional.empty() : Optional.of(Units.parseDuration(text)));
 
   public static final List<Setting<?>> ALL =
       List.of(COORDINATORS, FAILURE_TIMEOUT, JOIN_TIMEOUT, ABSENT_MEMBER_TIMEOUT);

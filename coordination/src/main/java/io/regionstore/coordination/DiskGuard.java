@@ -1,12 +1,14 @@
 package io.regionstore.coordination;
 
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
+import io.regionstore.coordination.CoordinatorMessages.MemberReport;
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * <p>Before ZooKeeper starts, and every second while it runs, a member raises its disk's generation
  * and publishes it to its peers. A disk that is behind a generation which a peer knows has been
  * wiped or rolled back. A rollback within the last published generation goes unnoticed, and {@link
- * LeaderApproval} makes it harmless.
+ * LeaderApproval} makes it harmless. {@link RestartEvidence} decides which peers must respond.
  *
  * <p>Confined to the event loop. One step runs at a time, and a step that fails is repeated.
  */
@@ -29,7 +31,7 @@ final class DiskGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskGuard.class);
   private static final Duration STARTUP_STEP_INTERVAL = Duration.ofMillis(50);
   private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(1);
-  private static final int STEPS_PER_WAIT_MESSAGE = 100;
+  private static final Duration WAIT_MESSAGE_INTERVAL = Duration.ofSeconds(5);
   private static final int GENERATIONS_PER_PURGE = 300;
 
   private enum Phase {
@@ -50,13 +52,18 @@ final class DiskGuard {
   private final GenerationFile generations;
   private final PeerExchange peers;
   private final LeaderApproval leaderApproval = new LeaderApproval();
-  private final long absentMemberTimeoutSteps;
+  private final QuorumPin pin;
+  private final RestartEvidence evidence;
+  private final Optional<Duration> absentMemberTimeout;
   private Phase phase = Phase.CHECKING;
 
   /** Waits are counted in steps, so that a pause of this process does not end one. */
   private long stepsInPhase;
 
   private long stepCount;
+
+  /** Whether the last step could not proceed without a further peer. */
+  private boolean isAwaitingPeers;
 
   /** Also read by ZooKeeper's thread. It takes a member index. */
   private volatile IntPredicate isApprovedLeader = _ -> false;
@@ -70,14 +77,17 @@ final class DiskGuard {
       Ensemble ensemble,
       EmbeddedZooKeeper zooKeeper,
       GenerationFile generations,
-      Duration absentMemberTimeout) {
+      Optional<Duration> absentMemberTimeout) {
     this.environment = environment;
     this.ensemble = ensemble;
     this.zooKeeper = zooKeeper;
     this.generations = generations;
     this.peers =
         new PeerExchange(ensemble, transport, generations, this::describeMember, leaderApproval);
-    this.absentMemberTimeoutSteps = absentMemberTimeout.dividedBy(STARTUP_STEP_INTERVAL);
+    this.pin = new QuorumPin(ensemble, zooKeeper, generations, peers);
+    this.evidence = new RestartEvidence(ensemble, generations, peers, pin, leaderApproval);
+    this.absentMemberTimeout = absentMemberTimeout;
+    new AdminHandlers(ensemble, generations, peers).serveMethods(transport, this::buildReport);
   }
 
   void start() {
@@ -94,11 +104,20 @@ final class DiskGuard {
                 zooKeeper.isServing()
                     ? Futures.awaitEnd(advanceGeneration())
                     : Futures.completedVoid())
-        .thenCompose(_ -> peers.close())
+        .thenCompose(_ -> generations.close())
         .thenCompose(_ -> DiskTasks.runOnDisk(environment, zooKeeper::stop));
   }
 
+  List<String> getAwaitedMemberNames() {
+    return listAwaitedPeers().stream().map(generations::getMemberName).toList();
+  }
+
   Optional<String> findUnreadyReason() {
+    List<String> awaitedNames = getAwaitedMemberNames();
+    if (!awaitedNames.isEmpty()) {
+      return Optional.of(
+          "it waits for the absent coordinator " + String.join(" or ", awaitedNames));
+    }
     if (phase != Phase.RUNNING && phase != Phase.JOINING) {
       return Optional.of("it is verifying its disk, in phase " + phase);
     }
@@ -115,6 +134,7 @@ final class DiskGuard {
     }
     stepsInPhase++;
     stepCount++;
+    isAwaitingPeers = false;
     currentStep = Futures.invoke(this::advancePhase).handle((_, failure) -> finishStep(failure));
   }
 
@@ -123,10 +143,9 @@ final class DiskGuard {
       LOGGER.error("Coordinator phase {} failed, and is retried", phase, Futures.unwrap(failure));
     }
     peers.callPeers();
-    boolean isStarting = failure == null && phase != Phase.RUNNING;
     environment
         .getEventLoop()
-        .schedule(isStarting ? STARTUP_STEP_INTERVAL : GENERATION_INTERVAL, this::runStep);
+        .schedule(failure == null ? getStepInterval() : GENERATION_INTERVAL, this::runStep);
     return null;
   }
 
@@ -144,69 +163,88 @@ final class DiskGuard {
       return DiskTasks.runOnDisk(environment, zooKeeper::stop)
           .thenRun(() -> enterPhase(Phase.PUBLISHING));
     }
+    if (absentMemberTimeout.isPresent() && generations.getPin().hasLogPosition()) {
+      // A pin from before the timeout was set would cause a wait that the timeout does not end.
+      return generations.releasePin();
+    }
+    if ((phase == Phase.PUBLISHING || phase == Phase.JOINING)
+        && pin.findOwnExcludedGeneration().equals(Optional.of(generations.getDiskGeneration()))) {
+      // Only a newer generation makes the peers release their pins.
+      return advanceGeneration();
+    }
     return switch (phase) {
       case CHECKING -> generations.getDiskGeneration() == 0 ? admitNewDisk() : admitUsedDisk();
       case AWAITING_QUORUM -> renewOldDisk();
       case PUBLISHING -> startZooKeeper();
       case JOINING -> approveLeaders();
-      case RUNNING -> advanceGeneration().thenCompose(_ -> purgeSnapshotsIfDue());
+      case RUNNING ->
+          maintainPin()
+              .thenCompose(_ -> advanceGeneration())
+              .thenCompose(_ -> purgeSnapshotsIfDue());
     };
   }
 
-  /** An empty disk is new only if no peer knows it, so there is no timeout for an absent peer. */
   private CompletableFuture<Void> admitNewDisk() {
-    if (peers.countAnsweredPeers() < ensemble.getMemberCount() - 1) {
-      return reportWait("every other coordinator, because this disk is empty");
+    if (!evidence.isNewDiskConfirmed()) {
+      return awaitPeers("every other coordinator, because this disk is empty");
     }
     return DiskTasks.runOnDisk(environment, zooKeeper::initializeData)
         .thenCompose(_ -> advanceGeneration())
         .thenRun(() -> enterPhase(Phase.PUBLISHING));
   }
 
-  /**
-   * Every quorum that this member was in includes a peer from any majority that excludes it. After
-   * the timeout, a smaller set suffices, if one of them was in the last quorum that this disk
-   * shares with each absent peer. A rollback to any earlier moment shows in that one's generations,
-   * and a disk from a later moment waits here.
-   */
   private CompletableFuture<Void> admitUsedDisk() {
-    int requiredAnswerCount =
-        ensemble.getQuorumPeerCount() + (stepsInPhase > absentMemberTimeoutSteps ? 0 : 1);
-    if (peers.countAnsweredPeers() < requiredAnswerCount) {
-      return reportWait(
-          requiredAnswerCount + " other coordinators to confirm this disk is current");
-    }
-    if (peers.countAnsweredPeers() == ensemble.getQuorumPeerCount() && peers.needsAbsentPeer()) {
-      return reportWait(
-          "the absent coordinator, or an empty one in its place, because this disk was last in a"
-              + " quorum with it alone");
+    if (!evidence.isUsedDiskConfirmed(hasTimedOut(stepsInPhase))) {
+      return awaitPeers("other coordinators to confirm that this disk was not rolled back");
     }
     return advanceGeneration().thenRun(() -> enterPhase(Phase.PUBLISHING));
   }
 
-  /** The data stays in place until a quorum without this member shows that it is not needed. */
+  /**
+   * The data stays in place until a quorum without this member shows that it is not needed, or a
+   * declaration has made such a quorum impossible.
+   */
   private CompletableFuture<Void> renewOldDisk() {
-    if (!peers.isQuorumServing()) {
-      return reportWait(
+    CompletableFuture<Void> retirement;
+    if (evidence.isEmptyVoterRequired()) {
+      LOGGER.error(
+          "This disk is empty, old or corrupt, and another is declared lost. Continuing from the"
+              + " remaining coordinators: a record that only those two disks had is lost");
+      retirement =
+          DiskTasks.runOnDisk(environment, zooKeeper::retireData)
+              .thenCompose(_ -> DiskTasks.runOnDisk(environment, zooKeeper::initializeData));
+    } else if (peers.countServingPeers() > 0) {
+      LOGGER.info("Copying the coordination data from the leader before this member votes");
+      retirement = DiskTasks.runOnDisk(environment, zooKeeper::retireData);
+    } else {
+      return awaitPeers(
           "a quorum of other coordinators, because this disk is empty, old or corrupt");
     }
-    LOGGER.info("Copying the coordination data from the leader before this member votes");
-    return DiskTasks.runOnDisk(environment, zooKeeper::retireData)
+    return retirement
         .thenCompose(_ -> generations.renewDisk())
         .thenRun(() -> enterPhase(Phase.PUBLISHING));
   }
 
   private CompletableFuture<Void> startZooKeeper() {
-    if (peers.countInformedPeers() < ensemble.getQuorumPeerCount()) {
-      return reportWait("a majority to store this disk's generation");
+    if (peers.countInformedPeers()
+        < Math.max(ensemble.getQuorumPeerCount(), peers.listCurrentStatuses().size())) {
+      return awaitPeers("the other coordinators to store this disk's generation");
+    }
+    if (pin.findOwnExcludedGeneration().isPresent()) {
+      return awaitPeers("the coordinators that served without this one to admit it");
     }
     isApprovedLeader = _ -> false;
     return DiskTasks.supplyOnDisk(
-            environment, () -> zooKeeper.start(index -> isApprovedLeader.test(index)))
+            environment,
+            () -> zooKeeper.start(index -> isApprovedLeader.test(index), this::isExcluded))
         .thenAccept(isLoaded -> enterPhase(isLoaded ? Phase.JOINING : Phase.AWAITING_QUORUM));
   }
 
-  /** Requires the same peers as {@link #admitUsedDisk}, and after the same timeout fewer. */
+  /** The log of a member that is declared lost may have diverged. Thread-safe. */
+  private boolean isExcluded(int memberIndex) {
+    return pin.isExcluded(memberIndex) || generations.listLostPeers().contains(memberIndex);
+  }
+
   private CompletableFuture<Void> approveLeaders() {
     if (zooKeeper.isServing()) {
       isApprovedLeader = _ -> true;
@@ -216,16 +254,30 @@ final class DiskGuard {
     zooKeeper
         .findLogPosition()
         .ifPresent(position -> leaderApproval.recordPosition(ensemble.ownIndex(), position));
-    boolean hasTimedOut = stepCount > absentMemberTimeoutSteps;
-    IntPredicate isWitness =
-        index -> index != ensemble.ownIndex() && !(hasTimedOut && peers.isSilent(index));
-    Set<Integer> leaders =
-        leaderApproval.countMembers(isWitness)
-                >= ensemble.getQuorumPeerCount() + (hasTimedOut ? 0 : 1)
-            ? leaderApproval.findApprovedLeaders(isWitness)
-            : Set.of();
+    Set<Integer> leaders = evidence.findApprovedLeaders(hasTimedOut(stepCount));
     isApprovedLeader = leaders::contains;
+    isAwaitingPeers =
+        leaders.stream()
+            .noneMatch(index -> index == ensemble.ownIndex() || peers.isResponding(index));
     return reportWait("a leader that has all that the other coordinators have logged");
+  }
+
+  private CompletableFuture<Void> maintainPin() {
+    if (generations.isPinObsolete() && !zooKeeper.isServing()) {
+      return awaitPeers(
+          "another coordinator of the last quorum to admit the one that has returned");
+    }
+    return absentMemberTimeout.isEmpty() ? pin.pinMinimalMajority() : Futures.completedVoid();
+  }
+
+  private boolean hasTimedOut(long waitedStepCount) {
+    return absentMemberTimeout
+        .filter(timeout -> waitedStepCount > timeout.dividedBy(STARTUP_STEP_INTERVAL))
+        .isPresent();
+  }
+
+  private Duration getStepInterval() {
+    return phase == Phase.RUNNING ? GENERATION_INTERVAL : STARTUP_STEP_INTERVAL;
   }
 
   private CompletableFuture<Void> advanceGeneration() {
@@ -241,6 +293,21 @@ final class DiskGuard {
     return status;
   }
 
+  private MemberReport buildReport() {
+    return MemberReport.newBuilder()
+        .addAllMemberNames(generations.getMemberNames())
+        .setIsServing(zooKeeper.isServing())
+        .addAllAwaitedIndexes(listAwaitedPeers())
+        .addAllLostIndexes(generations.listLostPeers())
+        .build();
+  }
+
+  private List<Integer> listAwaitedPeers() {
+    return peers.listFailedPeers().stream()
+        .filter(index -> isAwaitingPeers && !generations.isDeclaredLost(index))
+        .toList();
+  }
+
   private CompletableFuture<Void> purgeSnapshotsIfDue() {
     return generations.getDiskGeneration() % GENERATIONS_PER_PURGE == 0
         ? DiskTasks.runOnDisk(environment, zooKeeper::purgeSnapshots)
@@ -253,9 +320,21 @@ final class DiskGuard {
     stepsInPhase = 0;
   }
 
+  private CompletableFuture<Void> awaitPeers(String subject) {
+    isAwaitingPeers = true;
+    return reportWait(subject);
+  }
+
   private CompletableFuture<Void> reportWait(String subject) {
-    if (stepsInPhase % STEPS_PER_WAIT_MESSAGE == 0) {
+    if (stepsInPhase % WAIT_MESSAGE_INTERVAL.dividedBy(getStepInterval()) == 0) {
       LOGGER.warn("Not voting. Waiting for {}. Errors: {}", subject, peers.listErrors());
+      for (String name : getAwaitedMemberNames()) {
+        LOGGER.warn(
+            "Waiting for the absent coordinator {}. Start it. If its disk is lost, start it with an"
+                + " empty directory, or run `regionstore node declare-lost {} --yes`",
+            name,
+            name);
+      }
     }
     return Futures.completedVoid();
   }

@@ -102,6 +102,11 @@ final class EmbeddedZooKeeper {
     return Optional.ofNullable(peer).flatMap(GuardedPeer::findLogPosition);
   }
 
+  /** See {@link GuardedPeer#findProposedPosition}. */
+  Optional<LogPosition> findProposedPosition() {
+    return Optional.ofNullable(peer).flatMap(GuardedPeer::findProposedPosition);
+  }
+
   /** Returns the number of znodes in this member's memory, or 0 if it is stopped. */
   int getZnodeCount() {
     GuardedPeer currentPeer = peer;
@@ -157,8 +162,9 @@ final class EmbeddedZooKeeper {
   }
 
   /** Starts the member. Returns false if its data cannot be loaded. */
-  synchronized boolean start(IntPredicate isApprovedLeader) throws IOException {
-    GuardedPeer newPeer = createPeer(isApprovedLeader);
+  synchronized boolean start(IntPredicate isApprovedLeader, IntPredicate isExcluded)
+      throws IOException {
+    GuardedPeer newPeer = createPeer(isApprovedLeader, isExcluded);
     try {
       newPeer.start();
       peer = newPeer;
@@ -183,7 +189,8 @@ final class EmbeddedZooKeeper {
     PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
   }
 
-  private GuardedPeer createPeer(IntPredicate isApprovedLeader) throws IOException {
+  private GuardedPeer createPeer(IntPredicate isApprovedLeader, IntPredicate isExcluded)
+      throws IOException {
     var serversById = new HashMap<Long, QuorumServer>();
     for (int index = 0; index < ensemble.getMemberCount(); index++) {
       long serverId = index + 1L;
@@ -194,7 +201,7 @@ final class EmbeddedZooKeeper {
               resolveAddress(ensemble.getQuorumAddress(index)),
               resolveAddress(ensemble.getElectionAddress(index))));
     }
-    var newPeer = new GuardedPeer(openFiles(), isApprovedLeader);
+    var newPeer = new GuardedPeer(openFiles(), isApprovedLeader, isExcluded);
     newPeer.setMyid(ensemble.ownIndex() + 1L);
     newPeer.setQuorumVerifier(new QuorumMaj(serversById), /* writeToDisk= */ false);
     newPeer.initConfigInZKDatabase();

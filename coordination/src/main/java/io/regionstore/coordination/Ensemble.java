@@ -6,6 +6,7 @@ import io.regionstore.runtime.StoreException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The coordinators' client addresses, and the index of this process among them. */
 record Ensemble(List<Address> members, int ownIndex) {
@@ -42,6 +43,10 @@ record Ensemble(List<Address> members, int ownIndex) {
     return members.size() / 2;
   }
 
+  List<Integer> listPeerIndexes() {
+    return IntStream.range(0, members.size()).filter(index -> index != ownIndex).boxed().toList();
+  }
+
   Address getQuorumAddress(int index) {
     return getAddress(index, QUORUM_PORT_OFFSET);
   }
@@ -51,7 +56,30 @@ record Ensemble(List<Address> members, int ownIndex) {
   }
 
   Address getTransportAddress(int index) {
-    return getAddress(index, TRANSPORT_PORT_OFFSET);
+    return getTransportAddress(members.get(index));
+  }
+
+  static Address getTransportAddress(Address clientAddress) {
+    return new Address(clientAddress.host(), clientAddress.port() + TRANSPORT_PORT_OFFSET);
+  }
+
+  /**
+   * Returns whether the peer's list equals this one, apart from the address of one third member,
+   * which is being replaced. Its old and its new process can never both pass {@link
+   * RestartEvidence}, because each needs responses from a majority that lists its address.
+   */
+  boolean isCompatible(List<Address> peerMembers, int peerIndex) {
+    if (peerMembers.size() != members.size()) {
+      return false;
+    }
+    List<Integer> changedIndexes =
+        IntStream.range(0, members.size())
+            .filter(index -> !members.get(index).equals(peerMembers.get(index)))
+            .boxed()
+            .toList();
+    return changedIndexes.size() <= 1
+        && !changedIndexes.contains(ownIndex)
+        && !changedIndexes.contains(peerIndex);
   }
 
   String formatMembers() {

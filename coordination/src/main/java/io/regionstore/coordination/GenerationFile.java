@@ -1,6 +1,8 @@
 package io.regionstore.coordination;
 
 import io.regionstore.coordination.CoordinatorMessages.GenerationRecord;
+import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
+import io.regionstore.coordination.CoordinatorMessages.PinRecord;
 import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
@@ -21,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A coordinator's durable {@link GenerationRecord}. Only what is on disk can be read from it, so
- * nothing is published before it is durable. Confined to the event loop.
+ * nothing is published before it is durable. Only the event loop writes, and any thread may read.
  *
  * <pre>
  * file "generations" = checksum:int32 formatVersion:int32 GenerationRecord
@@ -38,20 +40,32 @@ final class GenerationFile {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_QUEUED_UPDATES = 64;
 
+  /**
+   * A declaration raises a member's known generation to the next multiple of this, which a disk
+   * takes 136 years to reach. Every disk of that member is then old, and the declaration lapses
+   * when the member has retired its data and passes that generation.
+   */
+  private static final long LOST_GENERATION_STEP = 1L << 32;
+
   private final Environment environment;
   private final Path directory;
-  private GenerationRecord record;
+  private final Ensemble ensemble;
+  private volatile GenerationRecord record;
   private CompletableFuture<Void> lastUpdate = Futures.completedVoid();
   private int queuedUpdateCount;
+  private boolean isClosed;
 
-  private GenerationFile(Environment environment, Path directory, GenerationRecord record) {
+  private GenerationFile(
+      Environment environment, Path directory, Ensemble ensemble, GenerationRecord record) {
     this.environment = environment;
     this.directory = directory;
+    this.ensemble = ensemble;
     this.record = record;
   }
 
   /** Blocks. Throws if the directory belongs to another member, or to a newer format. */
-  static GenerationFile open(Environment environment, Path directory, Ensemble ensemble)
+  static GenerationFile open(
+      Environment environment, Path directory, Ensemble ensemble, String ownName)
       throws IOException {
     DurableFiles.createDirectories(directory);
     GenerationRecord record =
@@ -73,7 +87,12 @@ final class GenerationFile {
                   ensemble.ownIndex() + 1,
                   ensemble.getMemberCount()));
     }
-    return new GenerationFile(environment, directory, record);
+    GenerationRecord.Builder builder = record.toBuilder();
+    if (builder.getMemberNamesCount() == 0) {
+      builder.addAllMemberNames(Collections.nCopies(ensemble.getMemberCount(), ""));
+    }
+    builder.setMemberNames(ensemble.ownIndex(), ownName);
+    return new GenerationFile(environment, directory, ensemble, builder.build());
   }
 
   long getDiskGeneration() {
@@ -93,13 +112,75 @@ final class GenerationFile {
     return record.getKnownGenerations(record.getMemberIndex()) > record.getDiskGeneration();
   }
 
-  /** Raises each known generation to that in {@code generations}, which is by member index. */
-  CompletableFuture<Void> mergeGenerations(List<Long> generations) {
+  List<String> getMemberNames() {
+    return record.getMemberNamesList();
+  }
+
+  /** Returns the member's process name, or its address if the name is unknown. */
+  String getMemberName(int memberIndex) {
+    String name = record.getMemberNames(memberIndex);
+    return name.isEmpty() ? ensemble.members().get(memberIndex).toString() : name;
+  }
+
+  boolean isDeclaredLost(int memberIndex) {
+    return isLostGeneration(record.getKnownGenerations(memberIndex));
+  }
+
+  /** Returns the indexes of the peers that are declared lost. */
+  List<Integer> listLostPeers() {
+    return ensemble.listPeerIndexes().stream().filter(this::isDeclaredLost).toList();
+  }
+
+  /** Returns an empty record if there is no {@link QuorumPin}. */
+  PinRecord getPin() {
+    return record.getPin();
+  }
+
+  boolean isPinObsolete() {
+    return isObsolete(getPin(), getKnownGenerations());
+  }
+
+  CompletableFuture<Void> storePin(PinRecord pin) {
+    return updateRecord(builder -> builder.setPin(pin));
+  }
+
+  CompletableFuture<Void> releasePin() {
+    return updateRecord(GenerationRecord.Builder::clearPin);
+  }
+
+  /** Idempotent. */
+  CompletableFuture<Void> declareLost(int memberIndex) {
     return updateRecord(
         builder -> {
-          for (int index = 0; index < builder.getKnownGenerationsCount(); index++) {
-            builder.setKnownGenerations(
-                index, Math.max(builder.getKnownGenerations(index), generations.get(index)));
+          long generation = Math.max(1, builder.getKnownGenerations(memberIndex));
+          raiseGeneration(
+              builder,
+              memberIndex,
+              Math.ceilDiv(generation, LOST_GENERATION_STEP) * LOST_GENERATION_STEP);
+        });
+  }
+
+  /** Raises each known generation to that in {@code generations}, which is by member index. */
+  CompletableFuture<Void> mergeGenerations(List<Long> generations) {
+    return updateRecord(builder -> raiseGenerations(builder, generations));
+  }
+
+  /**
+   * Stores the generations and names in a peer's response. Releases the pin if the peer belongs to
+   * the pinned majority and has stored a generation that makes the pin obsolete.
+   */
+  CompletableFuture<Void> mergeResponse(int peerIndex, MemberStatus status) {
+    return updateRecord(
+        builder -> {
+          raiseGenerations(builder, status.getKnownGenerationsList());
+          for (int index = 0; index < status.getMemberNamesCount(); index++) {
+            if (index == peerIndex || builder.getMemberNames(index).isEmpty()) {
+              builder.setMemberNames(index, status.getMemberNames(index));
+            }
+          }
+          if (!builder.getPin().containsExcludedGenerations(peerIndex)
+              && isObsolete(builder.getPin(), status.getKnownGenerationsList())) {
+            builder.clearPin();
           }
         });
   }
@@ -128,9 +209,37 @@ final class GenerationFile {
     return updateRecord(GenerationFile::passKnownGeneration);
   }
 
-  /** Completes when every update that was requested so far has ended. */
-  CompletableFuture<Void> awaitUpdates() {
-    return lastUpdate.exceptionally(_ -> null);
+  /** Rejects further updates, and completes when the earlier ones have ended. */
+  CompletableFuture<Void> close() {
+    isClosed = true;
+    return Futures.awaitEnd(lastUpdate);
+  }
+
+  private static boolean isLostGeneration(long generation) {
+    return generation > 0 && generation % LOST_GENERATION_STEP == 0;
+  }
+
+  private static boolean isObsolete(PinRecord pin, List<Long> knownGenerations) {
+    return pin.getExcludedGenerationsMap().entrySet().stream()
+        .anyMatch(excluded -> knownGenerations.get(excluded.getKey()) > excluded.getValue());
+  }
+
+  private static void raiseGenerations(GenerationRecord.Builder builder, List<Long> generations) {
+    for (int index = 0; index < builder.getKnownGenerationsCount(); index++) {
+      raiseGeneration(builder, index, generations.get(index));
+    }
+  }
+
+  private static void raiseGeneration(
+      GenerationRecord.Builder builder, int index, long generation) {
+    if (generation <= builder.getKnownGenerations(index)) {
+      return;
+    }
+    builder.setKnownGenerations(index, generation);
+    // A pinned majority that has lost a member can never serve again.
+    if (isLostGeneration(generation) && !builder.getPin().containsExcludedGenerations(index)) {
+      builder.clearPin();
+    }
   }
 
   private static void passKnownGeneration(GenerationRecord.Builder builder) {
@@ -139,12 +248,15 @@ final class GenerationFile {
   }
 
   private CompletableFuture<Void> updateRecord(Consumer<GenerationRecord.Builder> change) {
+    if (isClosed) {
+      return Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has stopped");
+    }
     if (queuedUpdateCount >= MAX_QUEUED_UPDATES) {
       return Futures.fail(ErrorCode.UNAVAILABLE, "writes to " + directory + " are stalled");
     }
     queuedUpdateCount++;
     lastUpdate =
-        awaitUpdates()
+        Futures.awaitEnd(lastUpdate)
             .thenCompose(_ -> writeRecord(change))
             .whenComplete((_, _) -> queuedUpdateCount--);
     return lastUpdate;

@@ -5,12 +5,17 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Follower;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 
 /** ZooKeeper's member, which accepts only an approved leader, and whose epochs are durable. */
@@ -20,11 +25,17 @@ final class GuardedPeer extends QuorumPeer {
   private final DurableZooKeeperFiles files;
   private final ZKDatabase database;
   private final IntPredicate isApprovedLeader;
+  private final IntPredicate isExcluded;
 
-  /** The member's own thread calls {@code isApprovedLeader} with a member index. */
-  GuardedPeer(DurableZooKeeperFiles files, IntPredicate isApprovedLeader) throws SaslException {
+  /**
+   * ZooKeeper's threads call both predicates with a member index. This member neither leads nor
+   * follows a member with {@code isExcluded}.
+   */
+  GuardedPeer(DurableZooKeeperFiles files, IntPredicate isApprovedLeader, IntPredicate isExcluded)
+      throws SaslException {
     this.files = files;
-    this.isApprovedLeader = isApprovedLeader;
+    this.isApprovedLeader = isApprovedLeader.and(isExcluded.negate());
+    this.isExcluded = isExcluded;
     database =
         new ZKDatabase(files) {
           @Override
@@ -57,6 +68,52 @@ final class GuardedPeer extends QuorumPeer {
     } catch (IOException exception) {
       return Optional.empty();
     }
+  }
+
+  /**
+   * Returns the last transaction that this member has logged or proposed, or nothing unless it is
+   * in a quorum in which it neither leads nor follows an excluded member.
+   */
+  Optional<LogPosition> findProposedPosition() {
+    if (getZabState() != ZabState.BROADCAST || isConnectedToExcludedMember()) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(getActiveServer())
+        .flatMap(server -> findLogPosition().map(end -> extendPosition(end, server.getZxid())));
+  }
+
+  private boolean isConnectedToExcludedMember() {
+    Leader currentLeader = leader;
+    return isExcludedServer(getCurrentVote().getId())
+        || (currentLeader != null
+            && currentLeader.getLearners().stream()
+                .map(learner -> learner.getLearnerHandlerInfo().get("sid"))
+                .anyMatch(value -> value instanceof Long serverId && isExcludedServer(serverId)));
+  }
+
+  private boolean isExcludedServer(long serverId) {
+    return isExcluded.test((int) serverId - 1);
+  }
+
+  /** The zxid with which an epoch begins is in no log, so the epoch alone stands for it. */
+  private static LogPosition extendPosition(LogPosition position, long proposedZxid) {
+    long zxid = Math.max(position.getZxid(), proposedZxid);
+    return position.toBuilder().setZxid(ZxidUtils.getCounterFromZxid(zxid) == 0 ? 0 : zxid).build();
+  }
+
+  /** A leader calls {@code getEpochToPropose} for each follower, before it sends it anything. */
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
+    return new Leader(this, new LeaderZooKeeperServer(log, this, database)) {
+      @Override
+      public long getEpochToPropose(long serverId, long lastAcceptedEpoch)
+          throws InterruptedException, IOException {
+        if (isExcludedServer(serverId)) {
+          throw new IOException("coordinator " + serverId + " is excluded from the quorum");
+        }
+        return super.getEpochToPropose(serverId, lastAcceptedEpoch);
+      }
+    };
   }
 
   /** ZooKeeper renames its epoch files, and does not sync their directory. */

@@ -1,5 +1,7 @@
 package io.regionstore.coordination;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,7 +20,7 @@ import java.util.stream.Collectors;
  */
 final class LeaderApproval {
   /** The order of ZooKeeper's election. */
-  private static final Comparator<LogPosition> POSITION_ORDER =
+  static final Comparator<LogPosition> POSITION_ORDER =
       Comparator.comparingLong(LogPosition::getEpoch).thenComparingLong(LogPosition::getZxid);
 
   private final Map<Integer, LogPosition> lowestByMemberIndex = new HashMap<>();
@@ -32,6 +34,16 @@ final class LeaderApproval {
 
   long countMembers(IntPredicate isCounted) {
     return lowestByMemberIndex.keySet().stream().filter(isCounted::test).count();
+  }
+
+  /** As {@link #findApprovedLeaders(IntPredicate)}, for logs that reach {@code minPosition}. */
+  Set<Integer> findApprovedLeaders(IntPredicate isWitness, LogPosition minPosition) {
+    return findApprovedLeaders(isWitness).stream()
+        .filter(
+            index ->
+                POSITION_ORDER.compare(requireNonNull(latestByMemberIndex.get(index)), minPosition)
+                    >= 0)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Returns the members that have all that those with {@code isWitness} have reported. */

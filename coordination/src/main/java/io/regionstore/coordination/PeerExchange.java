@@ -1,18 +1,20 @@
 package io.regionstore.coordination;
 
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
+import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,7 @@ final class PeerExchange {
       RpcMethod.ofProtobuf(
           400, "ExchangeStatus", Lane.CONTROL, MemberStatus.parser(), MemberStatus.parser());
 
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   /** Members that stop together differ by up to this many generations of a third. */
   private static final int MAX_GENERATION_SKEW = 5;
@@ -36,8 +38,8 @@ final class PeerExchange {
     /** The last answer since this process started. */
     @Nullable MemberStatus status;
 
-    /** Why the last call failed, or null if it succeeded. */
-    @Nullable String error = "no answer yet";
+    /** Why the last call failed, or null if it succeeded or none has ended. */
+    @Nullable Throwable failure;
 
     Peer(int index) {
       this.index = index;
@@ -50,7 +52,6 @@ final class PeerExchange {
   private final Supplier<MemberStatus.Builder> memberState;
   private final LeaderApproval leaderApproval;
   private final List<Peer> peers;
-  private boolean isClosed;
 
   PeerExchange(
       Ensemble ensemble,
@@ -63,12 +64,8 @@ final class PeerExchange {
     this.generations = generations;
     this.memberState = memberState;
     this.leaderApproval = leaderApproval;
-    this.peers =
-        IntStream.range(0, ensemble.getMemberCount())
-            .filter(index -> index != ensemble.ownIndex())
-            .mapToObj(Peer::new)
-            .toList();
-    transport.serve(EXCHANGE_STATUS, status -> storeStatus(status).thenApply(_ -> buildStatus()));
+    this.peers = ensemble.listPeerIndexes().stream().map(Peer::new).toList();
+    transport.serve(EXCHANGE_STATUS, this::handleRequest);
   }
 
   /** Calls every peer that has no call pending. */
@@ -76,14 +73,14 @@ final class PeerExchange {
     peers.stream().filter(peer -> !peer.isCallPending).forEach(this::callPeer);
   }
 
-  /** Stops writing to the disk. */
-  CompletableFuture<Void> close() {
-    isClosed = true;
-    return generations.awaitUpdates();
+  /** Calls the peer now, and returns whether it responds. */
+  CompletableFuture<Boolean> probePeer(int peerIndex) {
+    return sendStatus(peerIndex).handle((_, failure) -> failure == null);
   }
 
-  int countAnsweredPeers() {
-    return countPeers(_ -> true);
+  /** Returns whether the peer has answered since this process started. */
+  boolean hasAnswered(int peerIndex) {
+    return getPeer(peerIndex).status != null;
   }
 
   /**
@@ -101,19 +98,45 @@ final class PeerExchange {
             status.getKnownGenerations(ensemble.ownIndex()) >= generations.getDiskGeneration());
   }
 
-  /** Returns whether the last call to some peer found it in an established quorum. */
-  boolean isQuorumServing() {
-    return peers.stream()
-        .anyMatch(peer -> peer.error == null && peer.status != null && peer.status.getIsServing());
+  /** Returns the response to the last call to the peer, or nothing if that call failed. */
+  Optional<MemberStatus> findCurrentStatus(int peerIndex) {
+    Peer peer = getPeer(peerIndex);
+    return peer.failure == null ? Optional.ofNullable(peer.status) : Optional.empty();
   }
 
-  /** Returns whether the last call to that member failed. */
-  boolean isSilent(int memberIndex) {
-    return peers.stream().anyMatch(peer -> peer.index == memberIndex && peer.error != null);
+  List<MemberStatus> listCurrentStatuses() {
+    return peers.stream().flatMap(peer -> findCurrentStatus(peer.index).stream()).toList();
+  }
+
+  /** Counts the peers that the last call found in an established quorum. */
+  long countServingPeers() {
+    return listCurrentStatuses().stream().filter(MemberStatus::getIsServing).count();
+  }
+
+  boolean isResponding(int peerIndex) {
+    return findCurrentStatus(peerIndex).isPresent();
+  }
+
+  boolean isConnectionRefused(int peerIndex) {
+    Throwable failure = getPeer(peerIndex).failure;
+    return failure != null && StoreException.getCode(failure) == ErrorCode.CONNECTION_REFUSED;
+  }
+
+  /** Returns the indexes of the peers to which the last call failed. */
+  List<Integer> listFailedPeers() {
+    return peers.stream().filter(peer -> peer.failure != null).map(peer -> peer.index).toList();
   }
 
   List<String> listErrors() {
-    return peers.stream().map(peer -> peer.error).filter(Objects::nonNull).toList();
+    return peers.stream()
+        .map(peer -> peer.failure)
+        .filter(Objects::nonNull)
+        .map(failure -> String.valueOf(Futures.unwrap(failure).getMessage()))
+        .toList();
+  }
+
+  private Peer getPeer(int peerIndex) {
+    return peers.stream().filter(peer -> peer.index == peerIndex).findAny().orElseThrow();
   }
 
   private boolean isOnlyWitness(Peer absent) {
@@ -133,19 +156,25 @@ final class PeerExchange {
         peers.stream().filter(peer -> peer.status != null && condition.test(peer.status)).count();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // peer.error receives the failure.
+  @SuppressWarnings("FutureReturnValueIgnored") // peer.failure receives the failure.
   private void callPeer(Peer peer) {
     peer.isCallPending = true;
-    transport
-        .call(
-            ensemble.getTransportAddress(peer.index), EXCHANGE_STATUS, buildStatus(), CALL_TIMEOUT)
-        .thenCompose(status -> storeStatus(status).thenRun(() -> recordAnswer(peer, status)))
+    sendStatus(peer.index)
+        .thenCompose(
+            status ->
+                generations
+                    .mergeResponse(peer.index, status)
+                    .thenRun(() -> recordAnswer(peer, status)))
         .whenComplete(
             (_, failure) -> {
               peer.isCallPending = false;
-              peer.error =
-                  failure == null ? null : String.valueOf(Futures.unwrap(failure).getMessage());
+              peer.failure = failure;
             });
+  }
+
+  private CompletableFuture<MemberStatus> sendStatus(int peerIndex) {
+    return transport.call(
+        ensemble.getTransportAddress(peerIndex), EXCHANGE_STATUS, buildStatus(), CALL_TIMEOUT);
   }
 
   private void recordAnswer(Peer peer, MemberStatus status) {
@@ -155,17 +184,17 @@ final class PeerExchange {
     }
   }
 
-  private CompletableFuture<Void> storeStatus(MemberStatus status) {
-    if (isClosed) {
-      return Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has stopped");
-    }
-    if (!status.getCoordinators().equals(ensemble.formatMembers())) {
+  private CompletableFuture<MemberStatus> handleRequest(MemberStatus status) {
+    if (!ensemble.isCompatible(
+        Address.parseList(status.getCoordinators()), status.getMemberIndex())) {
       return Futures.fail(
           ErrorCode.INVALID_ARGUMENT,
           "the members disagree: coordinators=%s and coordinators=%s"
               .formatted(status.getCoordinators(), ensemble.formatMembers()));
     }
-    return generations.mergeGenerations(status.getKnownGenerationsList());
+    return generations
+        .mergeGenerations(status.getKnownGenerationsList())
+        .thenApply(_ -> buildStatus());
   }
 
   private MemberStatus buildStatus() {
@@ -174,6 +203,9 @@ final class PeerExchange {
         .setCoordinators(ensemble.formatMembers())
         .addAllKnownGenerations(generations.getKnownGenerations())
         .addAllServedGenerations(generations.getServedGenerations())
+        .addAllMemberNames(generations.getMemberNames())
+        .setMemberIndex(ensemble.ownIndex())
+        .setPin(generations.getPin())
         .build();
   }
 }

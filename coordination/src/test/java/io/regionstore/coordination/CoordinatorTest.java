@@ -2,9 +2,7 @@ package io.regionstore.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
-import io.regionstore.coordination.CoordinatorMessages.GenerationRecord;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -13,33 +11,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class CoordinatorTest {
-  /** Several times what two unguarded members need to elect a leader. */
-  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(2);
-
-  @TempDir private Path directory;
-  private TestEnsemble ensemble;
-
-  @BeforeEach
-  void createEnsemble() {
-    ensemble = new TestEnsemble(directory, 3);
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "500ms");
-  }
-
-  @AfterEach
-  void closeEnsemble() {
-    ensemble.close();
-  }
-
+class CoordinatorTest extends EnsembleFixture {
   @Test
   void formsANewEnsembleOnlyWhenEveryMemberHasStarted() {
     ensemble.startMembers(0, 1);
@@ -53,24 +30,12 @@ class CoordinatorTest {
 
   @Test
   void keepsRecordsWhileFiveMembersLoseTwoLeaders() {
-    ensemble.close();
-    ensemble = new TestEnsemble(directory, 5);
-    ensemble.startMembers(0, 1, 2, 3, 4);
-    ensemble.waitUntilAllServe();
+    formEnsembleOfFive();
     for (String path : List.of("/first", "/second")) {
       createRecord(path);
       ensemble.stopMembers(ensemble.findLeader());
       assertRecordExists(path);
     }
-  }
-
-  @Test
-  void restartsTwoCurrentMembersWithoutTheThird() {
-    formEnsemble();
-    createRecord("/record");
-    ensemble.stopMembers(0, 1, 2);
-    ensemble.startMembers(0, 1);
-    assertRecordExists("/record");
   }
 
   @Test
@@ -93,76 +58,28 @@ class CoordinatorTest {
   @Test
   void keepsARolledBackMemberFromVoting() throws IOException {
     formEnsemble();
-    ensemble.stopMembers(1, 2);
+    stopAndExclude(1);
+    ensemble.stopMembers(2);
     ensemble.saveDisk(2);
     // Without member 1, member 2 serves only after member 0 has stored its new generation.
     ensemble.startMembers(2);
     ensemble.waitUntilAllServe();
     ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
     createRecordWithoutMemberZero();
     ensemble.restoreDisk(2);
     assertMemberTwoSynchronizesBeforeVoting();
   }
 
   @Test
-  void waitsForTheOnlyMemberThatKnowsOfARollback() throws IOException {
-    formEnsemble();
-    ensemble.stopMembers(0, 2);
-    ensemble.saveDisk(2);
-    ensemble.startMembers(2);
-    createRecord("/record");
-    ensemble.stopMembers(1, 2);
-    ensemble.restoreDisk(2);
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
-    assertMemberTwoSynchronizesBeforeVoting();
-  }
-
-  @Test
-  void waitsPastTheTimeoutForTheOnlyMemberOfItsLastQuorum() throws IOException {
-    formEnsemble();
-    serveWithoutMemberZero();
-    ensemble.stopMembers(2);
-    ensemble.saveDisk(2);
-    ensemble.startMembers(2);
-    createRecord("/record");
-    ensemble.stopMembers(1, 2);
-    ensemble.restoreDisk(2);
-    assertMemberTwoSynchronizesBeforeVoting();
-  }
-
-  @Test
-  void servesOnceAnEmptyMemberReplacesTheOnlyMemberOfItsLastQuorum() throws IOException {
-    formEnsemble();
-    serveWithoutMemberZero();
-    createRecord("/record");
-    ensemble.stopMembers(1, 2);
-    ensemble.wipeDisk(1);
-    assertMembersZeroAndTwoStartWithoutServing();
-
-    ensemble.startMembers(1);
-    ensemble.waitUntilAllServe();
-    assertRecordExists("/record");
-
-    // Member 0 has caught up, so member 2 no longer depends on member 1.
-    ensemble.stopMembers(1, 2);
-    ensemble.startMembers(2);
-    assertRecordExists("/record");
-  }
-
-  @Test
   void keepsARecordAcrossARollbackWithinOneGeneration() throws IOException {
     formEnsemble();
-    ensemble.stopMembers(0, 2);
-    ensemble.saveDisk(2);
-    ensemble.startMembers(2);
-    createRecord("/record");
-    ensemble.stopMembers(1, 2);
-    Path generationFile = ensemble.getDirectory(2).resolve(GenerationFile.FILE_NAME);
-    byte[] currentGenerations = Files.readAllBytes(generationFile);
-    ensemble.restoreDisk(2);
-    Files.write(generationFile, currentGenerations);
+    ensemble.stopMembers(0);
+    saveDiskTwoAndCreateRecord();
+    ensemble.restoreZooKeeperData(2);
 
     // Member 1 confirms the generation of member 2, and stops before the election.
+    // Setting a timeout releases the pins, with which these two would serve at once.
     ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
     ensemble.startMembers(1, 2);
     assertNotServing(1, 2);
@@ -198,6 +115,42 @@ class CoordinatorTest {
   }
 
   @Test
+  void servesAfterEachStepOfMovingAMemberToANewAddress() throws IOException {
+    formEnsemble();
+    createRecord("/record");
+    ensemble.stopMembers(2);
+    declareLost("member-2");
+    ensemble.wipeDisk(2);
+    ensemble.assignNewAddress(2);
+    for (int index : List.of(0, 1)) {
+      ensemble.stopMembers(index);
+      ensemble.startMembers(index);
+      ensemble.waitUntilAllServe();
+    }
+    ensemble.startMembers(2);
+    ensemble.waitUntilAllServe();
+    ensemble.stopMembers(0);
+    assertThat(ensemble.hasRecord(2, "/record")).isTrue();
+  }
+
+  @Test
+  void acceptsAPeerListOnlyIfItDiffersInOneThirdMember() {
+    var ownEnsemble = new Ensemble(Address.parseList("a:1,b:1,c:1,d:1,e:1"), 0);
+    Map.of(
+            "a:1,b:1,c:1,d:1,e:1", true,
+            "a:1,b:1,x:1,d:1,e:1", true,
+            "x:1,b:1,c:1,d:1,e:1", false,
+            "a:1,x:1,c:1,d:1,e:1", false,
+            "a:1,b:1,x:1,y:1,e:1", false,
+            "a:1,b:1,c:1", false)
+        .forEach(
+            (members, isCompatible) ->
+                assertThat(ownEnsemble.isCompatible(Address.parseList(members), 1))
+                    .as(members)
+                    .isEqualTo(isCompatible));
+  }
+
+  @Test
   void refusesTheDiskOfAnotherMember() throws IOException {
     formEnsemble();
     ensemble.stopMembers(0, 1);
@@ -227,63 +180,5 @@ class CoordinatorTest {
                 assertThatThrownBy(
                         () -> Ensemble.create(Address.parseList(members), Address.parse("a:10")))
                     .hasMessageContaining(expectedText));
-  }
-
-  private void formEnsemble() {
-    ensemble.startMembers(0, 1, 2);
-    ensemble.waitUntilAllServe();
-  }
-
-  /** Stops member 0, and returns once the other two have served for six further generations. */
-  private void serveWithoutMemberZero() throws IOException {
-    ensemble.stopMembers(0);
-    long lastKnownGeneration = readGenerations(0).getKnownGenerations(1);
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .ignoreException(IndexOutOfBoundsException.class)
-        .until(() -> readGenerations(2).getServedGenerations(1) > lastKnownGeneration + 5);
-  }
-
-  private GenerationRecord readGenerations(int index) throws IOException {
-    return GenerationFile.readRecord(ensemble.getDirectory(index).resolve(GenerationFile.FILE_NAME))
-        .orElseThrow();
-  }
-
-  /** Leaves all members stopped, and the record on the disks of members 1 and 2 only. */
-  private void createRecordWithoutMemberZero() {
-    ensemble.stopMembers(0);
-    createRecord("/record");
-    ensemble.stopMembers(1, 2);
-  }
-
-  private void assertMemberTwoSynchronizesBeforeVoting() {
-    // A quorum of these two would lose the record.
-    assertMembersZeroAndTwoStartWithoutServing();
-    ensemble.startMembers(1);
-    ensemble.waitUntilAllServe();
-    // Member 2 is now needed for a quorum.
-    ensemble.stopMembers(1);
-    assertRecordExists("/record");
-  }
-
-  private void assertMembersZeroAndTwoStartWithoutServing() {
-    ensemble.startMembers(0, 2);
-    assertNotServing(0, 2);
-  }
-
-  private void assertNotServing(int firstIndex, int secondIndex) {
-    await()
-        .during(OBSERVATION_PERIOD)
-        .atMost(OBSERVATION_PERIOD.multipliedBy(10))
-        .until(() -> !ensemble.isServing(firstIndex) && !ensemble.isServing(secondIndex));
-  }
-
-  private void createRecord(String path) {
-    ensemble.callUntilDefinite(store -> store.create(path, new byte[] {1}));
-  }
-
-  private void assertRecordExists(String path) {
-    var record = ensemble.callUntilDefinite(store -> store.read(path));
-    assertThat(record).isPresent();
   }
 }

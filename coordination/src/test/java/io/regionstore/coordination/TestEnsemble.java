@@ -1,7 +1,9 @@
 package io.regionstore.coordination;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.regionstore.coordination.CoordinatorMessages.GenerationRecord;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
@@ -15,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +25,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 
@@ -37,7 +42,7 @@ final class TestEnsemble implements AutoCloseable {
   private final List<Address> addresses;
   private final Map<Integer, Member> membersByIndex = new HashMap<>();
   private final NettyRuntime clientRuntime = NettyRuntime.create("client", 1, 1);
-  private final ZooKeeperStore store;
+  private ZooKeeperStore store;
   private Settings settings;
 
   TestEnsemble(Path directory, int memberCount) {
@@ -46,10 +51,9 @@ final class TestEnsemble implements AutoCloseable {
     addresses =
         IntStream.range(0, memberCount)
             .mapToObj(index -> new Address("127.0.0.1", basePort + index * PORTS_PER_MEMBER))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     settings = new Settings(Map.of("coordinators", new Ensemble(addresses, 0).formatMembers()));
-    // With this interval, a slow fsync on the test machine makes no outcome unknown.
-    store = new ZooKeeperStore(getClientEnvironment(), addresses, Duration.ofSeconds(2));
+    store = createStore(addresses);
   }
 
   List<Address> getAddresses() {
@@ -61,7 +65,7 @@ final class TestEnsemble implements AutoCloseable {
   }
 
   Path getDirectory(int index) {
-    return directory.resolve("member-" + index);
+    return directory.resolve(getName(index));
   }
 
   /** Applies to the members that start afterwards. */
@@ -69,12 +73,25 @@ final class TestEnsemble implements AutoCloseable {
     settings = settings.withValue(setting, text);
   }
 
+  /** Applies to the members that start afterwards. */
+  void assignNewAddress(int index) {
+    addresses.set(index, new Address("127.0.0.1", LocalPorts.reservePorts(PORTS_PER_MEMBER)));
+    setSetting(CoordinatorSettings.COORDINATORS, new Ensemble(addresses, 0).formatMembers());
+  }
+
+  /** ZooKeeper rejects a client that has seen transactions which the ensemble has lost. */
+  void replaceClient() {
+    store.close();
+    store = createStore(addresses);
+  }
+
   void startMembers(int... indexes) {
     for (int index : indexes) {
-      NettyRuntime runtime = NettyRuntime.create("member-" + index, 1, 2);
+      NettyRuntime runtime = NettyRuntime.create(getName(index), 1, 2);
       Environment environment = runtime.getEnvironment();
       var coordinator =
           new Coordinator(
+              getName(index),
               settings,
               addresses.get(index),
               getDirectory(index),
@@ -86,16 +103,28 @@ final class TestEnsemble implements AutoCloseable {
     }
   }
 
+  /**
+   * Runs {@code action} while the member votes without its guard, as it does right after a pause.
+   */
+  void runUnguardedMember(int index, Runnable action) throws IOException {
+    var zooKeeper =
+        new EmbeddedZooKeeper(settings, new Ensemble(addresses, index), getDirectory(index));
+    assertThat(zooKeeper.start(_ -> true, _ -> false)).isTrue();
+    try {
+      action.run();
+    } finally {
+      zooKeeper.stop();
+      waitUntilPortsAreFree(index);
+    }
+  }
+
   /** ZooKeeper hands nothing over at shutdown, so the others see this as a crash. */
   void stopMembers(int... indexes) {
     for (int index : indexes) {
       Member member = membersByIndex.remove(index);
       runOnLoop(member.runtime().getEnvironment(), member.coordinator()::stop);
       member.runtime().close();
-      int port = addresses.get(index).port();
-      await()
-          .atMost(TIMEOUT)
-          .until(() -> LocalPorts.findBindError(port, port + PORTS_PER_MEMBER).isEmpty());
+      waitUntilPortsAreFree(index);
     }
   }
 
@@ -110,6 +139,60 @@ final class TestEnsemble implements AutoCloseable {
   void restoreDisk(int index) throws IOException {
     wipeDisk(index);
     Files.move(directory.resolve("saved-" + index), getDirectory(index));
+  }
+
+  /** Rolls the disk back without a trace in its generations. */
+  void restoreZooKeeperData(int index) throws IOException {
+    byte[] currentGenerations = Files.readAllBytes(getGenerationPath(index));
+    restoreDisk(index);
+    Files.write(getGenerationPath(index), currentGenerations);
+  }
+
+  GenerationRecord readGenerations(int index) throws IOException {
+    return GenerationFile.readRecord(getGenerationPath(index)).orElseThrow();
+  }
+
+  /** Changes the generation file of a stopped member. */
+  void updateGenerations(int index, Function<GenerationFile, CompletableFuture<Void>> update)
+      throws IOException {
+    var file =
+        GenerationFile.open(
+            getClientEnvironment(),
+            getDirectory(index),
+            new Ensemble(addresses, index),
+            getName(index));
+    runOnLoop(getClientEnvironment(), () -> update.apply(file));
+  }
+
+  void waitUntilStored(int index, Predicate<GenerationRecord> condition) {
+    await().atMost(TIMEOUT).until(() -> readGenerations(index), condition);
+  }
+
+  void waitUntilQuorumIsPinned() {
+    membersByIndex.keySet().forEach(index -> waitUntilStored(index, GenerationRecord::hasPin));
+  }
+
+  void waitUntilAwaiting(int index, String... expectedNames) {
+    Member member = membersByIndex.get(index);
+    Supplier<CompletableFuture<List<String>>> query =
+        () -> CompletableFuture.completedFuture(member.coordinator().getAwaitedMemberNames());
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> runOnLoop(member.runtime().getEnvironment(), query),
+            List.of(expectedNames)::equals);
+  }
+
+  /** Reads through that member alone. */
+  boolean hasRecord(int index, String path) {
+    try (ZooKeeperStore memberStore = createStore(List.of(addresses.get(index)))) {
+      return callUntilDefinite(_ -> memberStore.read(path)).isPresent();
+    }
+  }
+
+  <T> T callAdmin(Function<CoordinatorAdmin, CompletableFuture<T>> operation) {
+    var admin = new CoordinatorAdmin(clientRuntime.getTransport(), addresses);
+    return runOnLoop(getClientEnvironment(), () -> operation.apply(admin));
   }
 
   /** Returns whether ZooKeeper reports the member as a leader or follower. */
@@ -155,6 +238,27 @@ final class TestEnsemble implements AutoCloseable {
     store.close();
     stopMembers(membersByIndex.keySet().stream().mapToInt(Integer::intValue).toArray());
     clientRuntime.close();
+  }
+
+  private void waitUntilPortsAreFree(int index) {
+    int port = addresses.get(index).port();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> LocalPorts.findBindError(port, port + PORTS_PER_MEMBER).isEmpty());
+  }
+
+  private static String getName(int index) {
+    return "member-" + index;
+  }
+
+  private Path getGenerationPath(int index) {
+    return getDirectory(index).resolve(GenerationFile.FILE_NAME);
+  }
+
+  private ZooKeeperStore createStore(List<Address> memberAddresses) {
+    // With this interval, a slow fsync on the test machine makes no outcome unknown.
+    return new ZooKeeperStore(
+        getClientEnvironment(), List.copyOf(memberAddresses), Duration.ofSeconds(2));
   }
 
   private String queryStatus(int index) {

@@ -152,6 +152,7 @@ public final class ServerProcess {
               settings, configuration.address(), runtime, transport, accessControl.orElse(null));
       case COORDINATOR ->
           new Coordinator(
+              configuration.name(),
               settings,
               configuration.address(),
               configuration.dataDirectory(),

@@ -1,0 +1,144 @@
+package io.regionstore.coordination;
+
+import com.google.protobuf.Empty;
+import io.regionstore.coordination.CoordinatorMessages.MemberReport;
+import io.regionstore.coordination.CoordinatorMessages.MemberRequest;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Lists the coordinators and declares one lost. It calls the members directly, so it needs neither
+ * a ZooKeeper session nor a quorum. Confined to the event loop of its transport.
+ */
+public final class CoordinatorAdmin {
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration REQUEST_TIMEOUT = PeerExchange.CALL_TIMEOUT.plus(REPORT_TIMEOUT);
+
+  /**
+   * The state of one coordinator.
+   *
+   * @param name its process name, or its address if no reachable member has stored the name
+   * @param isServing whether it leads or follows in an established quorum
+   * @param awaitedNames the absent members without which it does not vote
+   */
+  public record Member(
+      String name,
+      Address address,
+      boolean isReachable,
+      boolean isServing,
+      boolean isDeclaredLost,
+      List<String> awaitedNames) {}
+
+  private final Transport transport;
+  private final List<Address> addresses;
+
+  /** {@code addresses} is the value of {@link CoordinatorSettings#COORDINATORS}. */
+  public CoordinatorAdmin(Transport transport, List<Address> addresses) {
+    this.transport = transport;
+    this.addresses = List.copyOf(addresses);
+  }
+
+  /** Returns every member, in the configured order. A failed call makes a member unreachable. */
+  public CompletableFuture<List<Member>> listMembers() {
+    return Futures.collectAll(addresses.stream().map(this::fetchReport).toList())
+        .thenApply(
+            reports ->
+                IntStream.range(0, addresses.size())
+                    .mapToObj(index -> describeMember(index, reports))
+                    .toList());
+  }
+
+  /**
+   * Stores on every reachable member that the disk of the member with {@code name}, or with that
+   * address, is lost. Idempotent.
+   *
+   * <p>Fails with {@code NOT_FOUND} for an unknown name, {@code UNAVAILABLE} if no member responds,
+   * and {@code INVALID_ARGUMENT} if that member responds to this process or to another member, or
+   * if no majority would remain.
+   */
+  public CompletableFuture<Void> declareLost(String name) {
+    return listMembers().thenCompose(members -> declareLost(name, members));
+  }
+
+  private CompletableFuture<Void> declareLost(String name, List<Member> members) {
+    List<Member> reachableMembers = members.stream().filter(Member::isReachable).toList();
+    if (reachableMembers.isEmpty()) {
+      return Futures.fail(ErrorCode.UNAVAILABLE, "no coordinator of " + addresses + " responds");
+    }
+    MemberRequest request =
+        MemberRequest.newBuilder()
+            .setAddress(getMember(name, members).address().toString())
+            .build();
+    // One stored declaration spreads to all members, so all must agree before any stores it.
+    return callMembers(reachableMembers, AdminHandlers.VALIDATE_DECLARATION, request)
+        .thenCompose(_ -> callMembers(reachableMembers, AdminHandlers.STORE_DECLARATION, request));
+  }
+
+  private static Member getMember(String name, List<Member> members) {
+    return members.stream()
+        .filter(member -> member.name().equals(name) || member.address().toString().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new StoreException(
+                    ErrorCode.NOT_FOUND,
+                    "no coordinator is named '%s', expected one of %s"
+                        .formatted(name, members.stream().map(Member::name).toList())));
+  }
+
+  private CompletableFuture<Void> callMembers(
+      List<Member> members, RpcMethod<MemberRequest, Empty> method, MemberRequest request) {
+    return Futures.awaitAll(
+        members.stream()
+            .map(member -> Ensemble.getTransportAddress(member.address()))
+            .map(address -> transport.call(address, method, request, REQUEST_TIMEOUT))
+            .toList());
+  }
+
+  private CompletableFuture<Optional<MemberReport>> fetchReport(Address address) {
+    return transport
+        .call(
+            Ensemble.getTransportAddress(address),
+            AdminHandlers.GET_REPORT,
+            Empty.getDefaultInstance(),
+            REPORT_TIMEOUT)
+        .thenApply(
+            report ->
+                Optional.of(report).filter(_ -> report.getMemberNamesCount() == addresses.size()))
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  private Member describeMember(int index, List<Optional<MemberReport>> reports) {
+    MemberReport ownReport = reports.get(index).orElse(MemberReport.getDefaultInstance());
+    return new Member(
+        resolveName(index, reports),
+        addresses.get(index),
+        reports.get(index).isPresent(),
+        ownReport.getIsServing(),
+        reports.stream()
+            .flatMap(Optional::stream)
+            .anyMatch(report -> report.getLostIndexesList().contains(index)),
+        ownReport.getAwaitedIndexesList().stream()
+            .map(awaitedIndex -> resolveName(awaitedIndex, reports))
+            .toList());
+  }
+
+  private String resolveName(int index, List<Optional<MemberReport>> reports) {
+    return Stream.concat(Stream.of(reports.get(index)), reports.stream())
+        .flatMap(Optional::stream)
+        .map(report -> report.getMemberNames(index))
+        .filter(name -> !name.isEmpty())
+        .findFirst()
+        .orElse(addresses.get(index).toString());
+  }
+}

@@ -1,0 +1,195 @@
+package io.regionstore.coordination;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.regionstore.coordination.CoordinatorAdmin.Member;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The wait of restarted coordinators for an absent one, and each way in which it ends. */
+class AbsentMemberTest extends EnsembleFixture {
+  /** Longer than the timeout of 15 s that version 0.1.0 had by default. */
+  private static final Duration LONG_ABSENCE = Duration.ofSeconds(18);
+
+  @Test
+  void waitsForTheOnlyMemberThatKnowsOfARollback() throws IOException {
+    startRolledBackMemberWithoutMemberOne();
+    assertNotServingFor(LONG_ABSENCE, 0, 2);
+    assertThat(ensemble.callAdmin(CoordinatorAdmin::listMembers))
+        .extracting(Member::name, Member::isReachable, Member::isServing, Member::awaitedNames)
+        .containsExactly(
+            tuple("member-0", true, false, List.of("member-1")),
+            tuple("member-1", false, false, List.of()),
+            tuple("member-2", true, false, List.of("member-1")));
+
+    ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
+    ensemble.waitUntilAwaiting(2);
+    ensemble.stopMembers(1);
+    assertRecordExists("/record");
+  }
+
+  @Test
+  void servesOnceAnEmptyMemberReplacesTheAbsentOne() throws IOException {
+    restartWithoutMemberOne();
+    ensemble.wipeDisk(1);
+    ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
+    assertRecordExists("/record");
+  }
+
+  @Test
+  void servesOnceTheAbsentMemberIsDeclaredLost() {
+    restartWithoutMemberOne();
+    declareLost("member-1");
+    assertRecordExists("/record");
+  }
+
+  @Test
+  void keepsADeclarationAcrossRestartsAndSpreadsIt() {
+    restartWithoutMemberOne();
+    ensemble.stopMembers(2);
+    declareLost("member-1");
+    declareLost("member-1");
+    ensemble.stopMembers(0);
+    ensemble.startMembers(0, 2);
+    assertRecordExists("/record");
+    assertThat(listLostNames()).containsExactly("member-1");
+  }
+
+  @Test
+  void discardsTheDivergedLogOfALostMemberThatReturns() throws IOException {
+    startRolledBackMemberWithoutMemberOne();
+    declareLost("member-1");
+    createRecord("/later");
+    ensemble.stopMembers(0, 2);
+
+    ensemble.startMembers(0, 1, 2);
+    ensemble.waitUntilAllServe();
+    assertThat(ensemble.getDirectory(1).resolve("zookeeper.old")).isDirectory();
+    for (int index = 0; index < 3; index++) {
+      assertThat(ensemble.hasRecord(index, "/later")).isTrue();
+      assertThat(ensemble.hasRecord(index, "/record")).isFalse();
+    }
+  }
+
+  @Test
+  void admitsNoLostMemberThatStillHasItsData() throws IOException {
+    restartWithoutMemberOne();
+    declareLost("member-1");
+    // With a timeout there is no pin, so only the declaration excludes member 1.
+    ensemble.stopMembers(0, 2);
+    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
+    ensemble.startMembers(0, 2);
+    ensemble.waitUntilAllServe();
+    ensemble.runUnguardedMember(1, () -> assertNotServing(1));
+  }
+
+  @Test
+  void waitsAgainForALostMemberThatHasRejoined() throws IOException {
+    restartWithoutMemberOne();
+    declareLost("member-1");
+    ensemble.wipeDisk(1);
+    ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
+    assertThat(listLostNames()).isEmpty();
+
+    ensemble.stopMembers(0, 2, 1);
+    assertMembersZeroAndTwoStartWithoutServing();
+    declareLost("member-1");
+    assertRecordExists("/record");
+  }
+
+  @Test
+  void continuesFromTheLastIntactDiskOnlyAfterADeclaration() throws IOException {
+    formEnsemble();
+    createRecordWithoutMemberZero();
+    ensemble.wipeDisk(0);
+    assertMembersZeroAndTwoStartWithoutServing();
+    declareLost("member-1");
+    ensemble.waitUntilAllServe();
+    assertThat(ensemble.hasRecord(0, "/record")).isTrue();
+  }
+
+  @Test
+  void rejectsAnInvalidDeclaration() {
+    formEnsemble();
+    assertDeclarationFails("member-9", ErrorCode.NOT_FOUND, "[member-0, member-1, member-2]");
+    assertDeclarationFails("member-1", ErrorCode.INVALID_ARGUMENT, "member-1 responds");
+    assertThat(listLostNames()).isEmpty();
+
+    ensemble.stopMembers(1, 2);
+    declareLost(ensemble.getAddresses().get(1).toString());
+    assertDeclarationFails("member-2", ErrorCode.INVALID_ARGUMENT, "first replace [member-1]");
+    ensemble.stopMembers(0);
+    assertDeclarationFails("member-2", ErrorCode.UNAVAILABLE, "no coordinator");
+  }
+
+  @Test
+  void servesAfterTheOptionalTimeout() {
+    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "500ms");
+    formEnsemble();
+    createRecord("/record");
+    ensemble.stopMembers(0, 1, 2);
+    ensemble.startMembers(0, 1);
+    assertRecordExists("/record");
+  }
+
+  @Test
+  void waitsPastTheOptionalTimeoutForTheOnlyMemberOfItsLastQuorum() throws IOException {
+    formEnsemble();
+    ensemble.stopMembers(0);
+    long lastKnownGeneration = ensemble.readGenerations(0).getKnownGenerations(1);
+    ensemble.waitUntilStored(
+        2,
+        record ->
+            record.getServedGenerationsCount() > 0
+                && record.getServedGenerations(1) > lastKnownGeneration + 5);
+    saveDiskTwoAndCreateRecord();
+    ensemble.restoreDisk(2);
+    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "500ms");
+    assertMemberTwoSynchronizesBeforeVoting();
+  }
+
+  /** No disk is damaged, but members 0 and 2 cannot know that. */
+  private void restartWithoutMemberOne() {
+    formEnsemble();
+    createRecordWithoutMemberZero();
+    assertMembersZeroAndTwoStartWithoutServing();
+    ensemble.waitUntilAwaiting(2, "member-1");
+  }
+
+  /** Only member 1 has the record, and the other two disks are as after a stop of all three. */
+  private void startRolledBackMemberWithoutMemberOne() throws IOException {
+    formEnsemble();
+    ensemble.stopMembers(0, 2);
+    ensemble.saveDisk(2);
+    // Without its guard, member 2 continues as if its disk had been copied while it ran.
+    ensemble.runUnguardedMember(2, () -> createRecord("/record"));
+    ensemble.stopMembers(1);
+    ensemble.restoreDisk(2);
+    ensemble.replaceClient();
+    ensemble.startMembers(0, 2);
+    ensemble.waitUntilAwaiting(2, "member-1");
+  }
+
+  private List<String> listLostNames() {
+    return ensemble.callAdmin(CoordinatorAdmin::listMembers).stream()
+        .filter(Member::isDeclaredLost)
+        .map(Member::name)
+        .toList();
+  }
+
+  private void assertDeclarationFails(String name, ErrorCode expectedCode, String expectedText) {
+    assertThatThrownBy(() -> declareLost(name))
+        .hasMessageContaining(expectedText)
+        .extracting(StoreException::getCode)
+        .isEqualTo(expectedCode);
+  }
+}

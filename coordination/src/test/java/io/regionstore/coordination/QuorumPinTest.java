@@ -1,0 +1,128 @@
+package io.regionstore.coordination;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QuorumPinTest extends EnsembleFixture {
+  @Test
+  void restartsAPinnedQuorumWithoutTheAbsentMember() {
+    formEnsemble();
+    createRecord("/record");
+    stopAndExclude(2);
+    ensemble.stopMembers(0);
+    ensemble.startMembers(0);
+    createRecord("/later");
+    ensemble.stopMembers(0, 1);
+    ensemble.startMembers(0, 1);
+    assertRecordExists("/record");
+    assertRecordExists("/later");
+  }
+
+  @Test
+  void restartsAPinnedQuorumWhoseEpochHasNoTransaction() {
+    formEnsemble();
+    stopAndExclude(2);
+    ensemble.stopMembers(0, 1);
+    ensemble.startMembers(0, 1);
+    createRecord("/record");
+    assertRecordExists("/record");
+  }
+
+  @Test
+  void restartsThreePinnedMembersOfFive() {
+    formEnsembleOfFive();
+    createRecord("/record");
+    stopAndExclude(3, 4);
+    ensemble.stopMembers(0, 1, 2);
+    ensemble.startMembers(0, 1, 2);
+    assertRecordExists("/record");
+
+    // Two of the three suffice to release their pins.
+    ensemble.stopMembers(0);
+    ensemble.startMembers(3, 4);
+    ensemble.waitUntilAllServe();
+    assertRecordExists("/record");
+  }
+
+  @Test
+  void keepsARecordAcrossARollbackInAPinnedQuorum() throws IOException {
+    formEnsemble();
+    ensemble.stopMembers(0);
+    saveDiskTwoAndCreateRecord();
+    ensemble.restoreZooKeeperData(2);
+    ensemble.startMembers(1, 2);
+    ensemble.waitUntilAllServe();
+    assertThat(ensemble.hasRecord(2, "/record")).isTrue();
+  }
+
+  @Test
+  void waitsIfNoLogReachesThePinnedPosition() throws IOException {
+    formEnsemble();
+    ensemble.stopMembers(0, 2);
+    ensemble.saveDisk(0);
+    ensemble.saveDisk(2);
+    ensemble.startMembers(0, 2);
+    ensemble.waitUntilAllServe();
+    createRecord("/record");
+    stopAndExclude(1);
+    ensemble.stopMembers(0, 2);
+    // Member 0 stands for a follower that lags, and member 2 for a rolled-back leader.
+    ensemble.restoreZooKeeperData(0);
+    ensemble.restoreZooKeeperData(2);
+    assertMemberTwoSynchronizesBeforeVoting();
+  }
+
+  @Test
+  void waitsIfOnlyARolledBackDiskHasThePin() throws IOException {
+    formEnsemble();
+    stopAndExclude(1);
+    ensemble.stopMembers(0, 2);
+    // Member 0 has stopped before it stored its pin.
+    ensemble.updateGenerations(0, GenerationFile::releasePin);
+    assertMembersZeroAndTwoStartWithoutServing();
+    ensemble.waitUntilAwaiting(2, "member-1");
+  }
+
+  @Test
+  void waitsIfTheExcludedMemberHasReturnedSinceThePin() throws IOException {
+    formEnsemble();
+    stopAndExclude(1);
+    ensemble.stopMembers(0, 2);
+    ensemble.saveDisk(2);
+    ensemble.startMembers(0, 1, 2);
+    ensemble.waitUntilAllServe();
+    createRecordWithoutMemberZero();
+    ensemble.restoreDisk(2);
+    assertMemberTwoSynchronizesBeforeVoting();
+  }
+
+  /** With equal logs, the member with the higher index is elected. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0"})
+  void neitherLeadsNorFollowsAnExcludedMember(int excludedIndex, int pinnedIndex)
+      throws IOException {
+    formEnsemble();
+    stopAndExclude(excludedIndex);
+    ensemble.stopMembers(2);
+    ensemble.runUnguardedMember(excludedIndex, () -> assertNotServing(0, 1));
+  }
+
+  @Test
+  void keepsThePinUntilTheAbsentPinnedPeerIsDeclaredLost() {
+    formEnsemble();
+    stopAndExclude(0);
+    ensemble.stopMembers(2);
+    // With the timeout, member 0 publishes a new generation, as it would after a pause.
+    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "100ms");
+    ensemble.startMembers(0);
+    ensemble.waitUntilAwaiting(1, "member-2");
+    assertNotServing(0, 1);
+
+    declareLost("member-2");
+    ensemble.waitUntilAllServe();
+  }
+}
