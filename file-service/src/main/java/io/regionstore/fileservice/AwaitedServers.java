@@ -19,7 +19,13 @@ final class AwaitedServers {
 
   private record Wait(Set<String> serverNames, long lastAttemptNanos) {}
 
+  /**
+   * When a seal first waited for a server whose last published generation is {@code generation}.
+   */
+  private record Absence(long generation, long startNanos) {}
+
   private final EventLoop loop;
+  private final Map<String, Absence> absencesByServerName = new HashMap<>();
   private final Map<Long, Wait> waitsByFileId = new HashMap<>();
   private final Map<String, Long> lastWarningNanosByServerName = new HashMap<>();
 
@@ -44,6 +50,20 @@ final class AwaitedServers {
             name);
       }
     }
+  }
+
+  /**
+   * Returns the time since the first call with this {@code serverName} and {@code generation}. All
+   * files share it, so that the timeouts of successive seals do not add up.
+   */
+  Duration measureAbsence(String serverName, long generation) {
+    long nowNanos = loop.getMonotonicNanos();
+    Absence absence = absencesByServerName.get(serverName);
+    if (absence == null || absence.generation() != generation) {
+      absence = new Absence(generation, nowNanos);
+      absencesByServerName.put(serverName, absence);
+    }
+    return Duration.ofNanos(nowNanos - absence.startNanos());
   }
 
   void endWait(long fileId) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * The file service's records in the coordination store. No other class knows their paths, so the
@@ -104,6 +105,20 @@ final class Catalog {
                     : Futures.fail(
                         ErrorCode.UNAVAILABLE,
                         "the record of fileId=%d changed concurrently".formatted(fileId)));
+  }
+
+  /** Applies {@code update} to a file's record unless it is sealed, and returns the record. */
+  CompletableFuture<FileRecord> updateOpenFile(long fileId, UnaryOperator<FileRecord> update) {
+    return readExistingFile(fileId)
+        .thenCompose(
+            file -> {
+              FileRecord updated =
+                  file.value().hasSealedLength() ? file.value() : update.apply(file.value());
+              return updated.equals(file.value())
+                  ? completedFuture(file)
+                  : replaceFile(fileId, file.version(), updated);
+            })
+        .thenApply(Versioned::value);
   }
 
   CompletableFuture<Boolean> deleteFile(long fileId) {

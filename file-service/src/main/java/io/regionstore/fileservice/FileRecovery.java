@@ -10,6 +10,7 @@ import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
@@ -18,6 +19,7 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -35,18 +37,15 @@ final class FileRecovery {
   private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(5);
 
-  /** How long attempts continue after the timeout for a lost replica. */
-  private static final Duration EXTRA_RETRY_TIME = Duration.ofSeconds(5);
+  /** How long attempts continue before the caller is told what the seal needs. */
+  private static final Duration RETRY_TIME = Duration.ofSeconds(20);
 
   private final Environment environment;
   private final Catalog catalog;
   private final ServerDirectory directory;
   private final AwaitedServers awaitedServers;
   private final long fileId;
-  private final Duration lostReplicaTimeout;
-
-  /** When the first replica answered a fence, which starts the wait for the others. */
-  private OptionalLong firstAnswerNanos = OptionalLong.empty();
+  private final Optional<Duration> lostReplicaTimeout;
 
   FileRecovery(
       ProcessContext context,
@@ -66,7 +65,7 @@ final class FileRecovery {
   CompletableFuture<FileRecord> run() {
     return Futures.retryFor(
             environment,
-            lostReplicaTimeout.plus(EXTRA_RETRY_TIME),
+            RETRY_TIME,
             Futures::isTransient,
             () ->
                 catalog
@@ -82,12 +81,6 @@ final class FileRecovery {
                 awaitedServers.endWait(fileId);
               }
             });
-  }
-
-  private boolean isLastReplicaLost() {
-    return firstAnswerNanos.isPresent()
-        && environment.getEventLoop().getMonotonicNanos() - firstAnswerNanos.getAsLong()
-            >= lostReplicaTimeout.toNanos();
   }
 
   /** One round of fences, and the steps that follow if its answers suffice. */
@@ -130,7 +123,7 @@ final class FileRecovery {
           directory.getServer(name).call(FileMethods.FENCE, request, FENCE_TIMEOUT),
           (response, failure) -> {
             if (response != null && response.getStatus().getServerName().equals(name)) {
-              addAnswer(new Answer(location, response.getStatus(), response.getReplica()));
+              answers.add(new Answer(location, response.getStatus(), response.getReplica()));
             } else {
               failures.add(
                   failure != null
@@ -139,13 +132,6 @@ final class FileRecovery {
             }
             decideLength();
           });
-    }
-
-    private void addAnswer(Answer answer) {
-      answers.add(answer);
-      if (firstAnswerNanos.isEmpty()) {
-        firstAnswerNanos = OptionalLong.of(environment.getEventLoop().getMonotonicNanos());
-      }
     }
 
     private SealDecision createDecision() {
@@ -172,10 +158,19 @@ final class FileRecovery {
           .loadRecord()
           .thenAccept(
               server -> {
-                if (server.getIsDeclaredLost() || isLastReplicaLost()) {
+                if (server.getIsDeclaredLost() || hasTimedOut(serverName, server)) {
                   lostServerNames.add(serverName);
                 }
               });
+    }
+
+    /** The timeout starts only once another replica has responded. */
+    private boolean hasTimedOut(String serverName, ServerRecord server) {
+      if (lostReplicaTimeout.isEmpty() || answers.isEmpty()) {
+        return false;
+      }
+      Duration absence = awaitedServers.measureAbsence(serverName, server.getGeneration());
+      return absence.compareTo(lostReplicaTimeout.get()) >= 0;
     }
 
     /** Returns the length to seal at, or records the wait and throws {@code UNAVAILABLE}. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ public final class FileServer implements Service {
   private final Catalog catalog;
   private final Registration registration;
   private final List<Runnable> stopActions = new ArrayList<>();
+  private @Nullable ReplicaStore servedStore;
   private boolean isStopped;
 
   public FileServer(ProcessContext context, Disk disk) {
@@ -72,7 +74,12 @@ public final class FileServer implements Service {
   public CompletableFuture<Void> stop() {
     isStopped = true;
     stopActions.forEach(Runnable::run);
-    return scheduler.retireOpenFiles();
+    CompletableFuture<Void> recording =
+        servedStore == null
+            ? Futures.completedVoid()
+            : new FinalLengthRecorder(context.environment(), catalog)
+                .recordShutdown(context.name(), servedStore);
+    return recording.thenCompose(_ -> scheduler.retireOpenFiles());
   }
 
   @Override
@@ -93,6 +100,7 @@ public final class FileServer implements Service {
     if (isStopped) {
       return;
     }
+    servedStore = store;
     var service = new ReplicaService(context, catalog, registration, store);
     stopActions.add(service::stop);
     service.start();

@@ -1,6 +1,5 @@
 package io.regionstore.fileservice;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
@@ -42,6 +41,7 @@ public final class FileServiceClient implements FileService {
   private final SealedFileCache cache;
   private final ServerDirectory directory;
   private final HedgedReader reader;
+  private final FinalLengthRecorder finalLengthRecorder;
   private final AwaitedServers awaitedServers;
   private final DeferredDeletions deferredDeletions;
   private final Map<Long, ReplicatedFileWriter> openWriters = new TreeMap<>();
@@ -59,6 +59,7 @@ public final class FileServiceClient implements FileService {
     this.cache = new SealedFileCache(environment.getEventLoop(), catalog);
     this.directory = new ServerDirectory(context, catalog);
     this.reader = new HedgedReader(context, directory);
+    this.finalLengthRecorder = new FinalLengthRecorder(environment, catalog);
     this.awaitedServers = new AwaitedServers(environment.getEventLoop());
     this.deferredDeletions = new DeferredDeletions(environment.getEventLoop(), this::deleteFile);
     environment.getEventLoop().execute(directory::start);
@@ -68,6 +69,7 @@ public final class FileServiceClient implements FileService {
   public void close() {
     directory.stop();
     deferredDeletions.stop();
+    finalLengthRecorder.stop();
     List.copyOf(openWriters.values()).forEach(FileWriter::abandon);
   }
 
@@ -249,6 +251,14 @@ public final class FileServiceClient implements FileService {
           }
 
           @Override
+          public void onReplicasAbandoned(List<String> serverNames, long durableLength) {
+            // No request waits for the seal of a dead writer's store file.
+            if (kind == FileKind.LOG_SEGMENT) {
+              var _ = finalLengthRecorder.recordLength(fileId, serverNames, durableLength);
+            }
+          }
+
+          @Override
           public void onClosed(long durableLength) {
             openWriters.remove(fileId);
             finalLengthsByFileId.put(fileId, durableLength);
@@ -290,17 +300,9 @@ public final class FileServiceClient implements FileService {
   private CompletableFuture<Long> sealRecord(long fileId, long length) {
     return retryBriefly(
             () ->
-                catalog
-                    .readExistingFile(fileId)
-                    .thenCompose(
-                        file ->
-                            file.value().hasSealedLength()
-                                ? completedFuture(file)
-                                : catalog.replaceFile(
-                                    fileId,
-                                    file.version(),
-                                    file.value().toBuilder().setSealedLength(length).build())))
-        .thenApply(file -> cacheSealedFile(fileId, file.value()));
+                catalog.updateOpenFile(
+                    fileId, file -> file.toBuilder().setSealedLength(length).build()))
+        .thenApply(file -> cacheSealedFile(fileId, file));
   }
 
   private long cacheSealedFile(long fileId, FileRecord file) {

@@ -3,6 +3,7 @@ package io.regionstore.fileservice;
 import io.regionstore.runtime.Setting;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** The settings of file servers and of repair. */
 public final class FileServiceSettings {
@@ -53,12 +54,21 @@ public final class FileServiceSettings {
           "file-service.repair-delay",
           "15s",
           "How long a file server may be unreachable before its replicas are copied elsewhere.");
-  public static final Setting<Duration> LOST_REPLICA_TIMEOUT =
-      Setting.ofDuration(
+
+  /**
+   * Gains service without an operator when a file server and a log's writer fail together, the file
+   * server never returns, and another replica has restarted. It is off because a rollback of the
+   * restarted replica's disk then loses acknowledged writes undetected. Turn it on only where no
+   * disk is ever restored from a copy or ignores fsync, or where availability matters more than
+   * those writes. See journal/absent-replicas.md.
+   */
+  public static final Setting<Optional<Duration>> LOST_REPLICA_TIMEOUT =
+      Setting.ofOptionalDuration(
           "file-service.lost-replica-timeout",
-          "15s",
-          "How long recovery waits for a file's last replica, if another has restarted, before it"
-              + " counts that replica as the file's one lost disk.");
+          "off",
+          "How long recovery waits for an absent replica, if another has restarted, before it"
+              + " counts that replica's disk as lost. With any duration, a disk rollback can lose"
+              + " acknowledged writes.");
 
   public static final List<Setting<?>> ALL =
       List.of(

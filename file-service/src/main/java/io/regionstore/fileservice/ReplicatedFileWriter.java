@@ -52,6 +52,11 @@ final class ReplicatedFileWriter implements FileWriter {
     /** Records the file's length in the catalog, and returns the length that is recorded. */
     CompletableFuture<Long> sealRecord(long length);
 
+    /**
+     * Called when {@code serverNames} count for no later barrier, nor beyond {@code durableLength}.
+     */
+    void onReplicasAbandoned(List<String> serverNames, long durableLength);
+
     /** Called once, when the writer will acknowledge nothing beyond {@code durableLength}. */
     void onClosed(long durableLength);
   }
@@ -224,6 +229,10 @@ final class ReplicatedFileWriter implements FileWriter {
       AsyncLoops.observe(
           replica.call(methods.finish(), createWriterRequest(replica)), (_, failure) -> {});
     }
+    if (sealResult == null) {
+      listener.onReplicasAbandoned(
+          replicas.stream().map(it -> it.getServer().getName()).toList(), durableLength);
+    }
     listener.onClosed(durableLength);
     while (!waiters.isEmpty()) {
       waiters.remove().future().completeExceptionally(closeReason);
@@ -375,6 +384,7 @@ final class ReplicatedFileWriter implements FileWriter {
       LOGGER.info("dropping a replica of fileId={} with kind={}: {}", fileId, kind, message);
       replica.getServer().reportWriteFailure(replica.getIncarnation());
       replicaFailures.add(message);
+      listener.onReplicasAbandoned(List.of(replica.getServer().getName()), durableLength);
       if (replicas.size() < FileRecords.WRITE_QUORUM) {
         close(
             ErrorCode.OUTCOME_UNKNOWN,

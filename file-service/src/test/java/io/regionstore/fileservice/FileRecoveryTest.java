@@ -1,6 +1,5 @@
 package io.regionstore.fileservice;
 
-import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
@@ -8,49 +7,17 @@ import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.SimulatedCoordination;
-import io.regionstore.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/**
- * Who may vouch for a length. Each test starts with four acknowledged commits of one page, of which
- * the lagging replica has only the first. Times are simulated.
- */
-class FileRecoveryTest {
-  private static final int COMMIT_BYTES = 1000;
-  private static final int LAST_PAGE_INDEX = 4;
-  private static final byte[] CONTENT = createContent(1, LAST_PAGE_INDEX * COMMIT_BYTES);
-  private static final Duration PROMPT_RECOVERY = Duration.ofMillis(100);
-
-  private final SimulatedFileCluster cluster = new SimulatedFileCluster(1, 3);
-  private final Client owner = cluster.startClient();
-  private final Node first = cluster.nodes.get(0);
-  private final Node second = cluster.nodes.get(1);
-  private final Node lagging = cluster.nodes.get(2);
-  private SimulatedDisk.Snapshot oldDiskOfFirst;
-  private long fileId;
-
+/** Which responses of the replicas prove a length. The writer is paused, so it records nothing. */
+class FileRecoveryTest extends OpenSegmentFixture {
   @BeforeEach
-  void writeSegment() {
-    FileWriter writer = cluster.createLogSegment(owner);
-    fileId = writer.getFileId();
-    cluster.append(writer, CONTENT, 0, COMMIT_BYTES);
-    cluster.runForSeconds(1);
-    oldDiskOfFirst = first.disk.takeSnapshot();
-    cluster.runForSeconds(5);
-    cluster
-        .simulation
-        .getNetwork()
-        .dropMessages(
-            message ->
-                message.source().equals(owner.process().getAddress())
-                    && message.destination().equals(lagging.address));
-    for (int offset = COMMIT_BYTES; offset < CONTENT.length; offset += COMMIT_BYTES) {
-      cluster.append(writer, CONTENT, offset, COMMIT_BYTES);
-    }
+  void pauseWriter() {
+    owner.process().pause();
   }
 
   @Test
@@ -83,14 +50,6 @@ class FileRecoveryTest {
     first.start();
 
     assertWaitsForSecond(10);
-  }
-
-  @Test
-  void countsSilentReplicaAsLostAfterTimeout() {
-    first.restartAfter(first.disk::losePower);
-    second.process.kill();
-
-    assertRecoversWithin(Duration.ofSeconds(17));
   }
 
   @Test
@@ -148,6 +107,7 @@ class FileRecoveryTest {
 
   @Test
   void letsTheWritersOwnProcessSealWithNoReplica() {
+    owner.process().resume();
     cluster.nodes.forEach(node -> node.process.pause());
 
     assertThat(cluster.await(owner.files().fenceAndSeal(fileId))).isEqualTo(CONTENT.length);
@@ -155,6 +115,7 @@ class FileRecoveryTest {
 
   @Test
   void recoversFileThatWasCreatedOnTwoServersFromOneOfThem() {
+    owner.process().resume();
     lagging.process.kill();
     cluster.runForSeconds(2);
     FileWriter writer = cluster.createLogSegment(owner);
@@ -188,17 +149,6 @@ class FileRecoveryTest {
     }
 
     assertRecoversWithin(PROMPT_RECOVERY);
-  }
-
-  private void assertRecoversWithin(Duration expectedMaximum) {
-    Client recoverer = cluster.startClient();
-    Duration elapsed =
-        cluster.measureTime(
-            () ->
-                assertThat(cluster.await(recoverer.files().fenceAndSeal(fileId)))
-                    .isEqualTo(CONTENT.length));
-    assertThat(elapsed).isLessThan(expectedMaximum);
-    cluster.assertContent(recoverer, fileId, CONTENT, CONTENT.length);
   }
 
   private void assertWaitsForSecond(int pauseSeconds) {

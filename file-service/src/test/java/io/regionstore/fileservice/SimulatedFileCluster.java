@@ -32,6 +32,7 @@ final class SimulatedFileCluster {
     final SimulatedDisk disk = new SimulatedDisk(simulation.getRandom());
     Settings settings = new Settings(Map.of());
     SimulatedProcess process;
+    private FileServer server;
 
     Node(String name) {
       this.name = name;
@@ -40,7 +41,14 @@ final class SimulatedFileCluster {
 
     CompletableFuture<Void> beginStart() {
       process = simulation.startProcess(name, address, settings);
-      return new FileServer(process.getContext(), disk).start();
+      server = new FileServer(process.getContext(), disk);
+      return server.start();
+    }
+
+    /** Stops the server as SIGTERM does. */
+    void shutDown() {
+      await(server.stop());
+      process.kill();
     }
 
     void start() {
@@ -79,6 +87,7 @@ final class SimulatedFileCluster {
 
   final Simulation simulation;
   final List<Node> nodes = new ArrayList<>();
+  Settings clientSettings = new Settings(Map.of());
   private int clientCount;
 
   SimulatedFileCluster(long seed, int serverCount) {
@@ -108,8 +117,7 @@ final class SimulatedFileCluster {
 
   Client startClient(String host) {
     String name = "client-" + clientCount++;
-    SimulatedProcess process =
-        simulation.startProcess(name, new Address(host, 2), new Settings(Map.of()));
+    SimulatedProcess process = simulation.startProcess(name, new Address(host, 2), clientSettings);
     var client = new Client(process, new FileServiceClient(process.getContext()));
     simulation.runFor(Duration.ofMillis(50));
     return client;

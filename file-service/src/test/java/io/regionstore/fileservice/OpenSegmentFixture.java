@@ -1,0 +1,61 @@
+package io.regionstore.fileservice;
+
+import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.fileservice.SimulatedFileCluster.Client;
+import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.simulation.SimulatedDisk;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+
+/**
+ * An open log segment with four acknowledged commits of one page, of which the lagging replica has
+ * only the first. Times are simulated.
+ */
+abstract class OpenSegmentFixture {
+  static final int COMMIT_BYTES = 1000;
+  static final int LAST_PAGE_INDEX = 4;
+  static final byte[] CONTENT = createContent(1, LAST_PAGE_INDEX * COMMIT_BYTES);
+  static final Duration PROMPT_RECOVERY = Duration.ofMillis(100);
+
+  final SimulatedFileCluster cluster = new SimulatedFileCluster(1, 3);
+  final Client owner = cluster.startClient();
+  final Node first = cluster.nodes.get(0);
+  final Node second = cluster.nodes.get(1);
+  final Node lagging = cluster.nodes.get(2);
+  SimulatedDisk.Snapshot oldDiskOfFirst;
+  FileWriter writer;
+  long fileId;
+
+  @BeforeEach
+  void writeSegment() {
+    writer = cluster.createLogSegment(owner);
+    fileId = writer.getFileId();
+    cluster.append(writer, CONTENT, 0, COMMIT_BYTES);
+    cluster.runForSeconds(1);
+    oldDiskOfFirst = first.disk.takeSnapshot();
+    cluster.runForSeconds(5);
+    cluster
+        .simulation
+        .getNetwork()
+        .dropMessages(
+            message ->
+                message.source().equals(owner.process().getAddress())
+                    && message.destination().equals(lagging.address));
+    for (int offset = COMMIT_BYTES; offset < CONTENT.length; offset += COMMIT_BYTES) {
+      cluster.append(writer, CONTENT, offset, COMMIT_BYTES);
+    }
+  }
+
+  void assertRecoversWithin(Duration expectedMaximum) {
+    Client recoverer = cluster.startClient();
+    Duration elapsed =
+        cluster.measureTime(
+            () ->
+                assertThat(cluster.await(recoverer.files().fenceAndSeal(fileId)))
+                    .isEqualTo(CONTENT.length));
+    assertThat(elapsed).isLessThan(expectedMaximum);
+    cluster.assertContent(recoverer, fileId, CONTENT, CONTENT.length);
+  }
+}
