@@ -15,7 +15,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 
 /**
  * One replay of a fenced log.
@@ -35,7 +36,8 @@ final class LogReplay {
 
   private record SealedSegment(long fileId, long sizeBytes, long firstLsn) {}
 
-  private record Chunk(long fileId, long offset, int length, Consumer<byte[]> decoder) {}
+  private record Chunk(
+      long fileId, long offset, int length, Function<byte[], CompletableFuture<Void>> decoder) {}
 
   private final Environment environment;
   private final FileService fileService;
@@ -116,15 +118,36 @@ final class LogReplay {
     for (long offset = 0; offset < segment.sizeBytes(); offset += CHUNK_BYTES) {
       int length = (int) Math.min(CHUNK_BYTES, segment.sizeBytes() - offset);
       boolean checksEnd = endLsn != NO_END_LSN && offset + length == segment.sizeBytes();
-      Consumer<byte[]> chunkDecoder =
-          bytes -> {
-            decoder.decodeChunk(bytes);
-            if (checksEnd && decoder.getNextLsn() < endLsn) {
-              throw createGapFailure(decoder.getNextLsn(), endLsn);
-            }
-          };
-      unreadChunks.add(new Chunk(segment.fileId(), offset, length, chunkDecoder));
+      long minNextLsn = checksEnd ? endLsn : segment.firstLsn();
+      unreadChunks.add(
+          new Chunk(
+              segment.fileId(),
+              offset,
+              length,
+              bytes -> decodeChunk(decoder, bytes, 0, minNextLsn)));
     }
+  }
+
+  /** A chunk may decompress to 250 times its size, so the consumer can pause it at any batch. */
+  private CompletableFuture<Void> decodeChunk(
+      SegmentDecoder decoder, byte[] chunk, int startOffset, long minNextLsn) {
+    for (int offset = startOffset;
+        offset < chunk.length;
+        offset = decoder.decodeNextBatch(chunk, offset)) {
+      CompletableFuture<Void> capacity = consumer.awaitCapacity();
+      if (capacity.state() != Future.State.SUCCESS) {
+        int resumeOffset = offset;
+        return capacity.thenComposeAsync(
+            _ ->
+                decodeChunk(
+                    decoder, chunk, decoder.decodeNextBatch(chunk, resumeOffset), minNextLsn),
+            environment.getRecoveryExecutor());
+      }
+    }
+    if (decoder.getNextLsn() < minNextLsn) {
+      throw createGapFailure(decoder.getNextLsn(), minNextLsn);
+    }
+    return Futures.completedVoid();
   }
 
   /** A decoder follows only a successful one, so none is running once the result has failed. */
@@ -134,7 +157,7 @@ final class LogReplay {
       CompletableFuture<byte[]> read = readBytes(chunk.fileId(), chunk.offset(), chunk.length());
       decodings.add(
           (decodings.isEmpty() ? read : decodings.getLast().thenCompose(_ -> read))
-              .thenAcceptAsync(chunk.decoder(), environment.getRecoveryExecutor()));
+              .thenComposeAsync(chunk.decoder(), environment.getRecoveryExecutor()));
     }
     if (decodings.isEmpty()) {
       return Futures.completedVoid();

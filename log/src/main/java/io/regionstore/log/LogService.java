@@ -1,6 +1,7 @@
 package io.regionstore.log;
 
 import io.regionstore.fileservice.FileService;
+import io.regionstore.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -45,5 +46,13 @@ public interface LogService {
   /** Receives log entries. The bytes are valid only during the call. */
   interface EntryConsumer {
     void accept(long lsn, byte[] bytes, int offset, int length);
+
+    /**
+     * Called before each group commit's entries. The replay pauses until the result completes, and
+     * fails if it fails.
+     */
+    default CompletableFuture<Void> awaitCapacity() {
+      return Futures.completedVoid();
+    }
   }
 }

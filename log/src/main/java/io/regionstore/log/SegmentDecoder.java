@@ -28,20 +28,19 @@ final class SegmentDecoder {
     return nextLsn;
   }
 
-  /** Decodes the segment's next bytes, or throws {@code CORRUPTED}. */
-  void decodeChunk(byte[] chunk) {
-    int offset = 0;
-    while (offset < chunk.length) {
-      if (partialBatch.position() == 0 && chunk.length - offset >= BatchHeader.SIZE_BYTES) {
-        BatchHeader header = BatchHeader.decode(chunk, offset);
-        if (header.getBatchBytes() <= chunk.length - offset) {
-          decodeBatch(header, chunk, offset);
-          offset += header.getBatchBytes();
-          continue;
-        }
+  /**
+   * Decodes the segment's next bytes, from {@code offset} to the end of their batch or of {@code
+   * chunk}, and returns the offset after them. Throws {@code CORRUPTED}.
+   */
+  int decodeNextBatch(byte[] chunk, int offset) {
+    if (partialBatch.position() == 0 && chunk.length - offset >= BatchHeader.SIZE_BYTES) {
+      BatchHeader header = BatchHeader.decode(chunk, offset);
+      if (header.getBatchBytes() <= chunk.length - offset) {
+        decodeBatch(header, chunk, offset);
+        return offset + header.getBatchBytes();
       }
-      offset += extendPartialBatch(chunk, offset);
     }
+    return offset + extendPartialBatch(chunk, offset);
   }
 
   /** Returns the number of bytes taken from {@code chunk}. */

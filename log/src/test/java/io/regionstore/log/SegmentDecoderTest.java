@@ -52,7 +52,10 @@ class SegmentDecoderTest {
     int offset = 0;
     while (offset < bytes.length) {
       int endOffset = Math.min(bytes.length, offset + 1 + random.nextInt(1 << random.nextInt(9)));
-      decoder.decodeChunk(Arrays.copyOfRange(bytes, offset, endOffset));
+      byte[] chunk = Arrays.copyOfRange(bytes, offset, endOffset);
+      for (int chunkOffset = 0; chunkOffset < chunk.length; ) {
+        chunkOffset = decoder.decodeNextBatch(chunk, chunkOffset);
+      }
       offset = endOffset;
     }
   }
@@ -131,7 +134,7 @@ class SegmentDecoderTest {
       batch.finish();
       List<Long> lsns = new ArrayList<>();
       new SegmentDecoder(firstLsn, (lsn, _, _, _) -> lsns.add(lsn))
-          .decodeChunk(Arrays.copyOf(batch.getBytes(), batch.getSizeBytes()));
+          .decodeNextBatch(Arrays.copyOf(batch.getBytes(), batch.getSizeBytes()), 0);
       assertThat(lsns).containsExactly(firstLsn, firstLsn + 1);
     }
   }
