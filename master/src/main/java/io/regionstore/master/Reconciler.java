@@ -39,6 +39,14 @@ final class Reconciler {
   /** Keeps a round short after a restart of the cluster, so that the master stays responsive. */
   private static final int MAX_TAKEOVERS_PER_ROUND = 1000;
 
+  /**
+   * Bounds a takeover and a request to open, each of which is one turn of an event loop. A new
+   * owner reads the log once per batch, so an ordinary server's regions must fit into one.
+   */
+  private static final int MAX_REGIONS_PER_BATCH = 4096;
+
+  private static final long MAX_BYTES_PER_BATCH = 4 << 20;
+
   private static final Duration MAX_JOIN_WAIT = Duration.ofSeconds(10);
   private static final Duration FENCE_WARNING_INTERVAL = Duration.ofSeconds(5);
   private static final Duration FENCE_RETRY_DELAY = Duration.ofMillis(500);
@@ -77,20 +85,41 @@ final class Reconciler {
 
   /** Makes one attempt to have the owners of {@code records}, which are durable, serve them. */
   CompletableFuture<Void> openRegions(Collection<RegionRecord> records) {
-    var requestsByOwnerId = new TreeMap<Long, OpenRegionsRequest.Builder>();
+    var recordsByOwnerId = new TreeMap<Long, List<RegionRecord>>();
     for (RegionRecord record : records) {
-      if (!state.hasTable(record.getTableId())) {
-        continue; // The table has been dropped, and its owners may have truncated their logs.
-      }
-      requestsByOwnerId
-          .computeIfAbsent(
-              record.getOwnerId(), id -> OpenRegionsRequest.newBuilder().setServerId(id))
-          .addRecords(record);
+      recordsByOwnerId.computeIfAbsent(record.getOwnerId(), _ -> new ArrayList<>()).add(record);
     }
-    return Futures.awaitAll(
-        requestsByOwnerId.values().stream()
-            .map(request -> sendOpenRequest(request.build()))
-            .toList());
+    return Futures.awaitAll(recordsByOwnerId.values().stream().map(this::openInBatches).toList());
+  }
+
+  /** Sends {@code records}, which have one owner, a batch at a time. */
+  private CompletableFuture<Void> openInBatches(List<RegionRecord> records) {
+    if (records.isEmpty()) {
+      return Futures.completedVoid();
+    }
+    List<RegionRecord> batch = selectFirstBatch(records);
+    OpenRegionsRequest.Builder request =
+        OpenRegionsRequest.newBuilder().setServerId(batch.getFirst().getOwnerId());
+    // The owners of a dropped table may have truncated their logs.
+    batch.stream()
+        .filter(record -> state.hasTable(record.getTableId()))
+        .forEach(request::addRecords);
+    CompletableFuture<?> opening =
+        request.getRecordsCount() == 0 ? Futures.completedVoid() : sendOpenRequest(request.build());
+    return opening.thenCompose(_ -> openInBatches(records.subList(batch.size(), records.size())));
+  }
+
+  private static List<RegionRecord> selectFirstBatch(Collection<RegionRecord> records) {
+    var batch = new ArrayList<RegionRecord>();
+    long batchBytes = 0;
+    for (RegionRecord record : records) {
+      if (batch.size() == MAX_REGIONS_PER_BATCH || batchBytes >= MAX_BYTES_PER_BATCH) {
+        break;
+      }
+      batch.add(record);
+      batchBytes += record.getSerializedSize();
+    }
+    return batch;
   }
 
   /** Returns the regions that have gone unserved for longer than {@code minDuration}. */
@@ -239,8 +268,10 @@ final class Reconciler {
 
   private void takeOverRegions(long ownerId, List<ServerSession> servers) {
     term.reachFailpoint(Failpoint.TAKEOVER_LOG_FENCED);
-    recoveriesByOwnerId.remove(ownerId);
-    Collection<RegionRecord> records = state.getOwnedRegions(ownerId);
+    List<RegionRecord> records = selectFirstBatch(state.getOwnedRegions(ownerId));
+    if (records.size() == state.getOwnedRegions(ownerId).size()) {
+      recoveriesByOwnerId.remove(ownerId);
+    }
     LOGGER.info("reassigning {} regions of serverId={}", records.size(), ownerId);
     int fanOut = TakeoverPlacement.chooseFanOut(servers, peakDeadOwnerCount);
     // Equal shares replay fastest. The balancer evens out the servers afterwards.
