@@ -1,7 +1,10 @@
 package io.regionstore.protocol;
 
+import java.lang.reflect.Array;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -38,6 +41,45 @@ public final class RangeIndex<T> {
         Arrays.stream(endKeys)
             .mapToLong(key -> key.length == 0 ? -1 : readHead(key, 0, key.length))
             .toArray();
+  }
+
+  private RangeIndex(RangeIndex<T> base, int startIndex, int endIndex, RangeIndex<T> inserted) {
+    List<T> newValues = new ArrayList<>(base.values);
+    newValues.subList(startIndex, endIndex).clear();
+    newValues.addAll(startIndex, inserted.values);
+    values = Collections.unmodifiableList(newValues);
+    int count = values.size();
+    startKeys = splice(base.startKeys, startIndex, endIndex, inserted.startKeys, new byte[count][]);
+    endKeys = splice(base.endKeys, startIndex, endIndex, inserted.endKeys, new byte[count][]);
+    startHeads =
+        splice(base.startHeads, startIndex, endIndex, inserted.startHeads, new long[count]);
+    endHeads = splice(base.endHeads, startIndex, endIndex, inserted.endHeads, new long[count]);
+  }
+
+  /**
+   * Returns a copy with {@code replacements} in place of the values that start in {@code range}.
+   * They start there too. It copies arrays, but neither sorts nor copies keys.
+   */
+  public RangeIndex<T> replaceValues(KeyRange range, RangeIndex<T> replacements) {
+    int endIndex =
+        range.end().isEmpty() ? values.size() : countStartKeysBelow(range.end().toByteArray());
+    return new RangeIndex<>(
+        this, countStartKeysBelow(range.start().toByteArray()), endIndex, replacements);
+  }
+
+  private int countStartKeysBelow(byte[] key) {
+    int index = Arrays.binarySearch(startKeys, key, Arrays::compareUnsigned);
+    return index < 0 ? ~index : index;
+  }
+
+  /** Fills {@code target} with {@code base}, with {@code inserted} in place of an index range. */
+  private static <A> A splice(A base, int startIndex, int endIndex, A inserted, A target) {
+    int insertedCount = Array.getLength(inserted);
+    System.arraycopy(base, 0, target, 0, startIndex);
+    System.arraycopy(inserted, 0, target, startIndex, insertedCount);
+    System.arraycopy(
+        base, endIndex, target, startIndex + insertedCount, Array.getLength(base) - endIndex);
+    return target;
   }
 
   /** Returns the values in key order. */

@@ -4,11 +4,14 @@ import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +26,15 @@ final class CommitQueue {
   /** The definite result of a commit. */
   sealed interface Outcome {}
 
-  /** The metadata holds {@code records}, in the order of the replacements. */
+  /**
+   * The metadata holds {@code records}, in the order of the replacements. If the commit spans
+   * tables, the regions of a table that was dropped meanwhile are closed.
+   */
   record Committed(List<RegionRecord> records) implements Outcome {}
 
   /**
-   * The master raised an epoch first, so no attempt can succeed any more. The regions now have
-   * their current records, with unchanged content.
+   * The master raised an epoch or dropped one of the tables first, so no attempt can succeed any
+   * more. The regions that are still owned have their current records, with unchanged content.
    */
   record Superseded() implements Outcome {}
 
@@ -94,7 +100,7 @@ final class CommitQueue {
                 host.log().close();
                 return loseRegions(regions, Futures.unwrap(failure).toString());
               }
-              if (!regions.stream().allMatch(Region::isOwned)) {
+              if (regions.stream().noneMatch(Region::isOwned)) {
                 return loseRegions(regions, "they were closed during the commit");
               }
               return response.getIsCommitted()
@@ -119,7 +125,8 @@ final class CommitQueue {
   }
 
   /**
-   * While this host is alive, the only change that the master makes to its records is a rollback.
+   * While this host is alive, the only change that the master makes to its records is a rollback,
+   * or their removal with their table.
    */
   private Outcome resolveConflict(
       List<Region> regions, List<RegionRecord> replacements, List<RegionRecord> currentRecords) {
@@ -129,6 +136,12 @@ final class CommitQueue {
       Region.setRecords(regions, unchanged.get());
       return new Superseded();
     }
+    if (!currentRecords.isEmpty()
+        && currentRecords.size() < regions.size()
+        && findSameContent(currentRecords, expected).isPresent()) {
+      loseDroppedRegions(regions, currentRecords);
+      return new Superseded();
+    }
     // An earlier attempt may have succeeded before a rollback overwrote its commit id.
     Optional<List<RegionRecord>> applied = findSameContent(replacements, currentRecords);
     return applied.isPresent() && haveNewerVersion(applied.get(), expected)
@@ -136,15 +149,35 @@ final class CommitQueue {
         : loseRegions(regions, "the metadata refused the commit");
   }
 
+  /** Installs {@code currentRecords}, and marks the regions without one as lost. */
+  private void loseDroppedRegions(List<Region> regions, List<RegionRecord> currentRecords) {
+    Map<Long, RegionRecord> recordsById = indexById(currentRecords);
+    var droppedRegions = new ArrayList<Region>();
+    for (Region region : regions) {
+      RegionRecord record = recordsById.get(region.getId());
+      if (record == null) {
+        droppedRegions.add(region);
+      } else {
+        region.setRecord(record);
+      }
+    }
+    loseRegions(droppedRegions, "their table was dropped");
+  }
+
+  private static Map<Long, RegionRecord> indexById(List<RegionRecord> records) {
+    return records.stream().collect(Collectors.toMap(RegionRecord::getRegionId, record -> record));
+  }
+
   private static Optional<List<RegionRecord>> findSameContent(
       List<RegionRecord> records, List<RegionRecord> candidates) {
-    List<RegionRecord> matches =
-        records.stream()
-            .flatMap(
-                record ->
-                    candidates.stream()
-                        .filter(candidate -> RecordTransitions.hasSameContent(record, candidate)))
-            .toList();
+    Map<Long, RegionRecord> candidatesById = indexById(candidates);
+    var matches = new ArrayList<RegionRecord>();
+    for (RegionRecord record : records) {
+      RegionRecord candidate = candidatesById.get(record.getRegionId());
+      if (candidate != null && RecordTransitions.hasSameContent(record, candidate)) {
+        matches.add(candidate);
+      }
+    }
     return matches.size() == records.size() ? Optional.of(matches) : Optional.empty();
   }
 

@@ -6,6 +6,8 @@ import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.RowEntryCursor;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Passes one log's rows to the buffers of their regions. One thread at a time calls it. */
@@ -14,11 +16,14 @@ final class EntryRouter implements LogService.EntryConsumer {
   record Target(long tableId, KeyRange range, long fromLsn, RecoveryBuffer buffer) {}
 
   private final Map<Long, RangeIndex<Target>> rangesByTableId;
+  private final Supplier<CompletableFuture<Void>> backpressure;
   private final RowEntryCursor rows = new RowEntryCursor();
   private long maxTimestampMicros;
   private long entryBytes;
 
-  EntryRouter(List<Target> targets) {
+  /** {@code backpressure} implements {@link #awaitCapacity}. */
+  EntryRouter(List<Target> targets, Supplier<CompletableFuture<Void>> backpressure) {
+    this.backpressure = backpressure;
     rangesByTableId =
         targets.stream()
             .collect(
@@ -34,6 +39,11 @@ final class EntryRouter implements LogService.EntryConsumer {
 
   long getEntryBytes() {
     return entryBytes;
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitCapacity() {
+    return backpressure.get();
   }
 
   @Override

@@ -2,8 +2,11 @@ package io.regionstore.region;
 
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
+import io.regionstore.storage.Memtable;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -25,6 +28,17 @@ final class FlushScheduler {
 
   private static final long MIN_BYTES_PER_SECOND = 48 << 20;
 
+  /** Regions of one table in key order: all of them if {@code freezesTable}. */
+  private record TableFlush(List<Region> regions, boolean freezesTable) {
+    long getTableId() {
+      return regions.getFirst().getTableId();
+    }
+
+    long sumUnflushedBytes() {
+      return regions.stream().mapToLong(Region::getUnflushedBytes).sum();
+    }
+  }
+
   private final HostContext host;
   private final Flusher flusher;
   private final long flushSizeBytes;
@@ -32,6 +46,9 @@ final class FlushScheduler {
   private final long logMaxSizeBytes;
   private final int maxConcurrentFlushes;
   private long lastTableFlushNanos;
+
+  /** A check visits every region, so a host with thousands of them skips intervals. */
+  private int intervalCountSinceCheck;
 
   FlushScheduler(HostContext host, Flusher flusher) {
     this.host = host;
@@ -49,8 +66,14 @@ final class FlushScheduler {
     host.repeatWhileRunning(
         CHECK_INTERVAL,
         () -> {
-          truncateLog();
-          startFlushes();
+          intervalCountSinceCheck++;
+          if (intervalCountSinceCheck * RegionCursor.REGIONS_PER_CHECK
+                  >= host.regions().getRegionCount()
+              || (flusher.getRunningCount() == 0 && isFlushUrgent())) {
+            intervalCountSinceCheck = 0;
+            truncateLog();
+            startFlushes();
+          }
         });
   }
 
@@ -63,48 +86,80 @@ final class FlushScheduler {
     host.log().truncateThrough(lastUnneededLsn);
   }
 
+  /** Small tables share a job, so that they cost no more files and commits than small regions. */
   private void startFlushes() {
-    long elapsedNanos = host.environment().getEventLoop().getMonotonicNanos() - lastTableFlushNanos;
-    boolean isWrittenHeavily = elapsedNanos < HEAVY_WRITE_INTERVAL.toNanos();
-    long memtableLimitBytes = isWrittenHeavily ? flushSizeBytes : flushSizeBytes / 2;
-    long truncationLsn = host.log().findTruncationLsn(logMaxSizeBytes);
     List<List<Region>> tables =
-        host.regions().listTableIds().stream()
-            .map(tableId -> host.regions().getRanges(tableId).getValues())
-            .filter(
-                regions -> regions.stream().noneMatch(region -> region.getLastFlush().isRunning()))
-            .toList();
+        host.regions().listTables().stream().filter(FlushScheduler::hasNoRunningFlush).toList();
     boolean isMemoryScarce =
         flusher.getRunningCount() == 0 && host.engine().getMemtableBytes() > memoryThresholdBytes;
-    if (isMemoryScarce) {
-      tables.stream()
-          .max(Comparator.comparingLong(FlushScheduler::sumUnflushedBytes))
-          .ifPresent(this::flushTable);
-      return;
-    }
-    for (List<Region> regions : tables) {
-      if (flusher.getRunningCount() >= maxConcurrentFlushes) {
-        return;
-      }
-      if (regions.getFirst().getActiveMemtable().getSizeBytes() >= memtableLimitBytes
-          || regions.stream().anyMatch(region -> region.getOldestUnflushedLsn() <= truncationLsn)) {
-        flushTable(regions);
-      } else {
-        flushRegions(
-            regions.stream().filter(FlushScheduler::hasUrgentFrozenMemtables),
-            MIN_BYTES_PER_SECOND);
+    List<TableFlush> largestTables = isMemoryScarce ? selectLargestTables(tables) : List.of();
+    List<TableFlush> flushes = largestTables.isEmpty() ? selectDueFlushes(tables) : largestTables;
+    for (List<TableFlush> batch : FlushBatches.partition(flushes, TableFlush::sumUnflushedBytes)) {
+      if (flusher.getRunningCount() < maxConcurrentFlushes) {
+        startBatch(batch);
       }
     }
   }
 
-  private void flushTable(List<Region> regions) {
-    long tableId = regions.getFirst().getTableId();
+  /** Returns the largest tables that together hold half of the memory of {@code tables}. */
+  private List<TableFlush> selectLargestTables(List<List<Region>> tables) {
+    record Candidate(List<Region> regions, long memoryBytes) {}
+    List<Candidate> candidates =
+        tables.stream()
+            .map(regions -> new Candidate(regions, sumMemtableBytes(regions)))
+            .sorted(Comparator.comparingLong(Candidate::memoryBytes).reversed())
+            .toList();
+    long totalBytes = candidates.stream().mapToLong(Candidate::memoryBytes).sum();
+    if (totalBytes < memoryThresholdBytes / 8) {
+      return List.of(); // Replays hold the memory, and flushes would only write tiny files.
+    }
+    var flushes = new ArrayList<TableFlush>();
+    for (long selectedBytes = 0; 2 * selectedBytes < totalBytes; ) {
+      Candidate candidate = candidates.get(flushes.size());
+      flushes.add(new TableFlush(candidate.regions, /* freezesTable= */ true));
+      selectedBytes += candidate.memoryBytes;
+    }
+    return flushes;
+  }
+
+  private List<TableFlush> selectDueFlushes(List<List<Region>> tables) {
+    long elapsedNanos = host.environment().getEventLoop().getMonotonicNanos() - lastTableFlushNanos;
+    boolean isWrittenHeavily = elapsedNanos < HEAVY_WRITE_INTERVAL.toNanos();
+    long memtableLimitBytes = isWrittenHeavily ? flushSizeBytes : flushSizeBytes / 2;
+    long truncationLsn = host.log().findTruncationLsn(logMaxSizeBytes);
+    var flushes = new ArrayList<TableFlush>();
+    for (List<Region> regions : tables) {
+      boolean isTableDue =
+          regions.getFirst().getActiveMemtable().getSizeBytes() >= memtableLimitBytes;
+      var urgentRegions = new ArrayList<Region>();
+      for (Region region : regions) {
+        isTableDue |= region.getOldestUnflushedLsn() <= truncationLsn;
+        if (hasUrgentFrozenMemtables(region)) {
+          urgentRegions.add(region);
+        }
+      }
+      if (isTableDue || !urgentRegions.isEmpty()) {
+        flushes.add(new TableFlush(isTableDue ? regions : urgentRegions, isTableDue));
+      }
+    }
+    return flushes;
+  }
+
+  private void startBatch(List<TableFlush> batch) {
     long nowNanos = host.environment().getEventLoop().getMonotonicNanos();
-    double fileBytes = sumUnflushedBytes(regions) * host.engine().getStoredBytesRatio(tableId);
-    double fillBytesPerSecond = 1e9 * fileBytes / Math.max(1, nowNanos - lastTableFlushNanos);
-    lastTableFlushNanos = nowNanos;
-    flusher.freezeTable(tableId);
-    flushRegions(regions.stream(), FILL_RATE_FACTOR * fillBytesPerSecond);
+    long fillNanos = Math.max(1, nowNanos - lastTableFlushNanos);
+    double fileBytes = 0;
+    for (TableFlush flush : batch) {
+      if (flush.freezesTable) {
+        fileBytes +=
+            flush.sumUnflushedBytes() * host.engine().getStoredBytesRatio(flush.getTableId());
+        lastTableFlushNanos = nowNanos;
+        flusher.freezeTable(flush.getTableId());
+      }
+    }
+    flushRegions(
+        batch.stream().flatMap(flush -> flush.regions.stream()),
+        FILL_RATE_FACTOR * 1e9 * fileBytes / fillNanos);
   }
 
   private void flushRegions(Stream<Region> regions, double bytesPerSecond) {
@@ -129,11 +184,17 @@ final class FlushScheduler {
 
   /** A recovered memtable keeps a dead server's log alive, and lengthens the next recovery. */
   private static boolean hasUrgentFrozenMemtables(Region region) {
-    return region.getRecord().getRedoPointsCount() > 1
-        || region.getFrozenMemtables().size() >= MAX_FROZEN_MEMTABLES;
+    return region.getFrozenMemtableCount() >= MAX_FROZEN_MEMTABLES
+        || (region.getFrozenMemtableCount() > 0 && region.getRecord().getRedoPointsCount() > 1);
   }
 
-  private static long sumUnflushedBytes(List<Region> regions) {
-    return regions.stream().mapToLong(Region::getUnflushedBytes).sum();
+  private static boolean hasNoRunningFlush(List<Region> regions) {
+    return regions.stream().noneMatch(region -> region.getLastFlush().isRunning());
+  }
+
+  private static long sumMemtableBytes(List<Region> regions) {
+    var memtables = new HashSet<Memtable>();
+    regions.forEach(region -> memtables.addAll(region.getMemtables()));
+    return memtables.stream().mapToLong(Memtable::getSizeBytes).sum();
   }
 }

@@ -9,7 +9,6 @@ import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.FlushInput;
 import io.regionstore.storage.JobOutput;
 import io.regionstore.storage.Memtable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -17,15 +16,6 @@ import java.util.stream.IntStream;
 
 /** Writes regions' memtables to files, and advances their redo points in the same commit. */
 final class Flusher {
-  /** Bounds the size of a commit. */
-  private static final int MAX_REGIONS_PER_JOB = 512;
-
-  /**
-   * A job waits for a turn of the event loop after each of its steps. On a busy server that takes
-   * longer than the step, so a large flush keeps up with the writes only as several jobs.
-   */
-  private static final long TARGET_BYTES_PER_JOB = 48 << 20;
-
   private final HostContext host;
   private final JobCommitter jobCommitter;
   private int runningCount;
@@ -84,33 +74,31 @@ final class Flusher {
     successor.release();
   }
 
-  /** Flushes regions of one table, given in key order. None of them has a flush running. */
+  /** Flushes {@code regions}, none of which has a flush running. Each table's are in key order. */
   CompletableFuture<Void> flushFrozenMemtables(List<Region> regions, Throttle throttle) {
-    var jobs = new ArrayList<CompletableFuture<Void>>();
-    var group = new ArrayList<Region>();
-    long groupBytes = 0;
-    for (Region region : regions) {
-      if (!region.getFrozenMemtables().isEmpty()) {
-        group.add(region);
-        groupBytes += region.getUnflushedBytes();
-      }
-      boolean isFull = group.size() == MAX_REGIONS_PER_JOB || groupBytes >= TARGET_BYTES_PER_JOB;
-      if (!group.isEmpty() && (isFull || region.equals(regions.getLast()))) {
-        jobs.add(startJob(List.copyOf(group), throttle));
-        group.clear();
-        groupBytes = 0;
-      }
-    }
-    return Futures.awaitAll(jobs);
+    List<Region> frozenRegions =
+        regions.stream().filter(region -> region.getFrozenMemtableCount() > 0).toList();
+    return Futures.awaitAll(
+        FlushBatches.partition(frozenRegions, Region::getUnflushedBytes).stream()
+            .map(batch -> startJob(batch, throttle))
+            .toList());
+  }
+
+  FlushInput createInput(Region region, List<Memtable> memtables) {
+    return new FlushInput(host.getSchema(region.getTableId()), region.getRange(), memtables);
+  }
+
+  /** Writes {@code inputs} to files, and leaves their commit to the caller. */
+  CompletableFuture<List<JobOutput>> writeFiles(List<FlushInput> inputs, Throttle throttle) {
+    return host.engine().flush(inputs, host.cluster().getClusterTimeMicros(), throttle);
   }
 
   private CompletableFuture<Void> startJob(List<Region> regions, Throttle throttle) {
     var job = new Job();
     List<Snapshot> snapshots =
         regions.stream().map(region -> new Snapshot(region, region.getFrozenMemtables())).toList();
-    List<FlushInput> inputs = snapshots.stream().map(Snapshot::createInput).toList();
     regions.forEach(region -> region.setLastFlush(job));
-    inputs.forEach(input -> input.memtables().forEach(Memtable::retain));
+    snapshots.forEach(snapshot -> snapshot.listMemtables().forEach(Memtable::retain));
     runningCount++;
     host.environment().reachFailpoint(Failpoint.FLUSH_STARTED);
     return job.endWith(
@@ -118,16 +106,16 @@ final class Flusher {
             .awaitDurable(host.log().getLastLsn())
             .thenCompose(
                 _ ->
-                    host.engine()
-                        .flush(
-                            inputs,
-                            host.getSchema(regions.getFirst().getTableId()),
-                            host.cluster().getClusterTimeMicros(),
-                            throttle))
+                    writeFiles(
+                        snapshots.stream()
+                            .map(snapshot -> createInput(snapshot.region, snapshot.listMemtables()))
+                            .toList(),
+                        throttle))
             .thenCompose(outputs -> commitFiles(job, snapshots, outputs))
             .whenComplete(
                 (_, _) -> {
-                  inputs.forEach(input -> input.memtables().forEach(Memtable::release));
+                  snapshots.forEach(
+                      snapshot -> snapshot.listMemtables().forEach(Memtable::release));
                   runningCount--;
                 }));
   }
@@ -151,9 +139,8 @@ final class Flusher {
    * The memtables that a job flushes. They stay the oldest of the region and of its descendants.
    */
   private record Snapshot(Region region, List<Region.FrozenMemtable> memtables) {
-    FlushInput createInput() {
-      return new FlushInput(
-          region.getRange(), memtables.stream().map(Region.FrozenMemtable::memtable).toList());
+    List<Memtable> listMemtables() {
+      return memtables.stream().map(Region.FrozenMemtable::memtable).toList();
     }
   }
 

@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -43,10 +45,7 @@ final class JobCommitter {
   }
 
   CompletableFuture<Void> commitResults(List<? extends JobResult> results) {
-    Set<Long> uncommittedFileIds = new LinkedHashSet<>();
-    results.forEach(
-        result ->
-            result.output().files().forEach(file -> uncommittedFileIds.add(file.getFileId())));
+    Set<Long> uncommittedFileIds = collectFileIds(results);
     return commitQueue
         .runExclusively(() -> commitToHeirs(results))
         .thenAccept(
@@ -55,6 +54,18 @@ final class JobCommitter {
                     .flatMap(record -> record.getFilesList().stream())
                     .forEach(file -> uncommittedFileIds.remove(file.getFileId())))
         .whenComplete((_, _) -> commitQueue.abandonFiles(List.copyOf(uncommittedFileIds)));
+  }
+
+  /** Lets the master delete the files of {@code results}, whose commit was never attempted. */
+  void abandonResults(List<? extends JobResult> results) {
+    commitQueue.abandonFiles(List.copyOf(collectFileIds(results)));
+  }
+
+  private static Set<Long> collectFileIds(List<? extends JobResult> results) {
+    return results.stream()
+        .flatMap(result -> result.output().files().stream())
+        .map(FileReference::getFileId)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   private CompletableFuture<List<RegionRecord>> commitToHeirs(List<? extends JobResult> results) {
@@ -70,10 +81,10 @@ final class JobCommitter {
                 switch (outcome) {
                   case CommitQueue.Committed(var records) -> {
                     for (int index = 0; index < heirs.size(); index++) {
-                      heirs
-                          .get(index)
-                          .result
-                          .installRecord(heirs.get(index).region, records.get(index));
+                      Heir heir = heirs.get(index);
+                      if (heir.region.isOwned()) {
+                        heir.result.installRecord(heir.region, records.get(index));
+                      }
                     }
                     yield completedFuture(records);
                   }

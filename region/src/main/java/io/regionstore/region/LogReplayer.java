@@ -1,16 +1,14 @@
 package io.regionstore.region;
 
 import io.regionstore.log.LogService;
-import io.regionstore.protocol.RedoPoint;
-import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Futures;
-import io.regionstore.storage.Memtable;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,122 +19,92 @@ import org.slf4j.LoggerFactory;
 final class LogReplayer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReplayer.class);
 
+  private static final Comparator<Region> REGION_ORDER =
+      Comparator.comparingLong(Region::getTableId)
+          .thenComparing(region -> region.getRange().start(), KeyRange.KEY_ORDER);
+
   private final HostContext host;
   private final LogService logService;
+  private final Flusher flusher;
+  private final JobCommitter jobCommitter;
+  private final ReplayBudget budget;
 
-  LogReplayer(HostContext host, LogService logService) {
+  LogReplayer(HostContext host, LogService logService, Flusher flusher, JobCommitter jobCommitter) {
     this.host = host;
     this.logService = logService;
+    this.flusher = flusher;
+    this.jobCommitter = jobCommitter;
+    budget = new ReplayBudget(host);
   }
 
   /**
-   * Gives each region its recovered memtable. Repeats after any failure while the host runs.
+   * Gives each region its recovered rows. Repeats after any failure while the host runs.
    *
    * @param claims completes when each region has this host's redo point or is no longer owned. The
    *     replay runs meanwhile, since the earlier redo points do not depend on it
    */
   CompletableFuture<Void> replayLogs(List<Region> regions, CompletableFuture<?> claims) {
+    var regionsByLogIds = new LinkedHashMap<List<Long>, List<Region>>();
+    for (Region region : regions.stream().sorted(REGION_ORDER).toList()) {
+      host.timestamps().advanceTo(region.getRecord().getMaxTimestampMicros());
+      regionsByLogIds
+          .computeIfAbsent(listEarlierLogIds(region), _ -> new ArrayList<>())
+          .add(region);
+    }
+    return Futures.awaitAll(
+        regionsByLogIds.entrySet().stream()
+            .map(group -> recoverRegions(group.getValue(), group.getKey(), claims))
+            .toList());
+  }
+
+  private CompletableFuture<Void> recoverRegions(
+      List<Region> regions, List<Long> logIds, CompletableFuture<?> claims) {
     return Futures.retry(
         host.environment(),
         failure -> {
           LOGGER.warn(
-              "Cannot replay the logs of {}: {}", regions, Futures.unwrap(failure).toString());
+              "Cannot replay logIds={} for {} regions, such as {}: {}",
+              logIds,
+              regions.size(),
+              regions.getFirst(),
+              Futures.unwrap(failure).toString());
           return host.isRunning();
         },
-        () -> attemptReplay(regions.stream().filter(Region::isOwned).toList(), claims));
+        () ->
+            attemptRecovery(
+                regions.stream().filter(LogReplayer::needsReplay).toList(), logIds, claims));
   }
 
-  private CompletableFuture<Void> attemptReplay(List<Region> regions, CompletableFuture<?> claims) {
-    regions.forEach(
-        region -> host.timestamps().advanceTo(region.getRecord().getMaxTimestampMicros()));
-    List<Recovery> recoveries =
-        regions.stream()
-            .filter(region -> !listEarlierRedoPoints(region).isEmpty())
-            .map(this::startRecovery)
-            .toList();
-    CompletableFuture<Void> replay = replayFromPosition(recoveries, 0);
-    // After a failure too, the insertions end before the memtables are released.
-    return Futures.awaitEnd(replay)
-        .thenCompose(
-            _ ->
-                Futures.awaitAll(
-                    recoveries.stream().map(recovery -> recovery.buffer.finish()).toList()))
-        .thenCompose(_ -> CompletableFuture.allOf(replay, claims))
-        .whenCompleteAsync(
-            (_, failure) -> recoveries.forEach(recovery -> recovery.finish(failure == null)),
-            host.environment().getEventLoop());
-  }
-
-  private static List<RedoPoint> listEarlierRedoPoints(Region region) {
-    List<RedoPoint> redoPoints = region.getRecord().getRedoPointsList();
-    return RecordTransitions.isOpenedByOwner(region.getRecord())
-        ? redoPoints.subList(0, redoPoints.size() - 1)
-        : redoPoints;
-  }
-
-  private Recovery startRecovery(Region region) {
-    TableSchema schema = host.getSchema(region.getTableId());
-    Memtable memtable = host.engine().createMemtable();
-    return new Recovery(
-        region,
-        listEarlierRedoPoints(region),
-        memtable,
-        new RecoveryBuffer(memtable, schema, host.environment().getRecoveryExecutor()));
-  }
-
-  /** Replays each region's redo point at {@code position}, reading each log once, then the next. */
-  private CompletableFuture<Void> replayFromPosition(List<Recovery> recoveries, int position) {
-    Map<Long, List<Recovery>> recoveriesByLogId =
-        recoveries.stream()
-            .filter(recovery -> position < recovery.redoPoints.size())
-            .collect(
-                Collectors.groupingBy(recovery -> recovery.redoPoints.get(position).getLogId()));
-    if (recoveriesByLogId.isEmpty()) {
+  private CompletableFuture<Void> attemptRecovery(
+      List<Region> regions, List<Long> logIds, CompletableFuture<?> claims) {
+    if (regions.isEmpty()) {
       return Futures.completedVoid();
     }
-    var replays = new ArrayList<CompletableFuture<Void>>();
-    recoveriesByLogId.forEach(
-        (logId, group) -> {
-          List<EntryRouter.Target> targets =
-              group.stream().map(recovery -> recovery.createTarget(position)).toList();
-          long fromLsn =
-              targets.stream().mapToLong(EntryRouter.Target::fromLsn).min().orElseThrow();
-          var router = new EntryRouter(targets);
-          long startNanos = host.environment().getEventLoop().getMonotonicNanos();
-          replays.add(
-              logService
-                  .replayLog(logId, fromLsn, router)
-                  .thenRun(() -> finishReplay(logId, router, group.size(), startNanos)));
-        });
-    return Futures.awaitAll(replays).thenCompose(_ -> replayFromPosition(recoveries, position + 1));
+    var spilledFiles = new SpilledFiles(host, flusher, jobCommitter, regions);
+    var recovery = new Recovery(host, logService, budget, spilledFiles, regions);
+    return CompletableFuture.allOf(budget.runReplay(() -> recovery.replayLogs(logIds)), claims)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                recovery.discardRows();
+              }
+            })
+        .thenCompose(_ -> recovery.installRows());
   }
 
-  private void finishReplay(long logId, EntryRouter router, int regionCount, long startNanos) {
-    host.timestamps().advanceTo(router.getMaxTimestampMicros());
-    LOGGER.info(
-        "Replayed {} bytes of logId={} for {} regions in {} ms",
-        router.getEntryBytes(),
-        logId,
-        regionCount,
-        Duration.ofNanos(host.environment().getEventLoop().getMonotonicNanos() - startNanos)
-            .toMillis());
+  private static boolean needsReplay(Region region) {
+    return region.isOwned() && countEarlierLogs(region.getRecord()) > 0;
   }
 
-  private record Recovery(
-      Region region, List<RedoPoint> redoPoints, Memtable memtable, RecoveryBuffer buffer) {
-    EntryRouter.Target createTarget(int position) {
-      return new EntryRouter.Target(
-          region.getTableId(), region.getRange(), redoPoints.get(position).getFromLsn(), buffer);
+  private static List<Long> listEarlierLogIds(Region region) {
+    var logIds = new ArrayList<Long>();
+    for (int index = 0; index < countEarlierLogs(region.getRecord()); index++) {
+      logIds.add(region.getRecord().getRedoPoints(index).getLogId());
     }
+    return logIds;
+  }
 
-    /** Even an empty memtable is kept: its flush releases the earlier owners' logs. */
-    void finish(boolean isComplete) {
-      if (isComplete && region.isOwned()) {
-        long ownFromLsn = region.getRecord().getRedoPointsList().getLast().getFromLsn();
-        region.addFrozenMemtable(memtable, Region.NO_LSN, ownFromLsn);
-      } else {
-        memtable.release();
-      }
-    }
+  private static int countEarlierLogs(RegionRecord record) {
+    return record.getRedoPointsCount() - (RecordTransitions.isOpenedByOwner(record) ? 1 : 0);
   }
 }

@@ -53,6 +53,7 @@ final class Region {
   static final long NO_LSN = Long.MAX_VALUE;
 
   private final StorageEngine engine;
+  private final PackedFileUsage fileUsage;
   private final KeyRange range;
   private final RegionLoad load = new RegionLoad();
   private final List<FrozenMemtable> frozenMemtables = new ArrayList<>();
@@ -77,17 +78,23 @@ final class Region {
   private OptionalLong firstRefusalNanos = OptionalLong.empty();
 
   /** Creates an offline region. {@code activeMemtable} has no rows of an earlier tenure here. */
-  Region(StorageEngine engine, RegionRecord record, Memtable activeMemtable) {
+  Region(
+      StorageEngine engine,
+      PackedFileUsage fileUsage,
+      RegionRecord record,
+      Memtable activeMemtable) {
     this.engine = engine;
+    this.fileUsage = fileUsage;
     this.range = KeyRange.of(record);
     this.record = record;
     this.activeMemtable = activeMemtable;
     activeMemtable.retain();
+    fileUsage.addRecord(record);
   }
 
   /** Returns an online daughter. It pins the log as this region does. */
   Region createDaughter(RegionRecord daughterRecord) {
-    var daughter = new Region(engine, daughterRecord, activeMemtable);
+    var daughter = new Region(engine, fileUsage, daughterRecord, activeMemtable);
     for (FrozenMemtable frozen : frozenMemtables) {
       frozen.memtable().retain();
       daughter.addFrozenMemtable(frozen.memtable(), frozen.firstLsn(), frozen.lastLsn());
@@ -116,8 +123,19 @@ final class Region {
     return record;
   }
 
+  /**
+   * Returns the LSN of the last redo point, which is this host's once it has claimed the region.
+   */
+  long getRedoLsn() {
+    return record.getRedoPointsList().getLast().getFromLsn();
+  }
+
   /** Installs a committed record. */
   void setRecord(RegionRecord committedRecord) {
+    if (state != State.CLOSED) {
+      fileUsage.removeRecord(record);
+      fileUsage.addRecord(committedRecord);
+    }
     record = committedRecord;
     store = null;
   }
@@ -189,6 +207,7 @@ final class Region {
   /** Releases the memtables. */
   void close() {
     state = State.CLOSED;
+    fileUsage.removeRecord(record);
     getMemtables().forEach(Memtable::release);
   }
 
@@ -272,6 +291,10 @@ final class Region {
   /** Returns a copy of the list, oldest first. */
   List<FrozenMemtable> getFrozenMemtables() {
     return List.copyOf(frozenMemtables);
+  }
+
+  int getFrozenMemtableCount() {
+    return frozenMemtables.size();
   }
 
   /** Returns every memtable, oldest first. */

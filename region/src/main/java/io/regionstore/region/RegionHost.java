@@ -91,7 +91,11 @@ public final class RegionHost {
     splitter = new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue);
     opener =
         new RegionOpener(
-            host, commitQueue, new LogReplayer(host, logService), flusher, heldRefusals);
+            host,
+            commitQueue,
+            new LogReplayer(host, logService, flusher, jobCommitter),
+            flusher,
+            heldRefusals);
     releaser = new RegionReleaser(host, process.transport(), flusher, commitQueue);
     acceptor = new RegionAcceptor(host, opener, commitQueue);
 
@@ -179,7 +183,11 @@ public final class RegionHost {
     List<Region> regions = host.regions().listOverlapping(tableId, KeyRange.ALL);
     CompletableFuture<Void> work =
         Futures.awaitAll(
-                regions.stream().map(region -> region.getLastTransition().awaitEnd()).toList())
+                regions.stream()
+                    .map(Region::getLastTransition)
+                    .distinct()
+                    .map(Job::awaitEnd)
+                    .toList())
             .thenCompose(_ -> flusher.flushRange(tableId, KeyRange.ALL));
     return isCompaction ? work.thenCompose(_ -> compactor.compactRegions(regions)) : work;
   }

@@ -11,29 +11,43 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The regions of one host, by id and by key. The regions of a table are disjoint. */
 final class RegionIndex {
   private static final RangeIndex<Region> NO_RANGES = new RangeIndex<>(List.of(), Region::getRange);
 
+  /** Beyond this, a new index costs less than a copy for each change. */
+  private static final int MAX_CHANGED_RANGE_COUNT = 16;
+
   private final Map<Long, Region> regionsById = new LinkedHashMap<>();
   private final Map<Long, NavigableMap<ByteString, Region>> regionsByTableId = new HashMap<>();
 
-  /**
-   * The form in which requests search a table's regions. It is rebuilt on demand after a change.
-   */
+  /** The form in which requests search a table's regions. It is updated on demand. */
   private final Map<Long, RangeIndex<Region>> rangesByTableId = new HashMap<>();
+
+  /** The key ranges in which each element of {@link #rangesByTableId} is outdated. */
+  private final Map<Long, List<KeyRange>> changedRangesByTableId = new HashMap<>();
+
+  private final PackedFileUsage packedFileUsage = new PackedFileUsage();
+  private final List<Consumer<Region>> removalListeners = new ArrayList<>();
+
+  PackedFileUsage getPackedFileUsage() {
+    return packedFileUsage;
+  }
+
+  void addRemovalListener(Consumer<Region> listener) {
+    removalListeners.add(listener);
+  }
 
   void add(Region region) {
     regionsById.put(region.getId(), region);
     regionsByTableId
         .computeIfAbsent(region.getTableId(), _ -> new TreeMap<>(KeyRange.KEY_ORDER))
         .put(region.getRange().start(), region);
-    rangesByTableId.remove(region.getTableId());
+    recordChange(region);
   }
 
   /** Removes and closes {@code region}, unless that has been done. */
@@ -44,7 +58,7 @@ final class RegionIndex {
       if (tableRegions.isEmpty()) {
         regionsByTableId.remove(region.getTableId());
       }
-      rangesByTableId.remove(region.getTableId());
+      recordChange(region);
       region.close();
     }
   }
@@ -64,8 +78,17 @@ final class RegionIndex {
     return tableRegions == null ? null : tableRegions.firstEntry().getValue().getActiveMemtable();
   }
 
-  Set<Long> listTableIds() {
-    return new TreeSet<>(regionsByTableId.keySet());
+  int getRegionCount() {
+    return regionsById.size();
+  }
+
+  /** Returns the regions of each table, in key order. */
+  List<List<Region>> listTables() {
+    return regionsByTableId.keySet().stream().map(id -> getRanges(id).getValues()).toList();
+  }
+
+  List<Long> listTableIds() {
+    return new ArrayList<>(regionsByTableId.keySet());
   }
 
   /** Returns the regions of a table that overlap {@code range}, in key order. */
@@ -73,20 +96,51 @@ final class RegionIndex {
     NavigableMap<ByteString, Region> tableRegions = getTableRegions(tableId);
     ByteString firstKey =
         Objects.requireNonNullElse(tableRegions.floorKey(range.start()), range.start());
-    return tableRegions.tailMap(firstKey).values().stream()
-        .takeWhile(
-            region ->
-                region.getRange().start().equals(firstKey) || region.getRange().overlaps(range))
-        .filter(region -> region.getRange().overlaps(range))
-        .toList();
+    // A stream over a view of a TreeMap would first count the whole view.
+    var regions = new ArrayList<Region>();
+    for (Region region : tableRegions.tailMap(firstKey).values()) {
+      if (region.getRange().overlaps(range)) {
+        regions.add(region);
+      } else if (!region.getRange().start().equals(firstKey)) {
+        break;
+      }
+    }
+    return regions;
   }
 
   RangeIndex<Region> getRanges(long tableId) {
     if (!regionsByTableId.containsKey(tableId)) {
       return NO_RANGES; // Only a region's removal would remove the table's entry.
     }
+    List<KeyRange> changedRanges = changedRangesByTableId.remove(tableId);
+    if (changedRanges != null) {
+      for (KeyRange range : changedRanges) {
+        List<Region> regions =
+            listOverlapping(tableId, range).stream()
+                .filter(region -> range.contains(region.getRange().start()))
+                .toList();
+        rangesByTableId.computeIfPresent(
+            tableId,
+            (_, ranges) ->
+                ranges.replaceValues(range, new RangeIndex<>(regions, Region::getRange)));
+      }
+    }
     return rangesByTableId.computeIfAbsent(
         tableId, id -> new RangeIndex<>(getTableRegions(id).values(), Region::getRange));
+  }
+
+  private void recordChange(Region region) {
+    long tableId = region.getTableId();
+    if (rangesByTableId.containsKey(tableId)) {
+      List<KeyRange> changedRanges =
+          changedRangesByTableId.computeIfAbsent(tableId, _ -> new ArrayList<>());
+      changedRanges.add(region.getRange());
+      if (changedRanges.size() > MAX_CHANGED_RANGE_COUNT
+          || !regionsByTableId.containsKey(tableId)) {
+        changedRangesByTableId.remove(tableId);
+        rangesByTableId.remove(tableId);
+      }
+    }
   }
 
   private NavigableMap<ByteString, Region> getTableRegions(long tableId) {

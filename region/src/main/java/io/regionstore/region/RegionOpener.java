@@ -9,9 +9,9 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.Memtable;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -53,28 +53,25 @@ final class RegionOpener {
   CompletableFuture<Void> openRegions(List<RegionRecord> records) {
     var job = new Job();
     var completions = new ArrayList<CompletableFuture<Void>>();
-    var newRegionsByTableId = new TreeMap<Long, List<Region>>();
+    var newRegions = new ArrayList<Region>();
+    var runningTransitions = new LinkedHashSet<Job>();
     for (RegionRecord record : records) {
       List<Region> hosted =
           host.regions().listOverlapping(record.getTableId(), KeyRange.of(record));
       if (!hosted.isEmpty()) {
-        hosted.forEach(region -> completions.add(region.getLastTransition().awaitEnd()));
+        hosted.forEach(region -> runningTransitions.add(region.getLastTransition()));
       } else if (record.getOwnerId() == host.getServerId()) {
-        Region region = addOpeningRegion(record, job);
-        newRegionsByTableId
-            .computeIfAbsent(region.getTableId(), _ -> new ArrayList<>())
-            .add(region);
+        newRegions.add(addOpeningRegion(record, job));
       }
     }
+    runningTransitions.forEach(transition -> completions.add(transition.awaitEnd()));
     List<Region> unopenedRegions =
-        newRegionsByTableId.values().stream()
-            .flatMap(List::stream)
+        newRegions.stream()
             .filter(region -> !RecordTransitions.isOpenedByOwner(region.getRecord()))
             .toList();
     List<CompletableFuture<List<Region>>> claims =
-        newRegionsByTableId.values().stream()
-            .flatMap(
-                regions -> regions.stream().gather(Gatherers.windowFixed(MAX_CLAIMS_PER_COMMIT)))
+        newRegions.stream()
+            .gather(Gatherers.windowFixed(MAX_CLAIMS_PER_COMMIT))
             .map(regions -> claimExecutor.submit(() -> claimRegions(regions)))
             .toList();
     completions.add(
@@ -113,15 +110,16 @@ final class RegionOpener {
   private Region createRegion(RegionRecord record) {
     Memtable sharedMemtable = host.regions().findActiveMemtable(record.getTableId());
     if (sharedMemtable != null) {
-      return new Region(host.engine(), record, sharedMemtable);
+      return new Region(host.engine(), host.regions().getPackedFileUsage(), record, sharedMemtable);
     }
     Memtable firstMemtable = host.engine().createMemtable();
-    var region = new Region(host.engine(), record, firstMemtable);
+    var region =
+        new Region(host.engine(), host.regions().getPackedFileUsage(), record, firstMemtable);
     firstMemtable.release();
     return region;
   }
 
-  /** Claims regions of one table in one commit or, if a record is stale, one by one. */
+  /** Claims regions in one commit or, if a record is stale, one by one. */
   private CompletableFuture<List<Region>> claimRegions(List<Region> regions) {
     List<RegionRecord> records = regions.stream().map(Region::getRecord).toList();
     if (records.stream().anyMatch(RecordTransitions::isOpenedByOwner)) {

@@ -7,7 +7,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
-import io.regionstore.storage.Memtable;
+import io.regionstore.runtime.Futures;
 import io.regionstore.storage.StorageEngine;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -49,13 +49,14 @@ final class ReplayWarmup {
   }
 
   private void runRound(StorageEngine engine) {
-    List<Memtable> memtables =
-        IntStream.range(0, REGION_COUNT).mapToObj(_ -> engine.createMemtable()).toList();
+    var memory = new ReplayMemory();
     List<EntryRouter.Target> targets =
         IntStream.range(0, REGION_COUNT)
-            .mapToObj(index -> createTarget(index, memtables.get(index)))
+            .mapToObj(
+                index ->
+                    createTarget(index, new RecoveryBuffer(engine, SCHEMA, memory, Runnable::run)))
             .toList();
-    var router = new EntryRouter(targets);
+    var router = new EntryRouter(targets, Futures::completedVoid);
     for (int lsn = 1; lsn <= ENTRIES_PER_ROUND; lsn++) {
       LogEntry.begin(entry, TABLE_ID);
       for (int row = 0; row < ROWS_PER_ENTRY; row++) {
@@ -63,19 +64,18 @@ final class ReplayWarmup {
       }
       router.accept(lsn, entry.getArray(), 0, entry.getLength());
     }
-    targets.forEach(target -> target.buffer().finish().join());
-    memtables.forEach(Memtable::release);
+    targets.forEach(target -> target.buffer().drainEntries().join());
+    targets.forEach(target -> target.buffer().getMemtable().release());
   }
 
   /** As in a real replay, some rows lie between the regions or before their redo points. */
-  private static EntryRouter.Target createTarget(int index, Memtable memtable) {
+  private static EntryRouter.Target createTarget(int index, RecoveryBuffer buffer) {
     int startIndex = KEY_COUNT / REGION_COUNT * index;
     var range =
         new KeyRange(
             ByteString.copyFrom(createKey(startIndex + KEY_COUNT / 100)),
             ByteString.copyFrom(createKey(startIndex + KEY_COUNT / REGION_COUNT)));
-    return new EntryRouter.Target(
-        TABLE_ID, range, index, new RecoveryBuffer(memtable, SCHEMA, Runnable::run));
+    return new EntryRouter.Target(TABLE_ID, range, index, buffer);
   }
 
   /** Some keys are written often, and some rows have two cells. */

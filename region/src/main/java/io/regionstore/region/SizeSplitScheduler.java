@@ -16,11 +16,13 @@ final class SizeSplitScheduler {
 
   private final HostContext host;
   private final Splitter splitter;
+  private final RegionCursor cursor;
   private final Set<Long> postponedRegionIds = new HashSet<>();
 
   SizeSplitScheduler(HostContext host, Splitter splitter) {
     this.host = host;
     this.splitter = splitter;
+    cursor = new RegionCursor(host.regions());
   }
 
   void start() {
@@ -28,7 +30,7 @@ final class SizeSplitScheduler {
   }
 
   private void startSplits() {
-    host.regions().listAll().stream()
+    cursor.takeNextRegions().stream()
         .filter(this::isSplitDue)
         .limit(Math.max(0, MAX_CONCURRENT_SPLITS - splitter.getRunningCount()))
         .toList()

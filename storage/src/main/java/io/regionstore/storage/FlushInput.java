@@ -1,6 +1,7 @@
 package io.regionstore.storage;
 
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.TableSchema;
 import java.util.List;
 
 /**
@@ -8,4 +9,4 @@ import java.util.List;
  *
  * @param memtables memtables that no longer change, oldest first. Other regions may share them.
  */
-public record FlushInput(KeyRange range, List<Memtable> memtables) {}
+public record FlushInput(TableSchema schema, KeyRange range, List<Memtable> memtables) {}

@@ -5,14 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
-import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Futures;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -20,27 +19,28 @@ import java.util.stream.IntStream;
  * packed into one physical file, so a flush costs one catalog entry however many regions it has.
  */
 final class FlushJob {
+  private record MemtableRange(Memtable memtable, KeyRange range) {}
+
   private final MergeJob.Resources resources;
   private final List<FlushInput> inputs;
   private final List<KeyBounds> bounds;
-  private final TableSchema schema;
   private final long nowMicros;
   private final long minOperationTimeNanos;
 
-  /** {@code inputs} are disjoint and in key order. */
+  /** The {@code inputs} of one table are disjoint and in key order. */
   FlushJob(
       MergeJob.Resources resources,
       List<FlushInput> inputs,
-      TableSchema schema,
       long nowMicros,
       long minOperationTimeNanos) {
     this.resources = resources;
     this.inputs =
         inputs.stream()
-            .map(input -> new FlushInput(input.range(), List.copyOf(input.memtables())))
+            .map(
+                input ->
+                    new FlushInput(input.schema(), input.range(), List.copyOf(input.memtables())))
             .toList();
     this.bounds = inputs.stream().map(input -> KeyBounds.of(input.range())).toList();
-    this.schema = schema;
     this.nowMicros = nowMicros;
     this.minOperationTimeNanos = minOperationTimeNanos;
   }
@@ -62,20 +62,28 @@ final class FlushJob {
   }
 
   /** Receipts are sorted by time, so one pass over each memtable finds those of every region. */
-  private Map<Memtable, List<ReceiptList>> partitionReceipts() {
-    List<KeyRange> ranges = inputs.stream().map(FlushInput::range).toList();
-    return inputs.stream()
-        .flatMap(input -> input.memtables().stream())
-        .distinct()
-        .collect(
-            Collectors.toMap(
-                Function.identity(),
-                memtable ->
-                    ReceiptList.partition(
-                        ((ArenaMemtable) memtable).getReceipts().openUnsettled(), ranges)));
+  private Map<MemtableRange, ReceiptList> partitionReceipts() {
+    var rangesByMemtable = new LinkedHashMap<Memtable, List<KeyRange>>();
+    for (FlushInput input : inputs) {
+      for (Memtable memtable : input.memtables()) {
+        rangesByMemtable.computeIfAbsent(memtable, _ -> new ArrayList<>()).add(input.range());
+      }
+    }
+    var receipts = new HashMap<MemtableRange, ReceiptList>();
+    rangesByMemtable.forEach(
+        (memtable, ranges) -> {
+          List<ReceiptList> lists =
+              ReceiptList.partition(
+                  ((ArenaMemtable) memtable).getReceipts().openUnsettled(), ranges);
+          for (int index = 0; index < ranges.size(); index++) {
+            receipts.put(new MemtableRange(memtable, ranges.get(index)), lists.get(index));
+          }
+        });
+    return receipts;
   }
 
-  private MergeJob createMerge(int index, Map<Memtable, List<ReceiptList>> receipts) {
+  private MergeJob createMerge(int index, Map<MemtableRange, ReceiptList> receipts) {
+    KeyRange range = inputs.get(index).range();
     List<Memtable> newestFirst = inputs.get(index).memtables().reversed();
     var input =
         new MergeJob.Input(
@@ -87,10 +95,13 @@ final class FlushJob {
                 .toList(),
             () ->
                 newestFirst.stream()
-                    .map(memtable -> requireNonNull(receipts.get(memtable)).get(index).openCursor())
+                    .map(
+                        memtable ->
+                            requireNonNull(receipts.get(new MemtableRange(memtable, range)))
+                                .openCursor())
                     .toList(),
             bounds.get(index),
-            CellFilter.forVersionLimits(schema),
+            CellFilter.forVersionLimits(inputs.get(index).schema()),
             /* keepsDeletes= */ true,
             minOperationTimeNanos);
     return new MergeJob(resources, input, 0);

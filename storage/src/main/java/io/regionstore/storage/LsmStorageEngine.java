@@ -110,42 +110,55 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public CompletableFuture<List<JobOutput>> flush(
-      List<FlushInput> inputs, TableSchema schema, long nowMicros, Throttle throttle) {
-    long rowBytes =
-        inputs.stream()
-            .flatMapToLong(
-                input ->
-                    input.memtables().stream()
-                        .mapToLong(memtable -> estimateRowBytes(memtable, input.range())))
-            .sum();
+      List<FlushInput> inputs, long nowMicros, Throttle throttle) {
+    var rowBytesByTableId = new HashMap<Long, Long>();
+    double expectedFileBytes = 0;
+    for (FlushInput input : inputs) {
+      long tableId = input.schema().getTableId();
+      for (Memtable memtable : input.memtables()) {
+        long rowBytes = estimateRowBytes(memtable, input.range());
+        rowBytesByTableId.merge(tableId, rowBytes, Long::sum);
+        expectedFileBytes += rowBytes * getStoredBytesRatio(tableId);
+      }
+    }
     var job =
         new FlushJob(
-            jobResources.withOutput(
-                throttle,
-                /* cachesOutput= */ true,
-                (long) (rowBytes * getStoredBytesRatio(schema.getTableId()))),
+            jobResources.withOutput(throttle, /* cachesOutput= */ true, (long) expectedFileBytes),
             inputs,
-            schema,
             nowMicros,
             getMinOperationTimeNanos(nowMicros));
     compactionPacer.recordFlushStart();
     return Futures.invoke(job::runJob)
         .whenComplete(
             (outputs, failure) -> {
-              long fileBytes = failure == null ? sumFileSizes(outputs) : 0;
-              compactionPacer.recordFlushEnd(fileBytes);
-              if (failure == null && rowBytes >= MIN_RATIO_SAMPLE_BYTES) {
-                storedBytesRatios.put(
-                    schema.getTableId(), Math.min(1, (double) fileBytes / rowBytes));
+              compactionPacer.recordFlushEnd(
+                  failure == null
+                      ? outputs.stream().mapToLong(LsmStorageEngine::sumFileSizes).sum()
+                      : 0);
+              if (failure == null) {
+                updateStoredBytesRatios(inputs, outputs, rowBytesByTableId);
               }
             });
   }
 
-  private static long sumFileSizes(List<JobOutput> outputs) {
-    return outputs.stream()
-        .flatMap(output -> output.files().stream())
-        .mapToLong(FileReference::getFileSizeBytes)
-        .sum();
+  private void updateStoredBytesRatios(
+      List<FlushInput> inputs, List<JobOutput> outputs, Map<Long, Long> rowBytesByTableId) {
+    var fileBytesByTableId = new HashMap<Long, Long>();
+    for (int index = 0; index < inputs.size(); index++) {
+      fileBytesByTableId.merge(
+          inputs.get(index).schema().getTableId(), sumFileSizes(outputs.get(index)), Long::sum);
+    }
+    rowBytesByTableId.forEach(
+        (tableId, rowBytes) -> {
+          if (rowBytes >= MIN_RATIO_SAMPLE_BYTES) {
+            long fileBytes = fileBytesByTableId.getOrDefault(tableId, 0L);
+            storedBytesRatios.put(tableId, Math.min(1, (double) fileBytes / rowBytes));
+          }
+        });
+  }
+
+  private static long sumFileSizes(JobOutput output) {
+    return output.files().stream().mapToLong(FileReference::getFileSizeBytes).sum();
   }
 
   @Override

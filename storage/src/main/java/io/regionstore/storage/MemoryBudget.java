@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * Starts tasks in order, while the bytes that the running ones work on fit a capacity. A task that
  * exceeds it runs alone. A task must not wait for another. Confined to the event loop.
  */
-final class MemoryBudget {
+public final class MemoryBudget {
   private record Waiter(long sizeBytes, CompletableFuture<Void> admission) {}
 
   private final long capacityBytes;
@@ -20,11 +20,12 @@ final class MemoryBudget {
 
   private long usedBytes;
 
-  MemoryBudget(long capacityBytes) {
+  public MemoryBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
 
-  <T> CompletableFuture<T> runTask(long sizeBytes, Supplier<CompletableFuture<T>> task) {
+  /** Starts {@code task} once {@code sizeBytes} are free. */
+  public <T> CompletableFuture<T> runTask(long sizeBytes, Supplier<CompletableFuture<T>> task) {
     var waiter = new Waiter(sizeBytes, new CompletableFuture<>());
     waiters.add(waiter);
     admitWaiters();

@@ -40,9 +40,12 @@ public interface StorageEngine {
    */
   RegionStore openStore(KeyRange range, List<Memtable> memtables, List<FileReference> files);
 
-  /** Returns the output of each of {@code inputs}, which are disjoint and in key order. */
+  /**
+   * Returns the output of each of {@code inputs}, which may be of several tables. Those of one
+   * table are disjoint and in key order.
+   */
   CompletableFuture<List<JobOutput>> flush(
-      List<FlushInput> inputs, TableSchema schema, long nowMicros, Throttle throttle);
+      List<FlushInput> inputs, long nowMicros, Throttle throttle);
 
   /**
    * Returns the most useful compaction of {@code files}, if any is due. It does no I/O.

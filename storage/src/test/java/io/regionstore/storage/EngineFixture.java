@@ -60,8 +60,7 @@ final class EngineFixture {
   }
 
   CompletableFuture<List<JobOutput>> startFlush(List<FlushInput> inputs) {
-    return engine.flush(
-        inputs, schema, nowMicros, Throttle.createUnlimited(environment.getEventLoop()));
+    return engine.flush(inputs, nowMicros, Throttle.createUnlimited(environment.getEventLoop()));
   }
 
   /** Waits out the pause that follows a write to a row near its size limit. */

@@ -150,7 +150,9 @@ final class TestRegion {
     replaceFiles(
         files.size(),
         files.size(),
-        fixture.startFlush(List.of(new FlushInput(range, flushed))).thenApply(List::getFirst));
+        fixture
+            .startFlush(List.of(new FlushInput(fixture.schema, range, flushed)))
+            .thenApply(List::getFirst));
     flushed.forEach(Memtable::release);
     flushed.clear();
   }
@@ -160,7 +162,9 @@ final class TestRegion {
     EngineFixture fixture = regions.getFirst().fixture;
     List<FlushInput> inputs =
         regions.stream()
-            .map(region -> new FlushInput(region.range, List.copyOf(region.memtables)))
+            .map(
+                region ->
+                    new FlushInput(fixture.schema, region.range, List.copyOf(region.memtables)))
             .toList();
     regions.forEach(TestRegion::freezeMemtable);
     List<JobOutput> outputs = fixture.await(fixture.startFlush(inputs));

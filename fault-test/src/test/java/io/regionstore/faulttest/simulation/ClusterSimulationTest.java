@@ -125,6 +125,14 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void keepsInvariantsWhenReplaysSpill() {
+    Map<String, String> settings =
+        Map.of("region.memtable-memory", "48KiB", "region.flush-size", "1MiB");
+    SeedRunner.runCases(
+        List.of(new Case("scarce memory", settings, Scenarios::runRandomFaults)), getRunShare(10));
+  }
+
+  @Test
   void servesNoStaleReadFromDeposedServer() {
     SeedRunner.runCases(List.of(new Case("deposed server", Scenarios::runDeposedServer)), 8);
   }

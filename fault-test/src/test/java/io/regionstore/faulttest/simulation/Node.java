@@ -5,12 +5,16 @@ import io.regionstore.fileservice.FileServer;
 import io.regionstore.master.Master;
 import io.regionstore.regionserver.RegionServer;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.LatencyHistogram;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.SimulatedDisk;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,7 +29,7 @@ final class Node {
   private final Simulation simulation;
   private final Role role;
   private final String name;
-  private final Settings settings;
+  private Settings settings;
   private final SimulatedDisk disk;
   private SimulatedProcess process;
   private Service service;
@@ -57,6 +61,11 @@ final class Node {
 
   SimulatedDisk getDisk() {
     return disk;
+  }
+
+  /** Changes a setting of this node's later processes. */
+  void overrideSetting(Setting<?> setting, String value) {
+    settings = settings.withValue(setting, value);
   }
 
   /** Starts a new process, unless one is alive. */
@@ -96,6 +105,26 @@ final class Node {
   void losePower() {
     process.kill();
     disk.losePower();
+  }
+
+  /** Returns the present value of a gauge without labels, or 0 if the process reports none. */
+  long readGauge(String gaugeName) {
+    var values = new HashMap<String, Double>();
+    service.reportMetrics(
+        new MetricSink() {
+          @Override
+          public void addGauge(String name, String description, double value, String... labels) {
+            values.put(name, value);
+          }
+
+          @Override
+          public void addCounter(String name, String description, double value, String... labels) {}
+
+          @Override
+          public void addHistogram(
+              String name, String description, LatencyHistogram histogram, String... labels) {}
+        });
+    return values.getOrDefault(gaugeName, 0.0).longValue();
   }
 
   void setClockOffset(Duration offset) {

@@ -1,0 +1,23 @@
+package io.regionstore.region;
+
+import java.util.List;
+
+/** Visits the regions of a host in rotation, so that a periodic check takes bounded time. */
+final class RegionCursor {
+  static final int REGIONS_PER_CHECK = 1000;
+
+  private final RegionIndex index;
+  private List<Region> remainingRegions = List.of();
+
+  RegionCursor(RegionIndex index) {
+    this.index = index;
+  }
+
+  /** Returns the next regions. Some may have been closed since the rotation began. */
+  List<Region> takeNextRegions() {
+    List<Region> regions = remainingRegions.isEmpty() ? index.listAll() : remainingRegions;
+    int count = Math.min(REGIONS_PER_CHECK, regions.size());
+    remainingRegions = regions.subList(count, regions.size());
+    return regions.subList(0, count);
+  }
+}

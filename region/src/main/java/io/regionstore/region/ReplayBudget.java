@@ -1,0 +1,66 @@
+package io.regionstore.region;
+
+import io.regionstore.runtime.Futures;
+import io.regionstore.storage.MemoryBudget;
+import io.regionstore.storage.StorageEngine;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the replays of one host within {@link RegionSettings#MEMTABLE_MEMORY}. None waits for
+ * memory that another holds: it spills its own rows to files instead. See
+ * journal/bounded-replay.md. Any thread may call the predicates.
+ */
+final class ReplayBudget {
+  /** The read-ahead and the batches of one running replay, which are not memtable memory. */
+  private static final long BUFFER_BYTES_PER_REPLAY = 32 << 20;
+
+  private static final int MAX_CONCURRENT_REPLAYS = 4;
+
+  private final MemoryBudget bufferBudget =
+      new MemoryBudget(MAX_CONCURRENT_REPLAYS * BUFFER_BYTES_PER_REPLAY);
+  private final AtomicInteger runningCount = new AtomicInteger();
+  private final StorageEngine engine;
+  private final long maxMemtableBytes;
+  private final long maxPendingBytes;
+
+  /**
+   * Replays leave this much to the writes of serving regions. If those have taken it, replays may
+   * still use as much, so that their files do not become tiny.
+   */
+  private final long reservedBytes;
+
+  ReplayBudget(HostContext host) {
+    engine = host.engine();
+    maxMemtableBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
+    maxPendingBytes = Math.min(maxMemtableBytes / 64, BUFFER_BYTES_PER_REPLAY / 4);
+    reservedBytes = maxMemtableBytes / 8;
+  }
+
+  /** Starts {@code replay} once fewer than the maximum are running. */
+  CompletableFuture<Void> runReplay(Supplier<CompletableFuture<Void>> replay) {
+    return bufferBudget.runTask(
+        BUFFER_BYTES_PER_REPLAY,
+        () -> {
+          runningCount.incrementAndGet();
+          return Futures.invoke(replay).whenComplete((_, _) -> runningCount.decrementAndGet());
+        });
+  }
+
+  /** Returns whether a replay must insert its pending entries before it decodes more. */
+  boolean isDrainDue(ReplayMemory memory) {
+    return memory.getPendingBytes() > maxPendingBytes;
+  }
+
+  /** Returns whether a running replay must spill its memtables before it decodes more. */
+  boolean isSpillDue(ReplayMemory memory) {
+    return engine.getMemtableBytes() > maxMemtableBytes - reservedBytes
+        && memory.getMemtableBytes() * runningCount.get() > reservedBytes;
+  }
+
+  /** Returns whether a replay that has ended must spill its memtables, however small they are. */
+  boolean isExceeded() {
+    return engine.getMemtableBytes() > maxMemtableBytes;
+  }
+}
