@@ -28,6 +28,31 @@ retries in 1.6 s, and no client retries an increment, so the gateway has to hide
   expansion of `((a{1000}){1000}){1000}` before RE2/J compiles it, and finds literals, which is how Google's
   clients express equality.
 
+## Validation and status codes
+
+Three entries for one key, of which two named an unknown family, returned `INVALID_ARGUMENT, UNAVAILABLE, UNAVAILABLE`.
+The cause was the Java client: it failed every mutation that waited behind a failed one. That protects the order only if the
+failed one can still arrive or be repeated, which an invalid one cannot. Starting the next one needed two precautions. It can fail
+within its own start, so a loop replaces recursion. And the schema must be as new as the call, not as the start: otherwise
+each unknown family costs another lookup, with growing backoff. 20,000 such mutations of one key now take one lookup.
+
+Every request and filter was then compared with the comments in Google's protos, the source of its Go emulator, and public
+reports about the service. The service itself was not called. `RequestValidationTest` holds the result.
+
+- **Rejected now,** as the protos or the emulator do: a cell limit of 0, a sample probability of 0 or 1, an empty key pattern, chain or
+  interleave, a `:` in a family pattern, over 100,000 mutations, and a view beside a table name. Most returned nothing or everything
+  without an error. The rules are the gateway's own, so the Java client's filters are unchanged.
+- **Still accepted** are requests with one clear meaning, listed in docs/bigtable.md. For two of them the service and the emulator
+  disagree, and Google's Node client can build an interleave of one filter.
+- **The emulator is no authority on codes.** It returns `UNKNOWN` or `INTERNAL` for an unknown family, where reports show `NOT_FOUND`.
+  No report gave the code for dropping an unknown family, so that is unchanged.
+- **New codes travel beside the old ones.** A client of 0.1.0 reads an unknown error code as `INTERNAL`, and retries an unknown
+  reason until its timeout. So a failed increment is a flag on `INVALID`, and the Java client adds `getReason()`.
+- **Auto-generated timestamps are rounded in the Java client,** which has the table's schema. Rounding in the gateway would lose
+  microseconds in tables that keep them, or need a second schema cache.
+- **Fields newer than the 2.60.0 stubs are read by number.** That of `MICROS`, 2, is inferred from the API reference, which lists
+  it as the only value besides 0 and 1. That of `SampleRowKeys.row_range` was not found, so any unknown field there is `UNIMPLEMENTED`.
+
 ## Measurements
 
 docs/bigtable.md has the figures of a warm gateway. The machine's load average was 80 to 120 on 32 cores.

@@ -10,16 +10,41 @@ import org.jspecify.annotations.Nullable;
  * {@code INVALID_ARGUMENT} otherwise.
  */
 public final class InvalidRequestException extends RegionStoreException {
+  /** Distinguishes causes that share the code {@code INVALID_ARGUMENT}. */
+  public enum Reason {
+    /** A mutation, update or selection names a family that the table lacks. */
+    UNKNOWN_FAMILY,
+    /** The stored value of an incremented column does not have 8 bytes, or would overflow. */
+    FAILED_INCREMENT,
+    OTHER
+  }
+
+  private final Reason reason;
+
   InvalidRequestException(String message) {
-    this(ErrorCode.INVALID_ARGUMENT, message, null);
+    this(Reason.OTHER, message);
+  }
+
+  InvalidRequestException(Reason reason, String message) {
+    this(ErrorCode.INVALID_ARGUMENT, reason, message, null);
   }
 
   InvalidRequestException(ErrorCode code, String message, @Nullable Throwable cause) {
+    this(code, Reason.OTHER, message, cause);
+  }
+
+  private InvalidRequestException(
+      ErrorCode code, Reason reason, String message, @Nullable Throwable cause) {
     super(code, message, cause);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
   }
 
   @Override
   RegionStoreException copyWithMessage(String message) {
-    return new InvalidRequestException(getCode(), message, this);
+    return new InvalidRequestException(getCode(), reason, message, this);
   }
 }

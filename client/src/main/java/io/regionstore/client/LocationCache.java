@@ -2,6 +2,7 @@ package io.regionstore.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.rpc.Address;
 import java.util.Arrays;
@@ -22,6 +23,12 @@ final class LocationCache {
    * @param owner null while the region has no live owner
    */
   record Interval(byte[] startKey, byte[] endKey, long epoch, @Nullable Address owner) {
+    @Override
+    public String toString() {
+      return "Interval[startKey=%s, endKey=%s, epoch=%d, owner=%s]"
+          .formatted(ByteText.format(startKey), ByteText.format(endKey), epoch, owner);
+    }
+
     boolean endsAbove(byte[] key) {
       return endKey.length == 0 || Arrays.compareUnsigned(endKey, key) > 0;
     }

@@ -54,6 +54,11 @@ abstract class Operation {
   /** Reports the final failure. Only {@link TableRouter} calls it, at most once. */
   abstract void reportFailure(RegionStoreException failure);
 
+  /** Returns when the caller submitted the operation, which is no later than its start. */
+  long getSubmitNanos() {
+    return startNanos;
+  }
+
   /** Returns whether the caller has given up, so that no further attempt may be sent. */
   boolean isCancelled() {
     return false;

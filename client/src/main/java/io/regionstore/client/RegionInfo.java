@@ -1,5 +1,7 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.ByteText;
+
 /**
  * One region of a table. It holds the keys in [startKey, endKey), and an empty key is unbounded.
  *
@@ -19,5 +21,20 @@ public record RegionInfo(
     int referenceCount) {
   public boolean isOnline() {
     return state.equals("online");
+  }
+
+  @Override
+  public String toString() {
+    return "RegionInfo[id=%d, startKey=%s, endKey=%s, epoch=%d, serverName=%s, state=%s, sizeBytes=%d, fileCount=%d, referenceCount=%d]"
+        .formatted(
+            id,
+            ByteText.format(startKey),
+            ByteText.format(endKey),
+            epoch,
+            serverName,
+            state,
+            sizeBytes,
+            fileCount,
+            referenceCount);
   }
 }

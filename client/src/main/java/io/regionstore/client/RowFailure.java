@@ -22,4 +22,9 @@ public record RowFailure(long index, byte[] key, RegionStoreException cause) {
         ? other
         : this;
   }
+
+  @Override
+  public String toString() {
+    return "RowFailure[index=%d, key=%s, cause=%s]".formatted(index, ByteText.format(key), cause);
+  }
 }

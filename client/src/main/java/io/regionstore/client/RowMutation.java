@@ -3,7 +3,9 @@ package io.regionstore.client;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.PackedMutations;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes to one row that are applied atomically and in order. Strings are encoded as UTF-8.
@@ -19,6 +21,7 @@ public final class RowMutation {
   // Append-only, so that a snapshot needs no copy. A family id is an index in families, plus 1.
   private final ByteWriter packedMutations = new ByteWriter(0);
   private List<String> families = List.of();
+  private @Nullable BitSet roundedCellOffsets;
 
   private RowMutation(byte[] key) {
     this.key = Arguments.copyKey(key);
@@ -60,6 +63,21 @@ public final class RowMutation {
         family, Arguments.encodeUtf8(qualifier), timestampMicros, Arguments.encodeUtf8(value));
   }
 
+  /**
+   * As {@link #setCell(String, byte[], long, byte[])}, but a table with millisecond granularity
+   * rounds {@code timestampMicros} down instead of rejecting it.
+   */
+  public RowMutation setCellWithRoundedTimestamp(
+      String family, byte[] qualifier, long timestampMicros, byte[] value) {
+    int offset = packedMutations.getLength();
+    setCell(family, qualifier, timestampMicros, value);
+    if (roundedCellOffsets == null) {
+      roundedCellOffsets = new BitSet();
+    }
+    roundedCellOffsets.set(offset);
+    return this;
+  }
+
   public RowMutation deleteRow() {
     checkCapacity(0);
     PackedMutations.writeDeleteRow(packedMutations);
@@ -94,7 +112,11 @@ public final class RowMutation {
 
   MutationSnapshot takeSnapshot() {
     return new MutationSnapshot(
-        key, families, packedMutations.getArray(), packedMutations.getLength());
+        key,
+        families,
+        packedMutations.getArray(),
+        packedMutations.getLength(),
+        roundedCellOffsets == null ? null : (BitSet) roundedCellOffsets.clone());
   }
 
   private RowMutation addCell(String family, byte[] qualifier, long timestampMicros, byte[] value) {
@@ -119,6 +141,8 @@ public final class RowMutation {
     if (index >= 0) {
       return index + 1;
     }
+    Arguments.checkRange(
+        "the number of families in a mutation", families.size() + 1L, 1, Limits.MAX_FAMILY_COUNT);
     families = families.isEmpty() ? List.of(family) : Arguments.appendElement(families, family);
     return families.size();
   }

@@ -1,23 +1,31 @@
 package io.regionstore.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.client.TableWriter.OutcomeListener;
 import io.regionstore.client.TableWriter.RowWrite;
 import io.regionstore.runtime.ErrorCode;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the mutations of each key in order, by starting one only after the one before it has been
- * acknowledged. Sending them together would not do: a server may refuse one and apply the next.
+ * acknowledged or found invalid. Sending them together would not do: a server may refuse one and
+ * apply the next.
  */
 final class RowSequencer implements OutcomeListener {
   private final TableWriter writer;
   private final OutcomeListener listener;
   private final BooleanSupplier cancellation;
   private final Map<ByteBuffer, RowWrite> lastWritesByKey = new HashMap<>();
+
+  /** The successors that may start. The first stays here while it starts. */
+  private final Queue<RowWrite> startableWrites = new ArrayDeque<>();
 
   RowSequencer(TableWriter writer, OutcomeListener listener, BooleanSupplier cancellation) {
     this.writer = writer;
@@ -31,32 +39,50 @@ final class RowSequencer implements OutcomeListener {
     if (predecessor == null) {
       write.start();
     } else {
-      predecessor.successor = write;
+      write.enqueueAfter(predecessor);
     }
   }
 
   @Override
   public void handleOutcome(RowWrite write, @Nullable RegionStoreException failure) {
     RowWrite successor = write.successor;
-    if (successor == null || failure != null) {
+    // After any other failure, the write may arrive late or be repeated, behind its successors.
+    boolean mayContinue = failure == null || failure.getCode() == ErrorCode.INVALID_ARGUMENT;
+    if (successor == null || !mayContinue) {
       lastWritesByKey.remove(ByteBuffer.wrap(write.key));
     }
     listener.handleOutcome(write, failure);
     if (successor == null) {
       return;
     }
-    if (failure == null) {
-      successor.start();
+    if (mayContinue) {
+      startSuccessor(successor);
+    } else {
+      failSuccessors(successor, requireNonNull(failure));
+    }
+  }
+
+  /** An invalid write can fail within its start, so recursion could overflow the stack. */
+  private void startSuccessor(RowWrite successor) {
+    startableWrites.add(successor);
+    if (startableWrites.size() > 1) {
       return;
     }
-    // Applying the successors would break the order if this write arrives late, or is repeated.
-    var refusal =
-        new RequestRefusedException(
-            ErrorCode.UNAVAILABLE,
-            "an earlier mutation of the same row failed: " + failure.getMessage(),
-            failure);
-    for (; successor != null; successor = successor.successor) {
-      listener.handleOutcome(successor, refusal);
+    while (!startableWrites.isEmpty()) {
+      startableWrites.element().start();
+      startableWrites.remove();
+    }
+  }
+
+  private void failSuccessors(RowWrite firstSuccessor, RegionStoreException cause) {
+    String message = "an earlier mutation of the same row failed: " + cause.getMessage();
+    // A missing table or right is as permanent for the successors.
+    RegionStoreException failure =
+        cause instanceof InvalidRequestException
+            ? cause.copyWithMessage(message)
+            : new RequestRefusedException(ErrorCode.UNAVAILABLE, message, cause);
+    for (RowWrite write = firstSuccessor; write != null; write = write.successor) {
+      listener.handleOutcome(write, failure);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.ByteText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowUpdate {
   /** An append of {@code suffix} if that is not null, and otherwise an increment. */
-  record Rule(String family, byte[] qualifier, long amount, byte @Nullable [] suffix) {}
+  record Rule(String family, byte[] qualifier, long amount, byte @Nullable [] suffix) {
+    @Override
+    public String toString() {
+      return "%s:%s+=%s"
+          .formatted(
+              family,
+              ByteText.format(qualifier),
+              suffix == null ? amount : ByteText.format(suffix));
+    }
+  }
 
   final byte[] key;
   final List<Rule> rules;

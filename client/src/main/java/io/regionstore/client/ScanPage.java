@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.ByteText;
 import java.util.List;
 
 /**
@@ -12,5 +13,10 @@ import java.util.List;
 public record ScanPage(List<Row> rows, byte[] resumeKey) {
   public boolean isLast() {
     return resumeKey.length == 0;
+  }
+
+  @Override
+  public String toString() {
+    return "ScanPage[rows=%s, resumeKey=%s]".formatted(rows, ByteText.format(resumeKey));
   }
 }

@@ -11,6 +11,8 @@ import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.TableSchema;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +47,7 @@ final class Schema {
     Integer familyId = familyIdsByName.get(family);
     if (familyId == null) {
       throw new InvalidRequestException(
+          InvalidRequestException.Reason.UNKNOWN_FAMILY,
           "table '%s' has no family '%s'; its families are %s"
               .formatted(message.getName(), family, familyIdsByName.keySet()));
     }
@@ -64,12 +67,13 @@ final class Schema {
     for (int index = 0; index < families.size(); index++) {
       hasMatchingIds &= getFamilyId(families.get(index)) == index + 1;
     }
+    byte[] packedMutations = roundTimestamps(mutation);
     if (hasMatchingIds) {
-      return ByteBuffer.wrap(mutation.packedMutations(), 0, mutation.length());
+      return ByteBuffer.wrap(packedMutations, 0, mutation.length());
     }
     var output = new ByteWriter(mutation.length() + Long.BYTES);
     var cursor = new MutationCursor();
-    cursor.reset(mutation.packedMutations(), 0, mutation.length());
+    cursor.reset(packedMutations, 0, mutation.length());
     while (cursor.advance()) {
       if (cursor.getType() == MutationType.DELETE_ROW) {
         PackedMutations.writeDeleteRow(output);
@@ -79,6 +83,23 @@ final class Schema {
       }
     }
     return ByteBuffer.wrap(output.getArray(), 0, output.getLength());
+  }
+
+  /** Rounds in a copy, because a retry may go to a new table with another granularity. */
+  private byte[] roundTimestamps(MutationSnapshot mutation) {
+    BitSet offsets = mutation.roundedCellOffsets();
+    if (offsets == null || !message.getHasMillisecondTimestamps()) {
+      return mutation.packedMutations();
+    }
+    var cursor = new MutationCursor();
+    cursor.reset(
+        Arrays.copyOf(mutation.packedMutations(), mutation.length()), 0, mutation.length());
+    while (cursor.advance()) {
+      if (offsets.get(cursor.getOffset())) {
+        cursor.setTimestampMicros(cursor.getTimestampMicros() / 1000 * 1000);
+      }
+    }
+    return cursor.getArray();
   }
 
   CellSelection encodeSelection(Selection selection) {

@@ -58,9 +58,9 @@ final class TableLocator {
     return schema;
   }
 
-  /** Returns whether the schema has every change that preceded the start of {@code operation}. */
+  /** Returns whether the schema has every change that preceded the call of {@code operation}. */
   boolean isSchemaCurrentFor(Operation operation) {
-    return schemaConfirmedNanos - operation.startNanos >= 0;
+    return schemaConfirmedNanos - operation.getSubmitNanos() >= 0;
   }
 
   @Nullable Address findOwner(Operation operation) {

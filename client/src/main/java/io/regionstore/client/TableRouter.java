@@ -86,6 +86,16 @@ final class TableRouter {
     }
   }
 
+  /** Ends the unfinished {@code operation} with {@code failure}, unless its outcome is unknown. */
+  void failAsInvalid(Operation operation, InvalidRequestException failure) {
+    if (operation.mayHaveTakenEffect()) {
+      fail(operation, failure.getCode(), Failures.getMessage(failure));
+    } else {
+      finish(operation);
+      operation.reportFailure(failure);
+    }
+  }
+
   /** Fails every unfinished operation. The client has been closed. */
   void abortOperations() {
     for (Operation oldest; (oldest = unfinishedOperations.getOldest()) != null; ) {
@@ -100,7 +110,7 @@ final class TableRouter {
     } catch (InvalidRequestException invalid) {
       // Another client may have added the family since the schema was cached.
       if (locator.isSchemaCurrentFor(operation)) {
-        fail(operation, invalid.getCode(), Failures.getMessage(invalid));
+        failAsInvalid(operation, invalid);
       } else {
         locator.awaitLookup(operation);
       }

@@ -12,6 +12,7 @@ import io.regionstore.protocol.WriteResponse;
 import io.regionstore.rpc.Address;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class TableWriter {
     private final OutcomeListener listener;
     private final BooleanSupplier cancellation;
     private @Nullable ByteBuffer encodedMutations;
+    private OptionalLong enqueueNanos = OptionalLong.empty();
 
     private RowWrite(
         MutationSnapshot mutation,
@@ -49,6 +51,16 @@ final class TableWriter {
 
     void start() {
       router.start(this);
+    }
+
+    void enqueueAfter(RowWrite predecessor) {
+      predecessor.successor = this;
+      enqueueNanos = OptionalLong.of(router.context.loop.getMonotonicNanos());
+    }
+
+    @Override
+    long getSubmitNanos() {
+      return enqueueNanos.orElse(startNanos);
     }
 
     @Override

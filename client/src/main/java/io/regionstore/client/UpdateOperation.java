@@ -125,7 +125,12 @@ final class UpdateOperation<T> extends Operation {
 
   private void handleResponse(Schema schema, Call<?> call, UpdateResponse response) {
     router.context.operationIds.observeClusterTime(response.getClusterTimeMicros());
-    if (response.hasRefusal()) {
+    if (response.getRefusal().getIsFailedIncrement() && call.tryRelease(this)) {
+      router.failAsInvalid(
+          this,
+          new InvalidRequestException(
+              InvalidRequestException.Reason.FAILED_INCREMENT, response.getRefusal().getMessage()));
+    } else if (response.hasRefusal()) {
       router.retryPolicy.handleRefusal(call, response.getRefusal());
     } else if (call.holds(this)) {
       T value = resultDecoder.apply(schema, response.getResult());

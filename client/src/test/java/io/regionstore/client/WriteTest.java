@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.protocol.Refusal;
 import io.regionstore.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -54,10 +56,47 @@ class WriteTest extends SimulatedClientTest {
     assertThat(result.failures())
         .map(failure -> failure.index() + " " + failure.cause().getClass().getSimpleName())
         .containsExactly(
-            "0 InvalidRequestException", "2 InvalidRequestException", "3 RequestRefusedException");
+            "0 InvalidRequestException", "2 InvalidRequestException", "3 InvalidRequestException");
     assertThat(cluster.listValues("valid")).containsExactly("2");
     assertThatThrownBy(result::throwIfFailed).hasMessageStartingWith("3 row(s) failed");
     assertThat(await(table.mutateBatch(List.of())).isSuccessful()).isTrue();
+  }
+
+  @Test
+  void appliesMutationBehindInvalidOnesWithOneLookup() {
+    var mutations =
+        new ArrayList<>(
+            Collections.nCopies(20_000, RowMutation.create("row").setCell("g", "q", "")));
+    mutations.add(createMutation("row", "valid"));
+
+    assertThat(await(table.mutateBatch(mutations)).failures())
+        .hasSize(20_000)
+        .allMatch(failure -> failure.cause() instanceof InvalidRequestException);
+    assertThat(cluster.listValues("row")).containsExactly("valid");
+    assertThat(cluster.lookupCount).isEqualTo(1);
+  }
+
+  @Test
+  void sendsNoMutationBehindOneThatMayBeRepeated() {
+    firstServer.refusalInjector = key -> Refusal.Reason.OFFLINE;
+    BatchResult result =
+        await(table.mutateBatch(List.of(createMutation("row", "1"), createMutation("row", "2"))));
+
+    assertThat(result.failures().get(1).cause())
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageStartingWith("an earlier mutation");
+  }
+
+  @Test
+  void formatsKeysOfResultsAsText() {
+    byte[] key = {'k', -1};
+    assertThat(
+            List.of(
+                await(table.mutateBatch(List.of(RowMutation.create(key)))),
+                new ScanPage(List.of(), key),
+                new RegionInfo(1, key, key, 1, "server", "online", 0, 0, 0)))
+        .allSatisfy(
+            result -> assertThat(result.toString()).contains("=k\\xff").doesNotContain("[B@"));
   }
 
   @Property(tries = 40, seed = "1")

@@ -13,7 +13,6 @@ import com.google.bigtable.v2.ReadRowsResponse;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
-import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.regionstore.client.BulkWriter;
 import io.regionstore.client.Cell;
@@ -28,11 +27,8 @@ import io.regionstore.client.Selection;
 import io.regionstore.client.Table;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.examples.FleetExample;
-import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.Signal;
-import io.regionstore.rpc.Address;
-import io.regionstore.rpc.LocalPorts;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -76,22 +72,13 @@ class GatewayTest {
             .start();
     cluster = LocalCluster.openOrCreate(directory);
     cluster.start(
-        new ClusterOptions()
-            .setBasePort(LocalPorts.reserveBlock())
-            .addGateway()
-            .putSetting("gateway.max-read-pages", String.valueOf(MAX_READ_PAGES))
-            .setJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
+        GatewayClusters.createOptions()
+            .putSetting("gateway.max-read-pages", String.valueOf(MAX_READ_PAGES)));
     String installerOutput =
         new String(installer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(installer.waitFor()).as(installerOutput).isZero();
     client = RegionStoreClient.connect(cluster.formatSeeds());
-    Address gateway = cluster.findGateway().orElseThrow();
-    channel =
-        NettyChannelBuilder.forAddress(gateway.host(), gateway.port())
-            .proxyDetector(_ -> null)
-            .usePlaintext()
-            .flowControlWindow(1 << 20)
-            .build();
+    channel = GatewayClusters.openChannel(cluster);
   }
 
   @AfterAll

@@ -215,8 +215,7 @@ class JavaClientChecks {
                     .map(
                         entry ->
                             tuple(entry.getIndex(), entry.getError().getStatusCode().getCode()))
-                    .containsExactly(
-                        tuple(0, Code.INVALID_ARGUMENT), tuple(2, Code.INVALID_ARGUMENT)));
+                    .containsExactly(tuple(0, Code.INVALID_ARGUMENT), tuple(2, Code.NOT_FOUND)));
     assertThat(readKeys(Query.create(table))).containsExactly("valid");
   }
 
@@ -257,7 +256,7 @@ class JavaClientChecks {
         .map(RowCell::getValue)
         .containsExactly(encodeText("xy"), encodeText("\0\0\0\0\0\0\0\7"));
     assertStatus(
-        Code.INVALID_ARGUMENT,
+        Code.FAILED_PRECONDITION,
         () ->
             data.readModifyWriteRow(
                 ReadModifyWriteRow.create(table, "row").increment("f", "a", 1)));

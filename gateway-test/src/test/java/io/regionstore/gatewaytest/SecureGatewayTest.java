@@ -1,10 +1,7 @@
 package io.regionstore.gatewaytest;
 
-import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
-import io.regionstore.rpc.LocalPorts;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,13 +11,10 @@ class SecureGatewayTest {
     LocalCluster cluster = LocalCluster.openOrCreate(directory);
     try {
       cluster.start(
-          new ClusterOptions()
-              .setBasePort(LocalPorts.reserveBlock())
+          GatewayClusters.createOptions()
               .setRegionServerCount(1)
               .setFileServerCount(3)
-              .addGateway()
-              .enableTls()
-              .setJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
+              .enableTls());
       try (var checks = ClientProcess.startJava(cluster, JavaClientChecks.class)) {
         checks.awaitSuccess();
       }

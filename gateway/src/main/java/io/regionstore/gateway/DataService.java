@@ -80,7 +80,7 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
                   .checkAndMutate(
                       request.hasPredicateFilter()
                           ? Condition.filterMatches(
-                              DataMessages.decodeFilter(request.getPredicateFilter()))
+                              FilterMessages.decodeFilter(request.getPredicateFilter()))
                           : Condition.rowExists(),
                       DataMessages.decodeMutations(
                           request.getRowKey(), request.getTrueMutationsList()),
@@ -111,11 +111,14 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
       SampleRowKeysRequest request, StreamObserver<SampleRowKeysResponse> observer) {
     Calls.sendResponses(
         observer,
-        () ->
-            client
-                .getAsyncAdmin()
-                .listRegions(ResourceNames.parseTableName(request.getTableName()))
-                .thenApply(DataMessages::encodeSamples));
+        () -> {
+          Statuses.checkSupported(
+              request.getUnknownFields().asMap().isEmpty(), "row_range, or an unknown field,");
+          return client
+              .getAsyncAdmin()
+              .listRegions(ResourceNames.parseTableName(request.getTableName()))
+              .thenApply(DataMessages::encodeSamples);
+        });
   }
 
   @Override

@@ -12,6 +12,8 @@ import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.RpcMetrics;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
@@ -49,6 +51,7 @@ public final class Gateway implements Service {
   private final Executor blockingExecutor;
   private final RegionStoreClient client;
   private final Server server;
+  private final RpcMetrics metrics = new RpcMetrics();
 
   /** Written on the blocking executor. */
   private volatile boolean isServing;
@@ -77,6 +80,8 @@ public final class Gateway implements Service {
             .bossEventLoopGroup(runtime.getNettyEventLoop())
             .workerEventLoopGroup(runtime.getNettyEventLoop())
             .directExecutor()
+            .addStreamTracerFactory(
+                new CallTracerFactory(runtime.getEnvironment().getEventLoop(), metrics))
             .maxInboundMessageSize(MAX_REQUEST_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .permitKeepAliveTime(MIN_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
@@ -93,6 +98,7 @@ public final class Gateway implements Service {
           .addTransportFilter(interceptor);
       interceptors.add(interceptor);
     }
+    interceptors.add(new ViewInterceptor());
     this.server =
         builder
             .addService(
@@ -115,6 +121,11 @@ public final class Gateway implements Service {
   @Override
   public Optional<String> findUnreadyReason() {
     return isServing ? Optional.empty() : Optional.of("it is starting or stopping");
+  }
+
+  @Override
+  public void reportMetrics(MetricSink sink) {
+    metrics.reportMetrics(sink);
   }
 
   private void bindServer() {

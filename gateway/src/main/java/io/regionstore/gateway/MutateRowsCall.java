@@ -34,6 +34,11 @@ final class MutateRowsCall {
       throw Statuses.createInvalidArgument(
           "the request has %d entries, expected 1 to %d".formatted(entryCount, MAX_ENTRY_COUNT));
     }
+    DataMessages.checkMutationCount(
+        request.getEntriesList().stream()
+            .mapToLong(MutateRowsRequest.Entry::getMutationsCount)
+            .sum(),
+        1);
     statuses = new com.google.rpc.Status[entryCount];
     Arrays.fill(statuses, com.google.rpc.Status.getDefaultInstance());
     mutations = new ArrayList<>(entryCount);
@@ -56,7 +61,8 @@ final class MutateRowsCall {
   }
 
   private List<MutateRowsResponse> encodeResponses(BatchResult result) {
-    if (result.failures().size() == statuses.length
+    if (!mutations.isEmpty()
+        && result.failures().size() == mutations.size()
         && result.failures().stream()
             .allMatch(failure -> failure.cause().getCode() == ErrorCode.NOT_FOUND)) {
       throw result.failures().getFirst().cause();

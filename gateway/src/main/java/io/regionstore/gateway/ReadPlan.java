@@ -29,7 +29,7 @@ final class ReadPlan {
     Selection allCells = Selection.NEWEST.withAllVersions();
     this.selection =
         request.hasFilter()
-            ? allCells.withFilter(DataMessages.decodeFilter(request.getFilter()))
+            ? allCells.withFilter(FilterMessages.decodeFilter(request.getFilter()))
             : allCells;
     List<KeyRange> ranges = RowSets.convertToRanges(request.getRows());
     this.remainingRanges = new ArrayDeque<>(isReverse ? ranges.reversed() : ranges);

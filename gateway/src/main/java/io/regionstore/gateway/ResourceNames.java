@@ -5,14 +5,13 @@ import java.util.regex.Pattern;
 
 /** Maps Bigtable's resource names to table names. Every project and instance is the one cluster. */
 final class ResourceNames {
+  private static final Pattern INSTANCE = Pattern.compile("projects/[^/]+/instances/[^/]+");
   private static final Pattern TABLE =
-      Pattern.compile("projects/[^/]+/instances/[^/]+/tables/([^/]{1,128})");
+      Pattern.compile(INSTANCE.pattern() + "/tables/([^/]{1,128})");
 
   private ResourceNames() {}
 
   static String parseTableName(String resourceName) {
-    Statuses.checkSupported(
-        !resourceName.isEmpty(), "a request without a table name, as for a view,");
     Matcher matcher = TABLE.matcher(resourceName);
     if (!matcher.matches()) {
       throw Statuses.createInvalidArgument(
@@ -20,6 +19,13 @@ final class ResourceNames {
               .formatted(resourceName));
     }
     return matcher.group(1);
+  }
+
+  static void checkInstanceName(String resourceName) {
+    if (!INSTANCE.matcher(resourceName).matches()) {
+      throw Statuses.createInvalidArgument(
+          "expected projects/PROJECT/instances/INSTANCE, got '%.200s'".formatted(resourceName));
+    }
   }
 
   static String formatTableName(String instanceName, String tableName) {

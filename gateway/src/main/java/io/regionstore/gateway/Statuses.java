@@ -2,6 +2,7 @@ package io.regionstore.gateway;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.regionstore.client.InvalidRequestException;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -20,6 +21,8 @@ final class Statuses {
     return switch (Futures.unwrap(failure)) {
       case StatusRuntimeException exception -> exception.getStatus();
       case CancellationException _ -> Status.CANCELLED;
+      case InvalidRequestException exception ->
+          convertReason(exception).withDescription(exception.getMessage());
       case StoreException exception ->
           convertCode(exception.getCode()).withDescription(exception.getMessage());
       case Throwable defect -> {
@@ -41,6 +44,14 @@ final class Statuses {
     if (!isSupported) {
       throw createUnimplemented(feature);
     }
+  }
+
+  private static Status convertReason(InvalidRequestException exception) {
+    return switch (exception.getReason()) {
+      case UNKNOWN_FAMILY -> Status.NOT_FOUND;
+      case FAILED_INCREMENT -> Status.FAILED_PRECONDITION;
+      case OTHER -> convertCode(exception.getCode());
+    };
   }
 
   private static Status convertCode(ErrorCode code) {

@@ -82,6 +82,7 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
     Calls.sendResponse(
         observer,
         () -> {
+          ResourceNames.checkInstanceName(request.getParent());
           ClientRights rights = AccessInterceptor.getCurrentRights();
           return admin
               .listTables()

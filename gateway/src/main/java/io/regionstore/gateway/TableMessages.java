@@ -21,6 +21,9 @@ import java.util.function.Function;
 
 /** Converts between the messages of the table service and the classes of the Java client. */
 final class TableMessages {
+  /** The granularity {@code MICROS}, which is newer than the generated classes. */
+  private static final int MICROS_GRANULARITY = 2;
+
   private TableMessages() {}
 
   static TableDefinition decodeTable(String tableName, Table table) {
@@ -28,9 +31,10 @@ final class TableMessages {
     Statuses.checkSupported(!table.hasChangeStreamConfig(), "a change stream");
     Statuses.checkSupported(!table.hasAutomatedBackupPolicy(), "an automated backup policy");
     Statuses.checkSupported(!table.hasRowKeySchema(), "a row key schema");
+    boolean hasMicros = table.getGranularityValue() == MICROS_GRANULARITY;
     Statuses.checkSupported(
-        table.getGranularity() != Table.TimestampGranularity.UNRECOGNIZED,
-        "a granularity other than MILLIS");
+        hasMicros || table.getGranularity() != Table.TimestampGranularity.UNRECOGNIZED,
+        "a granularity other than MILLIS or MICROS");
     List<FamilyDefinition> families =
         new TreeMap<>(table.getColumnFamiliesMap())
             .entrySet().stream()
@@ -38,7 +42,8 @@ final class TableMessages {
                     family ->
                         new FamilyDefinition(family.getKey(), decodeFamily(family.getValue())))
                 .toList();
-    return new TableDefinition(tableName, families, 0, 0).withMillisecondTimestamps();
+    var definition = new TableDefinition(tableName, families, 0, 0);
+    return hasMicros ? definition : definition.withMillisecondTimestamps();
   }
 
   static Table encodeTable(String resourceName, TableDefinition definition) {
@@ -104,9 +109,13 @@ final class TableMessages {
   private static Retention decodeRule(GcRule rule) {
     return switch (rule.getRuleCase()) {
       case MAX_NUM_VERSIONS -> Retention.keepVersions(rule.getMaxNumVersions());
-      case MAX_AGE ->
-          Retention.keepFor(
-              Duration.ofSeconds(rule.getMaxAge().getSeconds(), rule.getMaxAge().getNanos()));
+      case MAX_AGE -> {
+        checkArgument(
+            Math.abs((long) rule.getMaxAge().getNanos()) < 1_000_000_000,
+            "max_age.nanos must be less than one second");
+        yield Retention.keepFor(
+            Duration.ofSeconds(rule.getMaxAge().getSeconds(), rule.getMaxAge().getNanos()));
+      }
       case UNION -> decodeOperands(rule.getUnion().getRulesList(), Retention::expireOnAny);
       case INTERSECTION ->
           decodeOperands(rule.getIntersection().getRulesList(), Retention::expireOnAll);

@@ -26,7 +26,6 @@ final class SchemaRules {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
   private static final String RESERVED_PREFIX = "regionstore.";
   private static final long MIN_REGION_SIZE_BYTES = 1 << 10;
-  private static final int MAX_FAMILY_COUNT = 256;
   private static final int MAX_RULE_BYTES = 500;
 
   /** Holds over 5,000 changes to one family's simple rule, or one to the longest rule of all. */
@@ -59,7 +58,9 @@ final class SchemaRules {
             .setHasMillisecondTimestamps(requested.getHasMillisecondTimestamps())
             .setSeriesPrefixLength(requested.getSeriesPrefixLength());
     setMaxRegionSize(schema, requested.getMaxRegionSizeBytes());
-    requested.getFamiliesList().forEach(family -> addFamily(schema, family));
+    requested
+        .getFamiliesList()
+        .forEach(family -> addFamily(schema, family, ErrorCode.INVALID_ARGUMENT));
     return schema.build();
   }
 
@@ -69,7 +70,7 @@ final class SchemaRules {
     TableSchema.Builder schema = current.toBuilder().setVersion(current.getVersion() + 1);
     for (FamilyChange change : request.getFamilyChangesList()) {
       switch (change.getChangeCase()) {
-        case ADD -> addFamily(schema, change.getAdd());
+        case ADD -> addFamily(schema, change.getAdd(), ErrorCode.ALREADY_EXISTS);
         case UPDATE ->
             schema
                 .getFamiliesBuilder(getFamilyIndex(schema, change.getUpdate().getName()))
@@ -158,15 +159,18 @@ final class SchemaRules {
     schema.setMaxRegionSizeBytes(sizeBytes == 0 ? DEFAULT_MAX_REGION_SIZE_BYTES : sizeBytes);
   }
 
-  private static void addFamily(TableSchema.Builder schema, FamilySchema family) {
+  private static void addFamily(
+      TableSchema.Builder schema, FamilySchema family, ErrorCode duplicateCode) {
     checkName("column family", family.getName());
+    if (listFamilyNames(schema).contains(family.getName())) {
+      throw new StoreException(
+          duplicateCode,
+          "table '%s' already has a column family '%s'"
+              .formatted(schema.getName(), family.getName()));
+    }
     checkArgument(
-        !listFamilyNames(schema).contains(family.getName()),
-        "table '%s' already has a column family '%s'"
-            .formatted(schema.getName(), family.getName()));
-    checkArgument(
-        schema.getFamiliesCount() < MAX_FAMILY_COUNT,
-        "a table may have at most " + MAX_FAMILY_COUNT + " column families");
+        schema.getFamiliesCount() < Limits.MAX_FAMILY_COUNT,
+        "a table may have at most " + Limits.MAX_FAMILY_COUNT + " column families");
     checkRetention(family);
     schema.setLastFamilyId(schema.getLastFamilyId() + 1);
     schema.addFamilies(family.toBuilder().setFamilyId(schema.getLastFamilyId()));

@@ -68,6 +68,7 @@ public final class FilterRules {
           VALUE_PATTERN,
           COLUMN_RANGE,
           VALUE_RANGE,
+          VALUE_BITMASK,
           KIND_NOT_SET -> {}
     }
     return node.hasLabel();

@@ -6,6 +6,7 @@ import java.time.Duration;
 
 /** The bounds on what a request may hold. Clients and servers both enforce them. */
 public final class Limits {
+  public static final int MAX_FAMILY_COUNT = 256;
   public static final int MAX_KEY_BYTES = 4 << 10;
   public static final int MAX_QUALIFIER_BYTES = 16 << 10;
   public static final int MAX_VALUE_BYTES = 16 << 20;

@@ -81,7 +81,10 @@ final class Refusals {
   static Refusal createFromFailure(StoreException exception) {
     String message = String.valueOf(exception.getMessage());
     return switch (exception.getCode()) {
-      case INVALID_ARGUMENT -> create(Refusal.Reason.INVALID, message);
+      case INVALID_ARGUMENT ->
+          create(Refusal.Reason.INVALID, message).toBuilder()
+              .setIsFailedIncrement(exception instanceof IncrementException)
+              .build();
       case UNAVAILABLE -> createOverloaded(message);
       default -> throw exception;
     };

@@ -132,19 +132,17 @@ final class RowUpdates {
 
   private static byte[] increment(byte[] oldValue, long amount) {
     if (oldValue.length != Long.BYTES) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw new IncrementException(
           "cannot increment a value of %d bytes: a counter is an 8-byte big-endian integer"
-              .formatted(oldValue.length));
+              .formatted(oldValue.length),
+          null);
     }
     long counter = ByteBuffer.wrap(oldValue).getLong();
     try {
       return ByteBuffer.allocate(Long.BYTES).putLong(Math.addExact(counter, amount)).array();
     } catch (ArithmeticException exception) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT,
-          "adding amount=%d to counter=%d overflows 64 bits".formatted(amount, counter),
-          exception);
+      throw new IncrementException(
+          "adding amount=%d to counter=%d overflows 64 bits".formatted(amount, counter), exception);
     }
   }
 

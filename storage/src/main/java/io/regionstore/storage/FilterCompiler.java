@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,8 @@ final class FilterCompiler {
       }
       case COLUMN_RANGE -> compileColumnRange(expression.getColumnRange());
       case VALUE_RANGE -> compileValueRange(expression.getValueRange());
+      case VALUE_BITMASK ->
+          compileValueBitmask(expression.getValueBitmask().getMask().toByteArray());
       case TIME_RANGE -> compileTimeRange(expression.getTimeRange());
       case ROW_CELL_OFFSET ->
           (_, cells) ->
@@ -158,6 +161,19 @@ final class FilterCompiler {
               case END_NOT_SET -> null;
             });
     return selectCells((row, cell) -> values.contains(row, cell.valueOffset(), cell.valueLength()));
+  }
+
+  private static Node compileValueBitmask(byte[] mask) {
+    return selectCells(
+        (row, cell) -> {
+          if (cell.valueLength() != mask.length) {
+            return false;
+          }
+          row.addSteps(mask.length);
+          return IntStream.range(0, mask.length)
+              .allMatch(
+                  index -> (row.array[cell.valueOffset() + index] & mask[index]) == mask[index]);
+        });
   }
 
   private static Node compileTimeRange(FilterTimeRange range) {

@@ -1,0 +1,30 @@
+package io.regionstore.gatewaytest;
+
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import io.regionstore.launcher.ClusterOptions;
+import io.regionstore.launcher.LocalCluster;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LocalPorts;
+import java.util.List;
+
+/** Set-up that the tests of a local cluster with a gateway share. */
+final class GatewayClusters {
+  private GatewayClusters() {}
+
+  static ClusterOptions createOptions() {
+    return new ClusterOptions()
+        .setBasePort(LocalPorts.reserveBlock())
+        .addGateway()
+        .setJvmOptions(List.of("-XX:TieredStopAtLevel=1"));
+  }
+
+  static ManagedChannel openChannel(LocalCluster cluster) {
+    Address gateway = cluster.findGateway().orElseThrow();
+    return NettyChannelBuilder.forAddress(gateway.host(), gateway.port())
+        .proxyDetector(_ -> null)
+        .usePlaintext()
+        .flowControlWindow(1 << 20)
+        .build();
+  }
+}
