@@ -2,7 +2,6 @@ package io.regionstore.coordination;
 
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Setting;
-import io.regionstore.runtime.Units;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -36,13 +35,12 @@ public final class CoordinatorSettings {
    * on only where no disk can be rolled back. See journal/coordinator-disk-guard.md.
    */
   public static final Setting<Optional<Duration>> ABSENT_MEMBER_TIMEOUT =
-      new Setting<>(
+      Setting.ofOptionalDuration(
           "coordinator.absent-member-timeout",
-          "",
+          "off",
           "If set, how long a restarted coordinator waits for an absent member that might know its"
-              + " disk to be old. If empty, it waits until that member returns, is replaced or is"
-              + " declared lost. With a timeout, a rolled-back disk can lose committed records.",
-          text -> text.isEmpty() ? Optional.empty() : Optional.of(Units.parseDuration(text)));
+              + " disk to be old. If `off`, it waits until that member returns, is replaced or is"
+              + " declared lost. With a timeout, a rolled-back disk can lose committed records.");
 
   public static final List<Setting<?>> ALL =
       List.of(COORDINATORS, FAILURE_TIMEOUT, JOIN_TIMEOUT, ABSENT_MEMBER_TIMEOUT);
