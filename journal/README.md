@@ -11,6 +11,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [coordination-reads-and-failover](coordination-reads-and-failover.md) | Linearizable reads and fast failover on ZooKeeper |
 | [coordinator-disk-guard](coordinator-disk-guard.md) | Keeping a coordinator with an empty or old disk from voting |
 | [replica-format](replica-format.md) | Pages, checksums and disk I/O of a replica |
+| [absent-replicas](absent-replicas.md) | Why a seal waits for an absent replica, and the evidence that avoids the wait |
 | [file-fencing](file-fencing.md) | Fencing, sealing and repair of replicated files |
 | [replica-pacing](replica-pacing.md) | Slowing flushes and compactions to the third replica |
 | [resource-plateaus](resource-plateaus.md) | What grew in the soak, and the bounds that replaced it |

@@ -14,10 +14,13 @@ final class AwaitedServers {
   private static final Logger LOGGER = LoggerFactory.getLogger(AwaitedServers.class);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
 
+  /** A shorter wait is normal while a cluster starts. */
+  private static final Duration WARNING_DELAY = Duration.ofSeconds(5);
+
   /** A wait outlasts its last attempt by this long, so that it spans the caller's retries. */
   private static final Duration WAIT_EXPIRY = Duration.ofSeconds(10);
 
-  private record Wait(Set<String> serverNames, long lastAttemptNanos) {}
+  private record Wait(Set<String> serverNames, long startNanos, long lastAttemptNanos) {}
 
   /**
    * When a seal first waited for a server whose last published generation is {@code generation}.
@@ -36,7 +39,12 @@ final class AwaitedServers {
   /** Records that an attempt to seal {@code fileId} lacked the responses of {@code serverNames}. */
   void recordWait(long fileId, Set<String> serverNames) {
     long nowNanos = loop.getMonotonicNanos();
-    waitsByFileId.put(fileId, new Wait(serverNames, nowNanos));
+    Wait previous = waitsByFileId.get(fileId);
+    long startNanos = previous == null ? nowNanos : previous.startNanos();
+    waitsByFileId.put(fileId, new Wait(serverNames, startNanos, nowNanos));
+    if (nowNanos - startNanos < WARNING_DELAY.toNanos()) {
+      return;
+    }
     for (String name : serverNames) {
       Long lastWarningNanos = lastWarningNanosByServerName.get(name);
       if (lastWarningNanos == null || nowNanos - lastWarningNanos >= WARNING_INTERVAL.toNanos()) {
