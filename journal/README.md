@@ -13,6 +13,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [replica-format](replica-format.md) | Pages, checksums and disk I/O of a replica |
 | [absent-replicas](absent-replicas.md) | Why a seal waits for an absent replica, and the evidence that avoids the wait |
 | [file-fencing](file-fencing.md) | Fencing, sealing and repair of replicated files |
+| [continuous-repair](continuous-repair.md) | Failed disks, the order of repair, and false reports of loss |
 | [replica-pacing](replica-pacing.md) | Slowing flushes and compactions to the third replica |
 | [resource-plateaus](resource-plateaus.md) | What grew in the soak, and the bounds that replaced it |
 | [write-ahead-log](write-ahead-log.md) | Group commit, read barriers and segment rolls |

@@ -20,7 +20,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} files have fewer than three replicas"
+          summary: "{{ $value }} files have replicas in fewer than three failure domains"
       - alert: RegionstoreFilesUnavailable
         expr: regionstore_unavailable_files > 0
         for: 1m

@@ -86,6 +86,12 @@ final class FaultInjector {
         }
         return Optional.of(formatNames(targets));
       }
+      case FAILED_DISK -> {
+        Effect effect =
+            chooseElement(List.of(Effect.DISK_ERRORS, Effect.DISK_WRITE_ERRORS, Effect.DISK_HANG));
+        addProcessFault(name, effect, 0);
+        return Optional.of(name + " with " + effect);
+      }
       case LOST_WRITES, POWER_LOSS -> {
         List<ProcessStatus> targets =
             kind == FaultKind.POWER_LOSS ? cluster.listProcesses() : addOtherFileServers(target);
@@ -122,6 +128,7 @@ final class FaultInjector {
   private ProcessStatus chooseTarget(FaultKind kind, String masterName) {
     return switch (kind) {
       case SLOW_DISK, FULL_DISK, LOST_WRITES -> chooseProcess(Role.FILE_SERVER);
+      case FAILED_DISK -> diskFaults.selectTarget(chooseProcess(Role.FILE_SERVER));
       case WIPED_DISK, ROLLED_BACK_DISK, CORRUPTED_DISK ->
           diskFaults.selectTarget(
               chooseProcess(random.nextInt(3) == 0 ? Role.COORDINATOR : Role.FILE_SERVER));

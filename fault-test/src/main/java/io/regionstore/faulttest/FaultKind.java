@@ -23,6 +23,8 @@ enum FaultKind {
   CLOCK_JUMP(3),
   SLOW_DISK(2),
   FULL_DISK(2),
+  /** Under a running file server, all disk calls fail, or only writes do, or all calls hang. */
+  FAILED_DISK(3),
   /** Some or all file servers lose power, and with it their unsynced writes. */
   LOST_WRITES(3),
   /** All processes lose power. */
@@ -46,7 +48,8 @@ enum FaultKind {
   /** Returns whether this fault needs a healthy cluster, so that it cannot follow another one. */
   boolean mustBeFirst() {
     return switch (this) {
-      case TERMINATE, ROLLING_RESTART, WIPED_DISK, ROLLED_BACK_DISK, CORRUPTED_DISK -> true;
+      case TERMINATE, ROLLING_RESTART, FAILED_DISK, WIPED_DISK, ROLLED_BACK_DISK, CORRUPTED_DISK ->
+          true;
       default -> false;
     };
   }
@@ -61,7 +64,8 @@ enum FaultKind {
           SLOW_LINKS,
           CLOCK_JUMP,
           SLOW_DISK,
-          FULL_DISK ->
+          FULL_DISK,
+          FAILED_DISK ->
           false;
       default -> true;
     };

@@ -23,6 +23,10 @@ final class FileRecords {
     return server.getFirstCurrentIncarnation() <= replica.getIncarnation();
   }
 
+  static boolean hasFailedDisk(ServerStatus server) {
+    return !server.getDiskFailure().isEmpty();
+  }
+
   static ReplicaLocation createLocation(ServerStatus server) {
     return ReplicaLocation.newBuilder()
         .setServerName(server.getServerName())

@@ -4,13 +4,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.RepairQueue.Category;
+import io.regionstore.fileservice.RepairQueue.Task;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,25 +26,30 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Restores three replicas of every sealed file, drains decommissioned servers, and has unlisted
- * replicas removed. It also seals a degraded open file that its writer has not closed in time, so
- * every file that the health report counts is repaired, whether or not its writer exists.
+ * Restores three replicas of every sealed file in distinct failure domains, drains decommissioned
+ * servers, and has unlisted replicas removed. It also seals a degraded open file that its writer
+ * has not closed in time, so every file that the health report counts is repaired, whether or not
+ * its writer exists.
+ *
+ * <p>Surveys do not wait for repairs. Each replaces the waiting tasks of the {@link RepairQueue},
+ * and one starts early if a server of the last one has failed.
  *
  * <p>Several repairers may run at once. A server is listed before it receives a copy, and is
  * unlisted only by a compare-and-set on the version at which three others confirmed theirs.
  */
 public final class FileRepairer {
-  private static final Duration MIN_PASS_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MIN_INVENTORY_INTERVAL = Duration.ofSeconds(5);
 
   /** Keeps the share of time spent on surveys constant as the catalog grows. */
-  private static final Duration PASS_INTERVAL_PER_FILE = Duration.ofNanos(100_000);
+  private static final Duration INVENTORY_INTERVAL_PER_FILE = Duration.ofNanos(100_000);
 
-  private static final int MAX_CONCURRENT_REPAIRS = 8;
+  /** Three categories of tasks copy files, and may share one target's repair rate. */
+  private static final int MAX_CONCURRENT_COPIES = 3 * RepairQueue.MAX_RUNNING_PER_CATEGORY;
+
   private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(10);
 
   /** A log leaves a degraded segment within a second, but a compaction finishes its file. */
@@ -48,12 +59,15 @@ public final class FileRepairer {
   private final FileServiceClient client;
   private final Catalog catalog;
   private final ServerDirectory directory;
+  private final RepairQueue queue;
   private final Duration repairDelay;
   private final long repairBytesPerSecond;
 
-  /** When each open file that the last pass found degraded was first found so. */
+  /** When each open file that the last survey found degraded was first found so. */
   private final Map<Long, Long> degradedSinceNanosByFileId = new HashMap<>();
 
+  private Set<String> inventoriedServerNames = Set.of();
+  private long nextInventoryNanos;
   private int fileCount;
   private boolean isClosed;
 
@@ -62,6 +76,8 @@ public final class FileRepairer {
     this.client = client;
     this.catalog = client.getCatalog();
     this.directory = client.getDirectory();
+    this.queue = new RepairQueue(environment.getEventLoop());
+    this.nextInventoryNanos = environment.getEventLoop().getMonotonicNanos();
     this.repairDelay = context.settings().get(FileServiceSettings.REPAIR_DELAY);
     this.repairBytesPerSecond = context.settings().get(FileServiceSettings.REPAIR_RATE);
   }
@@ -70,14 +86,15 @@ public final class FileRepairer {
     PeriodicTasks.repeatWithDelay(
         environment.getEventLoop(),
         "repairing files",
-        () -> MIN_PASS_INTERVAL.plus(PASS_INTERVAL_PER_FILE.multipliedBy(fileCount)),
+        () -> POLL_INTERVAL,
         () -> !isClosed,
-        this::runPass);
+        this::refreshTasksIfDue);
   }
 
   /** Starts no further repair. */
   public void close() {
     isClosed = true;
+    queue.replaceTasks(List.of());
   }
 
   /** Surveys the catalog and the file servers now. Fails if the catalog cannot be read. */
@@ -86,37 +103,79 @@ public final class FileRepairer {
         .thenCompose(survey -> Futures.computeInBackground(environment, survey::createReport));
   }
 
-  private CompletableFuture<?> runPass() {
+  private CompletableFuture<?> refreshTasksIfDue() {
+    EventLoop loop = environment.getEventLoop();
+    if (loop.getMonotonicNanos() - nextInventoryNanos < 0
+        && inventoriedServerNames.stream()
+            .map(directory::getServer)
+            .allMatch(FileRepairer::isOperational)) {
+      return Futures.completedVoid();
+    }
+    inventoriedServerNames = Set.of();
     return ReplicaSurvey.collect(environment, client)
-        .thenCompose(
-            survey -> {
-              fileCount = survey.getFileCount();
-              return CompletableFuture.allOf(
-                  processAll(survey::findUnlistedReplicas, this::removeUnlistedReplica),
-                  Futures.computeInBackground(environment, survey::findDegradedOpenFileIds)
-                      .thenApply(this::selectOverdueFileIds)
-                      .thenCompose(fileIds -> processAll(() -> fileIds, this::sealFile)),
-                  processAll(
-                      survey::findFilesToRepair,
-                      entry -> repairFile(survey, entry.getKey(), entry.getValue())));
+        .thenCompose(this::refreshTasks)
+        .whenComplete(
+            (_, _) ->
+                nextInventoryNanos =
+                    loop.getMonotonicNanos()
+                        + MIN_INVENTORY_INTERVAL
+                            .plus(INVENTORY_INTERVAL_PER_FILE.multipliedBy(fileCount))
+                            .toNanos());
+  }
+
+  private CompletableFuture<Void> refreshTasks(ReplicaSurvey survey) {
+    fileCount = survey.getFileCount();
+    inventoriedServerNames = survey.getServerNames();
+    return Futures.computeInBackground(environment, () -> createReplicaTasks(survey))
+        .thenAcceptBoth(
+            Futures.computeInBackground(environment, survey::findDegradedOpenFileIds),
+            (tasks, openFileIds) -> {
+              for (long fileId : selectOverdueFileIds(openFileIds)) {
+                tasks.add(new Task(fileId, Category.SEAL, () -> sealFile(fileId)));
+              }
+              queue.replaceTasks(tasks);
             });
   }
 
-  /** Applies {@code action} to all results of {@code query}. The next pass retries a failed one. */
-  private <T> CompletableFuture<Void> processAll(
-      Supplier<List<T>> query, Function<T, CompletableFuture<?>> action) {
-    return Futures.computeInBackground(environment, query)
-        .thenCompose(
-            items ->
-                AsyncLoops.forEach(
-                    environment.getEventLoop(),
-                    items,
-                    MAX_CONCURRENT_REPAIRS,
-                    item -> {
-                      CompletableFuture<?> result = action.apply(item);
-                      Futures.logFailure(result, "a repair step");
-                      return Futures.awaitEnd(result);
-                    }));
+  /** Returns a mutable list of the copies and removals that {@code survey} calls for. */
+  private List<Task> createReplicaTasks(ReplicaSurvey survey) {
+    var tasks = new ArrayList<Task>();
+    for (ReplicaSurvey.DegradedFile degraded : survey.findFilesToRepair()) {
+      Category category =
+          switch (degraded.copyCount()) {
+            case 0 -> Category.NO_INTACT_COPY;
+            case 1 -> Category.SINGLE_COPY;
+            default -> Category.REDUNDANT_COPY;
+          };
+      long fileId = degraded.fileId();
+      tasks.add(new Task(fileId, category, () -> repairFile(survey, fileId, degraded.file())));
+    }
+    for (ReplicaSurvey.UnlistedReplica replica : survey.findUnlistedReplicas()) {
+      tasks.add(new Task(replica, Category.REMOVAL, () -> removeUnlistedReplica(replica)));
+    }
+    return tasks;
+  }
+
+  private static boolean isOperational(RemoteServer server) {
+    return server.getStatus().filter(status -> !FileRecords.hasFailedDisk(status)).isPresent();
+  }
+
+  /** Fails {@code copy} once {@code target} has failed, because its timeout can be minutes long. */
+  private <T> CompletableFuture<T> abortOnServerFailure(
+      RemoteServer target, CompletableFuture<T> copy) {
+    PeriodicTasks.repeatAtInterval(
+        environment.getEventLoop(),
+        POLL_INTERVAL,
+        () -> !copy.isDone(),
+        () -> {
+          if (!isOperational(target)) {
+            copy.completeExceptionally(
+                new StoreException(
+                    ErrorCode.UNAVAILABLE,
+                    "file server %s failed during a copy".formatted(target.getName())));
+          }
+        });
+    return copy;
   }
 
   private List<Long> selectOverdueFileIds(List<Long> degradedFileIds) {
@@ -201,7 +260,7 @@ public final class FileRepairer {
       newLocations.stream()
           .filter(location -> !FileRecords.getServerNames(file).contains(location.getServerName()))
           .forEach(extended::addReplicas);
-      // If this repair fails halfway, the next pass must see the servers that it may have added.
+      // If this repair fails halfway, the next survey must see the servers that it may have added.
       client.getCache().putFile(fileId, extended.build());
       return replaceRecord(new Versioned<>(file, version), extended.build())
           .thenCompose(
@@ -209,14 +268,15 @@ public final class FileRepairer {
     }
 
     private boolean canStay(RemoteServer server) {
-      return server
-          .getStatus()
-          .map(
-              status ->
-                  holders.contains(server)
-                      ? !status.getIsDecommissioning()
-                      : status.getAcceptsStoreFiles() && !server.hasWritePenalty())
-          .orElseGet(() -> !server.isUnresponsiveFor(repairDelay));
+      if (!server.isResponsive()) {
+        // A file with one copy does not wait for a server that may only be restarting.
+        boolean hasSingleCopy = holders.size() == 1 && file.getSealedLength() > 0;
+        return !hasSingleCopy && !server.isUnresponsiveFor(repairDelay);
+      }
+      ServerStatus status = server.getStatus().orElseThrow();
+      return holders.contains(server)
+          ? isOperational(server) && !status.getIsDecommissioning()
+          : status.getAcceptsStoreFiles() && !server.hasWritePenalty();
     }
 
     private boolean isComplete() {
@@ -233,12 +293,15 @@ public final class FileRepairer {
       List<RemoteServer> sources =
           Stream.concat(holders.stream(), directory.getServers(file).stream()).distinct().toList();
       Duration timeout =
-          MIN_CALL_TIMEOUT.plusSeconds(2L * MAX_CONCURRENT_REPAIRS * length / repairBytesPerSecond);
+          MIN_CALL_TIMEOUT.plusSeconds(MAX_CONCURRENT_COPIES * length / repairBytesPerSecond);
       CopyRequest.Builder request = CopyRequest.newBuilder().setFileId(fileId).setLength(length);
       return Futures.collectAll(
               targets.stream()
                   .filter(RemoteServer::isResponsive)
-                  .map(target -> directory.requestCopy(target, request, sources, timeout))
+                  .map(
+                      target ->
+                          abortOnServerFailure(
+                              target, directory.requestCopy(target, request, sources, timeout)))
                   .toList())
           .thenApply(copies -> copies.size() == FileRecords.REPLICA_COUNT);
     }

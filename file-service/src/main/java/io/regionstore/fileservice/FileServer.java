@@ -36,6 +36,7 @@ public final class FileServer implements Service {
   private final ProcessContext context;
   private final Disk disk;
   private final DiskScheduler scheduler;
+  private final DiskMonitor diskMonitor;
   private final Catalog catalog;
   private final Registration registration;
   private final List<Runnable> stopActions = new ArrayList<>();
@@ -46,6 +47,7 @@ public final class FileServer implements Service {
     this.context = context;
     this.disk = disk;
     this.scheduler = new DiskScheduler(context.environment());
+    this.diskMonitor = new DiskMonitor(disk, scheduler);
     this.catalog = new Catalog(context.coordinationStore());
     this.registration = new Registration(context, catalog, disk, scheduler);
   }
@@ -74,6 +76,10 @@ public final class FileServer implements Service {
   public CompletableFuture<Void> stop() {
     isStopped = true;
     stopActions.forEach(Runnable::run);
+    if (hasDiskFailed()) {
+      // Any call to a failed disk may block.
+      return Futures.completedVoid();
+    }
     CompletableFuture<Void> recording =
         servedStore == null
             ? Futures.completedVoid()
@@ -87,7 +93,13 @@ public final class FileServer implements Service {
     if (isStopped) {
       return Optional.of("it has stopped");
     }
-    return stopActions.isEmpty() ? Optional.of("it is registering") : Optional.empty();
+    return stopActions.isEmpty()
+        ? Optional.of("it is registering")
+        : diskMonitor.findFailureReason();
+  }
+
+  private boolean hasDiskFailed() {
+    return diskMonitor.findFailureReason().isPresent();
   }
 
   /** Lists the disk after syncing the directory, which a killed process may have left unsynced. */
@@ -101,10 +113,11 @@ public final class FileServer implements Service {
       return;
     }
     servedStore = store;
-    var service = new ReplicaService(context, catalog, registration, store);
+    diskMonitor.start(context.environment().getEventLoop(), () -> !isStopped);
+    var service = new ReplicaService(context, catalog, registration, store, diskMonitor);
     stopActions.add(service::stop);
     service.start();
-    new Scrubber(context, store).start(() -> !isStopped);
+    new Scrubber(context, store, diskMonitor).start(() -> !isStopped);
     startTask("measuring free disk space", SPACE_MEASUREMENT_INTERVAL, store::measureFreeSpace);
     startTask("publishing the disk generation", GENERATION_INTERVAL, this::advanceGeneration);
   }
@@ -120,6 +133,10 @@ public final class FileServer implements Service {
   }
 
   private CompletableFuture<Void> advanceGeneration() {
+    if (hasDiskFailed()) {
+      // A new generation would make a disk that has recovered with old content pass as current.
+      return Futures.completedVoid();
+    }
     return registration
         .advanceGeneration()
         .exceptionallyCompose(

@@ -19,6 +19,7 @@ public record FileServerSummary(
     SERVING,
     FULL,
     DECOMMISSIONING,
+    DISK_FAILED,
     UNREACHABLE
   }
 
@@ -34,6 +35,9 @@ public record FileServerSummary(
   }
 
   private static State getState(ServerStatus status) {
+    if (FileRecords.hasFailedDisk(status)) {
+      return State.DISK_FAILED;
+    }
     if (status.getIsDecommissioning()) {
       return State.DECOMMISSIONING;
     }

@@ -22,6 +22,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only a create that names this incarnation makes a replica writable, and nothing makes it
  * writable again. So neither a restart nor a deletion forgets a fence, although none is stored.
+ *
+ * <p>While the disk has failed, no call reports or confirms what it holds. Reads are still
+ * attempted, because their pages are verified and may be the last copy. Barriers need no disk.
  */
 final class ReplicaService {
   private static final int INVENTORY_PAGE_SIZE = 1000;
@@ -38,6 +42,7 @@ final class ReplicaService {
   private final ProcessContext context;
   private final Registration registration;
   private final ReplicaStore store;
+  private final DiskMonitor diskMonitor;
   private final ReplicaCopier copier;
   private final Tombstones tombstones = new Tombstones();
   private final TaskLimiter inventoryLoads = new TaskLimiter(1);
@@ -47,10 +52,15 @@ final class ReplicaService {
   private boolean isStopped;
 
   ReplicaService(
-      ProcessContext context, Catalog catalog, Registration registration, ReplicaStore store) {
+      ProcessContext context,
+      Catalog catalog,
+      Registration registration,
+      ReplicaStore store,
+      DiskMonitor diskMonitor) {
     this.context = context;
     this.registration = registration;
     this.store = store;
+    this.diskMonitor = diskMonitor;
     this.copier = new ReplicaCopier(context, catalog, store);
     this.isDecommissioning = context.settings().get(FileServiceSettings.DECOMMISSION);
     this.maxQueuedBytes = context.settings().get(FileServiceSettings.MAX_QUEUED_SIZE);
@@ -86,6 +96,7 @@ final class ReplicaService {
   }
 
   private CompletableFuture<Void> createReplica(CreateRequest request) {
+    checkDisk();
     long fileId = request.getFileId();
     checkIncarnation(request.getIncarnation());
     tombstones.checkCreatable(fileId, request.getGeneration());
@@ -100,6 +111,7 @@ final class ReplicaService {
   private CompletableFuture<Void> append(AppendRequest request) {
     Replica replica = getWriterReplica(request.fileId(), request.incarnation());
     replica.checkWritable();
+    checkDisk();
     int length = request.bytes().readableBytes();
     // Store files get half of the queue, so that they cannot cause the refusal of a log's append.
     if (queuedBytes > (replica.isLogSegment() ? maxQueuedBytes : maxQueuedBytes / 2)) {
@@ -128,6 +140,7 @@ final class ReplicaService {
 
   private CompletableFuture<FenceResponse> fenceReplica(FileRequest request) {
     Replica replica = fenceFile(request.getFileId());
+    checkDisk();
     return (replica == null ? completedFuture(Extent.EMPTY) : replica.loadExtent(Priority.URGENT))
         .thenApply(
             extent ->
@@ -144,6 +157,7 @@ final class ReplicaService {
           "this is file server %s, not %s".formatted(context.name(), request.getServerName()));
     }
     fenceFile(request.getFileId());
+    checkDisk();
     return copier.copyReplica(request);
   }
 
@@ -152,6 +166,7 @@ final class ReplicaService {
   }
 
   private CompletableFuture<InventoryResponse> listReplicas(InventoryRequest request) {
+    checkDisk();
     List<CompletableFuture<ReplicaSummary>> summaries =
         store.listReplicasAfter(request.getAfterFileId(), INVENTORY_PAGE_SIZE).stream()
             .map(replica -> inventoryLoads.submit(() -> loadSummary(replica)))
@@ -200,7 +215,16 @@ final class ReplicaService {
     }
   }
 
+  private void checkDisk() {
+    Optional<String> diskFailure = diskMonitor.findFailureReason();
+    if (diskFailure.isPresent()) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, diskFailure.get());
+    }
+  }
+
   private ServerStatus createStatus() {
+    Optional<String> diskFailure = diskMonitor.findFailureReason();
+    boolean acceptsReplicas = !isDecommissioning && diskFailure.isEmpty();
     ServerRecord published = registration.getPublishedRecord();
     return ServerStatus.newBuilder()
         .setServerName(context.name())
@@ -208,9 +232,10 @@ final class ReplicaService {
         .setIncarnation(published.getIncarnation())
         .setFirstCurrentIncarnation(published.getFirstCurrentIncarnation())
         .setGeneration(published.getGeneration())
-        .setAcceptsLogSegments(!isDecommissioning && store.hasSpace(true))
-        .setAcceptsStoreFiles(!isDecommissioning && store.hasSpace(false))
+        .setAcceptsLogSegments(acceptsReplicas && store.hasSpace(true))
+        .setAcceptsStoreFiles(acceptsReplicas && store.hasSpace(false))
         .setIsDecommissioning(isDecommissioning)
+        .setDiskFailure(diskFailure.orElse(""))
         .setReplicaCount(store.getReplicaCount())
         .setFreeBytes(store.getFreeBytes())
         .build();

@@ -8,10 +8,13 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas on one disk: their creation, replacement and deletion, and the disk's space. */
@@ -75,7 +78,14 @@ final class ReplicaStore {
 
   /** Returns at most {@code maxCount} replicas with ids above {@code fileId}, in id order. */
   List<Replica> listReplicasAfter(long fileId, int maxCount) {
-    return replicas.tailMap(fileId, false).values().stream().limit(maxCount).toList();
+    // A stream of a tailMap view would first count all of the view's entries.
+    return Stream.iterate(
+            replicas.higherEntry(fileId),
+            Objects::nonNull,
+            entry -> replicas.higherEntry(entry.getKey()))
+        .limit(maxCount)
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Registers a writable replica at once, and completes when its disk file is durable. */

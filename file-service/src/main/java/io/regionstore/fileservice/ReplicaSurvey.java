@@ -11,11 +11,14 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,6 +29,10 @@ import java.util.stream.Stream;
 /**
  * The catalog, compared with the replicas that the responsive file servers hold. Once collected it
  * is immutable, and the queries that visit every file run on the background executor.
+ *
+ * <p>The catalog is listed first, the inventories are read next, and the records that they
+ * contradict are then reloaded. An inventory proves nothing about a seal or a copy that came after
+ * it, so such a file is left to the next survey.
  */
 final class ReplicaSurvey {
   private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
@@ -38,14 +45,36 @@ final class ReplicaSurvey {
   /** A replica that the catalog does not list. */
   record UnlistedReplica(String serverName, long fileId) {}
 
+  /** A sealed file that needs repair, and has {@code copyCount} intact replicas. */
+  record DegradedFile(long fileId, FileRecord file, int copyCount) {}
+
   private final Map<Long, FileRecord> files;
   private final Map<String, Inventory> inventories = new TreeMap<>();
+  private final Set<String> failedDiskServerNames = new HashSet<>();
+
+  /** The files that were created or sealed after the catalog was listed. */
+  private final Set<Long> newFileIds = new HashSet<>();
+
+  /** The files without a holder whose reloaded record shows that a repair has completed. */
+  private final Set<Long> movedFileIds = new HashSet<>();
 
   private ReplicaSurvey(Map<Long, FileRecord> files) {
     this.files = files;
   }
 
   static CompletableFuture<ReplicaSurvey> collect(
+      Environment environment, FileServiceClient client) {
+    // A cached record may predate an old move. The second attempt starts from the reloaded one, so
+    // it reports the file if it was lost after that move.
+    return collectOnce(environment, client)
+        .thenCompose(
+            survey ->
+                survey.movedFileIds.isEmpty()
+                    ? CompletableFuture.completedFuture(survey)
+                    : collectOnce(environment, client));
+  }
+
+  private static CompletableFuture<ReplicaSurvey> collectOnce(
       Environment environment, FileServiceClient client) {
     return client
         .getDirectory()
@@ -69,8 +98,30 @@ final class ReplicaSurvey {
                     loop,
                     fileIds,
                     MAX_CONCURRENT_CALLS,
-                    fileId -> client.getCache().reloadInto(files, fileId)))
+                    fileId -> reloadFile(client.getCache(), fileId)))
         .thenApply(_ -> this);
+  }
+
+  private CompletableFuture<Void> reloadFile(SealedFileCache cache, long fileId) {
+    FileRecord listed = files.getOrDefault(fileId, FileRecord.getDefaultInstance());
+    return cache
+        .reloadInto(files, fileId)
+        .thenRun(
+            () -> {
+              FileRecord reloaded = files.get(fileId);
+              if (!listed.hasSealedLength()) {
+                newFileIds.add(fileId);
+              } else if (reloaded != null
+                  && findHolders(fileId, reloaded).isEmpty()
+                  && !reloaded.getReplicasList().containsAll(listed.getReplicasList())) {
+                movedFileIds.add(fileId);
+              }
+            });
+  }
+
+  /** Returns the names of the servers whose inventories were read. */
+  Set<String> getServerNames() {
+    return Set.copyOf(inventories.keySet());
   }
 
   int getFileCount() {
@@ -96,7 +147,7 @@ final class ReplicaSurvey {
     return new FileHealthReport(files.size(), underReplicatedCount, samples, unavailableFiles);
   }
 
-  /** Returns the open files that have a replica on a lost disk or on a decommissioning server. */
+  /** Returns the open files that count as under-replicated. */
   List<Long> findDegradedOpenFileIds() {
     return files.entrySet().stream()
         .filter(entry -> !entry.getValue().hasSealedLength())
@@ -106,16 +157,19 @@ final class ReplicaSurvey {
   }
 
   /** Returns the sealed files whose replica set is not right, those with fewest copies first. */
-  List<Map.Entry<Long, FileRecord>> findFilesToRepair() {
-    return files.entrySet().stream()
-        .filter(entry -> entry.getValue().hasSealedLength())
-        .filter(
-            entry ->
-                isUnderReplicated(entry.getKey(), entry.getValue())
-                    || entry.getValue().getReplicasCount() > FileRecords.REPLICA_COUNT)
-        .sorted(
-            Comparator.comparingInt(entry -> findHolders(entry.getKey(), entry.getValue()).size()))
-        .toList();
+  List<DegradedFile> findFilesToRepair() {
+    var degradedFiles = new ArrayList<DegradedFile>();
+    files.forEach(
+        (fileId, file) -> {
+          if (file.hasSealedLength()
+              && !isNewerThanInventories(fileId)
+              && (isUnderReplicated(fileId, file)
+                  || file.getReplicasCount() > FileRecords.REPLICA_COUNT)) {
+            degradedFiles.add(new DegradedFile(fileId, file, findHolders(fileId, file).size()));
+          }
+        });
+    degradedFiles.sort(Comparator.comparingInt(DegradedFile::copyCount));
+    return degradedFiles;
   }
 
   List<UnlistedReplica> findUnlistedReplicas() {
@@ -160,7 +214,9 @@ final class ReplicaSurvey {
   private String describeReplica(long fileId, FileRecord file, ReplicaLocation location) {
     Inventory inventory = inventories.get(location.getServerName());
     if (inventory == null) {
-      return "does not answer";
+      return failedDiskServerNames.contains(location.getServerName())
+          ? "has a failed disk"
+          : "does not answer";
     }
     if (inventory.status().getIsDecommissioning()) {
       return "is decommissioning";
@@ -168,20 +224,45 @@ final class ReplicaSurvey {
     if (!file.hasSealedLength() && hasLostDisk(location)) {
       return "has lost its disk";
     }
-    return findHolders(fileId, file).contains(inventory.status()) ? "has it" : "has no intact copy";
+    if (!findHolders(fileId, file).contains(inventory.status())) {
+      return "has no intact copy";
+    }
+    String domain = inventory.status().getFailureDomain();
+    return Collections.frequency(listFailureDomains(file), domain) > 1
+        ? "shares the failure domain '%s'".formatted(domain)
+        : "has it";
+  }
+
+  private boolean isNewerThanInventories(long fileId) {
+    return newFileIds.contains(fileId) || movedFileIds.contains(fileId);
   }
 
   private boolean isUnderReplicated(long fileId, FileRecord file) {
     if (!file.hasSealedLength()) {
-      return file.getReplicasList().stream().anyMatch(this::hasLostDisk)
-          || isOnDecommissioningServer(file);
+      return file.getReplicasList().stream().anyMatch(this::hasLostDisk) || isMisplaced(file);
+    }
+    if (isNewerThanInventories(fileId)) {
+      return false;
     }
     if (file.getSealedLength() == 0) {
       // An idle log keeps empty segments. They have nothing to lose, but must leave the server too.
-      return isOnDecommissioningServer(file);
+      return isMisplaced(file);
     }
-    return findHolders(fileId, file).stream().filter(it -> !it.getIsDecommissioning()).count()
+    return findHolders(fileId, file).stream()
+            .filter(it -> !it.getIsDecommissioning())
+            .map(ServerStatus::getFailureDomain)
+            .distinct()
+            .count()
         < FileRecords.REPLICA_COUNT;
+  }
+
+  private boolean isMisplaced(FileRecord file) {
+    List<String> domains = listFailureDomains(file);
+    return Set.copyOf(domains).size() < domains.size() || isOnDecommissioningServer(file);
+  }
+
+  private List<String> listFailureDomains(FileRecord file) {
+    return findInventories(file).map(inventory -> inventory.status().getFailureDomain()).toList();
   }
 
   private boolean isOnDecommissioningServer(FileRecord file) {
@@ -190,7 +271,9 @@ final class ReplicaSurvey {
 
   private boolean hasLostDisk(ReplicaLocation replica) {
     Inventory inventory = inventories.get(replica.getServerName());
-    return inventory != null && !FileRecords.isCurrent(replica, inventory.status());
+    return inventory == null
+        ? failedDiskServerNames.contains(replica.getServerName())
+        : !FileRecords.isCurrent(replica, inventory.status());
   }
 
   /** Returns the files whose cached record the inventories contradict, or cannot confirm. */
@@ -211,7 +294,7 @@ final class ReplicaSurvey {
     return FileRecords.getServerNames(file).stream().map(inventories::get).filter(Objects::nonNull);
   }
 
-  /** Adds the inventory of {@code server}, unless it fails to answer. */
+  /** Adds the inventory of {@code server}, unless it fails to answer or its disk has failed. */
   private CompletableFuture<Void> addInventory(EventLoop loop, RemoteServer server) {
     var replicas = new TreeMap<Long, ReplicaSummary>();
     var lastPage = new CompletableFuture<Void>();
@@ -225,13 +308,14 @@ final class ReplicaSurvey {
                     () -> readInventoryPage(server, replicas, lastPage)))
         .exceptionallyCompose(failure -> Futures.completedVoid())
         .thenRun(
-            () ->
-                server
-                    .getStatus()
-                    .filter(status -> lastPage.isDone())
-                    .ifPresent(
-                        status ->
-                            inventories.put(server.getName(), new Inventory(status, replicas))));
+            () -> {
+              Optional<ServerStatus> status = server.getStatus();
+              if (status.filter(FileRecords::hasFailedDisk).isPresent()) {
+                failedDiskServerNames.add(server.getName());
+              } else if (status.isPresent() && lastPage.isDone()) {
+                inventories.put(server.getName(), new Inventory(status.get(), replicas));
+              }
+            });
   }
 
   private static CompletableFuture<Void> readInventoryPage(

@@ -21,14 +21,16 @@ final class Scrubber {
 
   private final EventLoop loop;
   private final ReplicaStore store;
+  private final DiskMonitor diskMonitor;
   private final Throttle throttle;
 
   private long lastFileId;
   private long offset;
 
-  Scrubber(ProcessContext context, ReplicaStore store) {
+  Scrubber(ProcessContext context, ReplicaStore store, DiskMonitor diskMonitor) {
     this.loop = context.environment().getEventLoop();
     this.store = store;
+    this.diskMonitor = diskMonitor;
     this.throttle = new Throttle(loop, context.settings().get(FileServiceSettings.SCRUB_RATE));
     // A random start gives every replica its turn, even if the server restarts often.
     this.lastFileId = context.environment().getRandom().nextLong(Long.MAX_VALUE);
@@ -45,6 +47,10 @@ final class Scrubber {
   }
 
   private CompletableFuture<?> scrubNextReplica() {
+    if (diskMonitor.findFailureReason().isPresent()) {
+      // Each failed read would mark a replica as damaged that is intact if the disk recovers.
+      return Futures.sleep(loop, DELAY_BETWEEN_PASSES);
+    }
     List<Replica> next = store.listReplicasAfter(lastFileId, 1);
     if (next.isEmpty()) {
       lastFileId = 0;

@@ -129,6 +129,57 @@ class FileRepairerTest {
   }
 
   @Test
+  void keepsReplicasInSharedFailureDomainUntilAnotherDomainHasCopy() {
+    target.restartWithSetting(FileServiceSettings.FAILURE_DOMAIN, "server-1");
+    Node wiped = cluster.nodes.getLast();
+    wiped.restartAfter(wiped.disk::wipe);
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(30);
+    cluster.nodes.forEach(node -> cluster.assertReplica(client, node, fileId, CONTENT));
+    assertThat(cluster.await(repairer.checkHealth()).underReplicatedSamples())
+        .singleElement()
+        .asString()
+        .contains("server-0 shares the failure domain 'server-1'");
+
+    Node spare = cluster.addNode();
+    cluster.waitUntilHealthy(repairer);
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.getReplicaNodes(client, fileId)).hasSize(3).contains(wiped, spare);
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+  }
+
+  @Test
+  void movesOpenFilesOutOfSharedFailureDomain() {
+    FileWriter emptySegment = cluster.createLogSegment(client);
+    FileWriter segment = cluster.createLogSegment(client);
+    cluster.append(segment, CONTENT, 0, CONTENT.length);
+    cluster.runForSeconds(1);
+    Node spare = cluster.addNode();
+    target.restartWithSetting(FileServiceSettings.FAILURE_DOMAIN, "server-1");
+
+    cluster.waitUntilHealthy(cluster.startRepairer());
+    cluster.runForSeconds(1);
+
+    cluster.assertReplica(client, spare, segment.getFileId(), CONTENT);
+    assertThat(cluster.getReplicaNodes(client, emptySegment.getFileId()))
+        .hasSize(3)
+        .contains(spare);
+  }
+
+  @Test
+  void copiesLastReplicaWithoutRepairDelay() {
+    Node spare = cluster.addNode();
+    cluster.startRepairer();
+    cluster.runForSeconds(1);
+
+    cluster.nodes.subList(0, 2).forEach(node -> node.process.kill());
+    cluster.runForSeconds(2);
+
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+  }
+
+  @Test
   void keepsDeadServerListedWhileNoOtherCanReplaceIt() {
     target.process.kill();
     FileRepairer repairer = cluster.startRepairer();

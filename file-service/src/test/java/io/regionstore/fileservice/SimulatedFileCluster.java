@@ -6,6 +6,7 @@ import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedDisk;
@@ -32,7 +33,7 @@ final class SimulatedFileCluster {
     final SimulatedDisk disk = new SimulatedDisk(simulation.getRandom());
     Settings settings = new Settings(Map.of());
     SimulatedProcess process;
-    private FileServer server;
+    FileServer server;
 
     Node(String name) {
       this.name = name;
@@ -64,6 +65,11 @@ final class SimulatedFileCluster {
       process.kill();
       diskFault.run();
       start();
+    }
+
+    void restartWithSetting(Setting<?> setting, String value) {
+      settings = settings.withValue(setting, value);
+      restartAfter(() -> {});
     }
 
     Optional<String> findReplicaName(long fileId) {

@@ -72,7 +72,7 @@ final class ClusterReport {
               sink.addGauge("files", "Files in the catalog", health.fileCount());
               sink.addGauge(
                   "under.replicated.files",
-                  "Files with fewer than three intact replicas",
+                  "Files with intact replicas in fewer than three failure domains",
                   health.underReplicatedFileCount());
               sink.addGauge(
                   "unavailable.files",

@@ -5,7 +5,7 @@ const POLL_INTERVAL_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 8000;
 const STUCK_SPLIT_MILLIS = 30000;
 const HEALTHY_STATES = ["ONLINE", "SERVING", "COMMITTED"];
-const FAILED_STATES = ["UNASSIGNED", "UNREACHABLE", "FULL", "ABORTED"];
+const FAILED_STATES = ["UNASSIGNED", "UNREACHABLE", "FULL", "DISK_FAILED", "ABORTED"];
 
 const getElement = (id) => document.getElementById(id);
 const getQuery = () => new URLSearchParams(location.hash.slice(1));

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * before a call to {@link #losePower}, {@link #wipe} or {@link #rollBack}.
  */
 public final class SimulatedDisk implements Disk {
+  public static final String IO_ERROR_MESSAGE = "Input/output error";
+
   private static final int SECTOR_BYTES = 512;
   private static final long UNLIMITED_BYTES = 1L << 40;
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
@@ -32,9 +34,19 @@ public final class SimulatedDisk implements Disk {
   private Map<String, SimulatedFile> syncedFiles = new TreeMap<>();
   private long capacityBytes = UNLIMITED_BYTES;
   private @Nullable Runnable powerLossListener;
+  private FailureMode failureMode = FailureMode.NONE;
 
   public SimulatedDisk(RandomGenerator random) {
     this.random = random;
+  }
+
+  /** The calls that fail with an I/O error. */
+  public enum FailureMode {
+    NONE,
+    /** Writes, truncations, syncs and renames of files. */
+    WRITES,
+    /** Also the opening and reading of files. */
+    READS_AND_WRITES
   }
 
   /** The synced content of a disk at one moment. */
@@ -106,6 +118,10 @@ public final class SimulatedDisk implements Disk {
     capacityBytes = UNLIMITED_BYTES;
   }
 
+  public void setFailureMode(FailureMode newFailureMode) {
+    failureMode = newFailureMode;
+  }
+
   public long getUsedBytes() {
     return files.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
   }
@@ -127,6 +143,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public DiskFile openFile(String name) throws IOException {
+    checkReadable();
     return findFile(name);
   }
 
@@ -137,6 +154,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void renameFile(String sourceName, String targetName) throws IOException {
+    checkWritable();
     SimulatedFile file = findFile(sourceName);
     changeDirectory(
         directory -> {
@@ -161,6 +179,18 @@ public final class SimulatedDisk implements Disk {
     return capacityBytes == UNLIMITED_BYTES
         ? UNLIMITED_BYTES
         : Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  private void checkReadable() throws IOException {
+    if (failureMode == FailureMode.READS_AND_WRITES) {
+      throw new IOException(IO_ERROR_MESSAGE);
+    }
+  }
+
+  private void checkWritable() throws IOException {
+    if (failureMode != FailureMode.NONE) {
+      throw new IOException(IO_ERROR_MESSAGE);
+    }
   }
 
   private SimulatedFile findFile(String name) throws NoSuchFileException {
@@ -196,7 +226,8 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void read(long offset, ByteBuffer target) {
+    public void read(long offset, ByteBuffer target) throws IOException {
+      checkReadable();
       int index = toBlockIndex(offset, target);
       for (; target.hasRemaining() && index < blocks.size(); index++) {
         target.put(blocks.get(index));
@@ -205,6 +236,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void write(long offset, ByteBuffer source) throws IOException {
+      checkWritable();
       int index = toBlockIndex(offset, source);
       if (offset + source.remaining() - getSizeBytes() > getFreeBytes()) {
         throw new IOException("No space left on device");
@@ -220,7 +252,8 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void truncate(long sizeBytes) {
+    public void truncate(long sizeBytes) throws IOException {
+      checkWritable();
       int blockCount = (int) Math.min(blocks.size(), sizeBytes / BLOCK_BYTES);
       blocks.subList(blockCount, blocks.size()).clear();
       replacedBlocks.keySet().removeIf(index -> index >= blockCount);
@@ -229,6 +262,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
+      checkWritable();
       Runnable listener = powerLossListener;
       if (listener != null) {
         powerLossListener = null;

@@ -41,6 +41,8 @@ public final class SimulatedProcess {
   private final SimulatedTransport transport;
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   private final Queue<Runnable> heldEffects = new ArrayDeque<>();
+  private final Queue<Runnable> blockedDiskTasks = new ArrayDeque<>();
+  private boolean isDiskBlocked;
   private State state = State.RUNNING;
   private boolean isTurnScheduled;
   private Duration clockOffset = Duration.ZERO;
@@ -120,6 +122,14 @@ public final class SimulatedProcess {
     diskLatencyNanos = latency.toNanos();
   }
 
+  /** While {@code isBlocked}, no new task on the disk executor runs, as if its first call hung. */
+  public void setDiskBlocked(boolean isBlocked) {
+    isDiskBlocked = isBlocked;
+    while (!isBlocked && !blockedDiskTasks.isEmpty()) {
+      runDiskTask(blockedDiskTasks.remove());
+    }
+  }
+
   /** Sets the least delay of a task on the background executor. */
   public void setBackgroundLatency(Duration latency) {
     backgroundLatencyNanos = latency.toNanos();
@@ -174,6 +184,14 @@ public final class SimulatedProcess {
     scheduleTurn();
   }
 
+  private void runDiskTask(Runnable task) {
+    if (isDiskBlocked) {
+      blockedDiskTasks.add(task);
+    } else {
+      runOnPool(diskLatencyNanos, task);
+    }
+  }
+
   private void runOnPool(long latencyNanos, Runnable task) {
     emitEffect(
         () ->
@@ -212,7 +230,7 @@ public final class SimulatedProcess {
 
     @Override
     public Executor getDiskExecutor() {
-      return task -> runOnPool(diskLatencyNanos, task);
+      return SimulatedProcess.this::runDiskTask;
     }
 
     @Override

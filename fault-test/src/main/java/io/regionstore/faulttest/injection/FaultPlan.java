@@ -49,6 +49,12 @@ public record FaultPlan(
     DISK_FULL,
     /** A sync takes {@code amount} milliseconds longer. */
     DISK_DELAY,
+    /** Every disk call fails. */
+    DISK_ERRORS,
+    /** Every disk call that changes or syncs data fails. */
+    DISK_WRITE_ERRORS,
+    /** Every disk call blocks until the fault ends. */
+    DISK_HANG,
     /** The process drops unsynced writes, chosen with the seed {@code amount}, and halts. */
     POWER_LOSS
   }

@@ -23,10 +23,12 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
- * A disk that can be full or slow, and that remembers how to undo what has not been synced.
+ * A disk that can be full, slow or failed, and that remembers how to undo what has not been synced.
  * Thread-safe.
  */
 final class FaultyDisk implements Disk {
+  private static final long HANG_POLL_INTERVAL_NANOS = 10_000_000;
+
   /** {@code oldContent} is empty if the block was beyond the end of the file. */
   private record BlockWrite(long offset, byte[] oldContent) {}
 
@@ -95,6 +97,7 @@ final class FaultyDisk implements Disk {
 
   @Override
   public DiskFile openFile(String name) throws IOException {
+    checkAccessible();
     return new FaultyFile(
         disk.openFile(name),
         unsyncedWrites.computeIfAbsent(name, _ -> new ConcurrentLinkedDeque<>()));
@@ -102,6 +105,7 @@ final class FaultyDisk implements Disk {
 
   @Override
   public List<String> listFiles() throws IOException {
+    checkAccessible();
     return disk.listFiles();
   }
 
@@ -137,11 +141,30 @@ final class FaultyDisk implements Disk {
 
   @Override
   public long getFreeBytes() throws IOException {
-    return faultAmounts.apply(FaultPlan.Effect.DISK_FULL).isPresent() ? 0 : disk.getFreeBytes();
+    checkAccessible();
+    return isActive(FaultPlan.Effect.DISK_FULL) ? 0 : disk.getFreeBytes();
+  }
+
+  private boolean isActive(FaultPlan.Effect effect) {
+    return faultAmounts.apply(effect).isPresent();
+  }
+
+  /** Blocks during {@code DISK_HANG}, and throws during {@code DISK_ERRORS}. */
+  private void checkAccessible() throws IOException {
+    while (isActive(FaultPlan.Effect.DISK_HANG)) {
+      LockSupport.parkNanos(HANG_POLL_INTERVAL_NANOS);
+    }
+    failIfActive(FaultPlan.Effect.DISK_ERRORS);
+  }
+
+  private void failIfActive(FaultPlan.Effect effect) throws IOException {
+    if (isActive(effect)) {
+      throw new IOException("Input/output error");
+    }
   }
 
   private void checkFreeSpace() throws IOException {
-    if (faultAmounts.apply(FaultPlan.Effect.DISK_FULL).isPresent()) {
+    if (isActive(FaultPlan.Effect.DISK_FULL)) {
       throw new IOException("No space left on device");
     }
   }
@@ -160,6 +183,8 @@ final class FaultyDisk implements Disk {
   }
 
   private void applyChange(DiskAction change) throws IOException {
+    checkAccessible();
+    failIfActive(FaultPlan.Effect.DISK_WRITE_ERRORS);
     powerLock.readLock().lock();
     try {
       change.run();
@@ -179,11 +204,13 @@ final class FaultyDisk implements Disk {
 
     @Override
     public long getSizeBytes() throws IOException {
+      checkAccessible();
       return file.getSizeBytes();
     }
 
     @Override
     public void read(long offset, ByteBuffer target) throws IOException {
+      checkAccessible();
       file.read(offset, target);
     }
 

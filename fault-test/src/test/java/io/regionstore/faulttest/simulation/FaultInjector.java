@@ -7,6 +7,7 @@ import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.NetworkRule.Message;
 import io.regionstore.simulation.SimulatedCoordination;
 import io.regionstore.simulation.SimulatedDisk;
+import io.regionstore.simulation.SimulatedDisk.FailureMode;
 import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
@@ -36,6 +37,8 @@ final class FaultInjector {
     LOSE_POWER,
     LOSE_POWER_EVERYWHERE,
     DAMAGE_DISK,
+    FAIL_DISK,
+    BLOCK_DISK,
     FILL_DISK,
     SLOW_DOWN,
     ISOLATE,
@@ -147,6 +150,9 @@ final class FaultInjector {
           losePowerDuringSync(cluster.chooseFrom(cluster.getNodes(Role.FILE_SERVER)));
       case LOSE_POWER_EVERYWHERE -> cluster.getNodes().forEach(this::losePower);
       case DAMAGE_DISK -> damageDisk();
+      case FAIL_DISK -> failDisk(damageableNode.getDisk());
+      case BLOCK_DISK ->
+          blockDisk(cluster.chooseFrom(cluster.getNodes(Role.FILE_SERVER)).getProcess());
       case FILL_DISK -> fillDisk(cluster.chooseFrom(cluster.getNodes(Role.FILE_SERVER)).getDisk());
       case SLOW_DOWN -> slowDown(node.getProcess());
       case ISOLATE -> injectUntilEnd(() -> network.isolate(address), () -> network.heal(address));
@@ -221,6 +227,19 @@ final class FaultInjector {
         disk.rollBack(oldDiskContent);
       }
     }
+  }
+
+  private void failDisk(SimulatedDisk disk) {
+    injectUntilEnd(
+        () -> disk.setFailureMode(cluster.choose(FailureMode.WRITES, FailureMode.READS_AND_WRITES)),
+        () -> disk.setFailureMode(FailureMode.NONE));
+  }
+
+  /** Lasts up to 16 s, which exceeds the timeout of a file server's disk probe. */
+  private void blockDisk(SimulatedProcess process) {
+    injectedCount++;
+    process.setDiskBlocked(true);
+    schedule(drawDuration().multipliedBy(2), () -> process.setDiskBlocked(false));
   }
 
   private void fillDisk(SimulatedDisk disk) {

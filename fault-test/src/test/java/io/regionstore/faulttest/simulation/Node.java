@@ -136,8 +136,11 @@ final class Node {
     SimulatedProcess owner = process;
     future.exceptionally(
         failure -> {
-          if (owner.isAlive() && String.valueOf(failure.getMessage()).contains("No space left")) {
-            // An empty disk has no room for its identity. The process exits, and is restarted.
+          String message = String.valueOf(failure.getMessage());
+          if (owner.isAlive()
+              && (message.contains("No space left")
+                  || message.contains(SimulatedDisk.IO_ERROR_MESSAGE))) {
+            // A full or failed disk cannot store its identity. The process exits, and is restarted.
             owner.kill();
             simulation.schedule(Duration.ofSeconds(1), this::start);
           } else if (owner.isAlive()) {

@@ -11,6 +11,7 @@ import io.regionstore.protocol.MasterRecord;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Settings;
+import io.regionstore.simulation.SimulatedDisk.FailureMode;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import io.regionstore.storage.StorageSettings;
@@ -99,6 +100,8 @@ final class SimulatedCluster {
     simulation.getCoordination().healAll();
     for (Node node : nodes) {
       node.getDisk().removeCapacityLimit();
+      node.getDisk().setFailureMode(FailureMode.NONE);
+      node.getProcess().setDiskBlocked(false);
       node.start();
       node.setClockOffset(Duration.ZERO);
       node.getProcess().resume();
