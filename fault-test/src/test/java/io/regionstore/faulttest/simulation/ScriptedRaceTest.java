@@ -133,12 +133,17 @@ class ScriptedRaceTest {
         script.runAtFailpoint(firstOwner, Failpoint.SPLIT_PARENT_OFFLINE, () -> {});
     CompletableFuture<Void> split = script.admin.splitRegion(TABLE, new byte[] {'m'});
     script.await(offline);
+    // A retry of the split that overtook the move would remove the region to be moved.
+    NetworkRule splitRetries =
+        network.dropMessages(NetworkRule.matchRequests(ClusterMethods.SPLIT_AT_KEY));
     CompletableFuture<Void> move = startMove();
     runForSeconds(12);
     assertThat(script.listRegions()).extracting(RegionInfo::id).containsExactly(parentId);
 
     lateCommits.remove();
-    script.await(move.thenCompose(_ -> split));
+    script.await(move);
+    splitRetries.remove();
+    script.await(split);
     script.put("row", "new");
     runForSeconds(13);
 
