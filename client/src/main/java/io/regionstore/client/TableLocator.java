@@ -12,11 +12,14 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,10 @@ final class TableLocator {
   private final TableRouter router;
   private final NavigableMap<byte[], List<Operation>> waitersByIntervalStart =
       new TreeMap<>(Arrays::compareUnsigned);
+
+  /** The operations that found {@link #MAX_CONCURRENT_LOOKUPS} running, oldest first. */
+  private final Queue<Operation> queuedOperations = new ArrayDeque<>();
+
   private LocationCache cache = new LocationCache();
   private @Nullable Schema schema;
 
@@ -89,15 +96,15 @@ final class TableLocator {
     joinLookup(operation);
   }
 
-  /** Returns the waiters of the lookup for {@code operation}, or of any lookup at the bound. */
-  private List<Operation> joinLookup(Operation operation) {
+  /** Returns the waiters of the lookup for {@code operation}, or the queue at the bound. */
+  private Collection<Operation> joinLookup(Operation operation) {
     byte[] intervalStart = cache.findInterval(operation.key, operation.isReverse).startKey();
     List<Operation> waiters = waitersByIntervalStart.get(intervalStart);
     if (waiters != null) {
       return waiters;
     }
     if (waitersByIntervalStart.size() >= MAX_CONCURRENT_LOOKUPS) {
-      return waitersByIntervalStart.firstEntry().getValue();
+      return queuedOperations;
     }
     waiters = new ArrayList<>();
     waitersByIntervalStart.put(intervalStart, waiters);
@@ -128,8 +135,16 @@ final class TableLocator {
     long sentNanos = context.loop.getMonotonicNanos();
     Futures.handleOutcome(
         context.directory.locate(request).thenApply(response -> adoptResponse(response, sentNanos)),
-        hasChanged -> finishLookup(intervalStart, hasChanged).forEach(router::route),
+        hasChanged -> routeWaiters(finishLookup(intervalStart, hasChanged)),
         failure -> handleFailure(finishLookup(intervalStart, false), failure, sentNanos));
+  }
+
+  /** Routing the whole queue after each lookup would be quadratic on a table of many regions. */
+  private void routeWaiters(List<Operation> waiters) {
+    while (!queuedOperations.isEmpty() && waitersByIntervalStart.size() < MAX_CONCURRENT_LOOKUPS) {
+      router.route(queuedOperations.remove());
+    }
+    waiters.forEach(router::route);
   }
 
   private List<Operation> finishLookup(byte[] intervalStart, boolean hasChanged) {
@@ -173,6 +188,8 @@ final class TableLocator {
   private void handleFailure(List<Operation> waiters, Throwable failure, long sentNanos) {
     ErrorCode code = StoreException.getCode(failure);
     String cause = Failures.getMessage(failure);
+    waiters.addAll(queuedOperations);
+    queuedOperations.clear();
     boolean isDefinite = !Failures.isRetryable(failure);
     for (Operation operation : waiters) {
       // A table may have been created between the lookup and the start of a later waiter.
