@@ -130,7 +130,7 @@ final class MapPublisher {
     } else if (oldRow.hasTable()) {
       update.addDroppedTableIds(oldRow.getTable().getSchema().getTableId());
     } else if (newRow.hasRegion()
-        && state.hasTable(newRow.getRegion().getTableId())
+        && !state.isTableDropped(newRow.getRegion().getTableId())
         && newRow.getRegion().getEpoch() != oldRow.getRegion().getEpoch()) {
       ServerRecord owner = state.findServer(newRow.getRegion().getOwnerId());
       update.addLocations(

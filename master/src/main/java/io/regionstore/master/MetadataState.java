@@ -34,6 +34,10 @@ final class MetadataState {
   private final Map<String, MetadataRow> rowsByKey = new LinkedHashMap<>();
   private final Map<String, TableRecord> tablesByName = new TreeMap<>();
   private final Set<Long> tableIds = new HashSet<>();
+
+  /** The tables whose regions this term is writing ahead of their rows. It is never stored. */
+  private final Set<Long> pendingTableIds = new HashSet<>();
+
   private final Map<Long, ServerRecord> serversById = new TreeMap<>();
   private final Map<Long, RegionRecord> regionsById = new HashMap<>();
   private final Map<Long, NavigableMap<ByteString, RegionRecord>> regionsByTableId =
@@ -135,9 +139,18 @@ final class MetadataState {
     return tableIds.contains(tableId);
   }
 
+  /** Keeps the table's regions from counting as dropped until its row is added. */
+  void beginTableCreation(long tableId) {
+    pendingTableIds.add(tableId);
+  }
+
+  boolean isTableDropped(long tableId) {
+    return !hasTable(tableId) && !pendingTableIds.contains(tableId);
+  }
+
   /** Returns a dropped table whose region records have not all been removed yet. */
   Optional<Long> findPartlyRemovedTableId() {
-    return regionsByTableId.keySet().stream().filter(tableId -> !hasTable(tableId)).findFirst();
+    return regionsByTableId.keySet().stream().filter(this::isTableDropped).findFirst();
   }
 
   /** Returns the table, or throws {@code NOT_FOUND}. */
@@ -238,6 +251,7 @@ final class MetadataState {
       case TABLE -> {
         tablesByName.put(row.getTable().getSchema().getName(), row.getTable());
         tableIds.add(row.getTable().getSchema().getTableId());
+        pendingTableIds.remove(row.getTable().getSchema().getTableId());
       }
       case SERVER -> serversById.put(row.getServer().getServerId(), row.getServer());
       case GARBAGE_FILE_ID -> garbageFileIds.add(row.getGarbageFileId());

@@ -4,16 +4,11 @@ import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
-import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableList;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.protocol.TableSchema;
-import io.regionstore.region.RecordTransitions;
-import io.regionstore.region.RegionIds;
-import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,17 +23,19 @@ final class TableAdmin {
   private final MetadataState state;
   private final ServerMonitor monitor;
   private final RegionAdmin regionAdmin;
+  private final TableCreator creator;
 
   TableAdmin(MetadataStore store, ServerMonitor monitor, RegionAdmin regionAdmin) {
     this.store = store;
     this.state = store.getState();
     this.monitor = monitor;
     this.regionAdmin = regionAdmin;
+    creator = new TableCreator(store, monitor);
   }
 
   CompletableFuture<TableSchema> createTable(CreateTableRequest request) {
-    return store
-        .transact(edit -> addTable(request, edit))
+    return creator
+        .createTable(request)
         .thenCompose(this::awaitVisible)
         .thenCompose(
             schema -> regionAdmin.awaitTableServing(schema.getTableId()).thenApply(_ -> schema));
@@ -85,45 +82,6 @@ final class TableAdmin {
 
   private <T> CompletableFuture<T> awaitVisible(T result) {
     return monitor.awaitMapPropagated().thenApply(_ -> result);
-  }
-
-  private TableSchema addTable(CreateTableRequest request, MetadataEdit edit) {
-    IdCounters counters = state.getCounters();
-    TableSchema schema =
-        SchemaRules.createSchema(request.getSchema(), counters.getLastTableId() + 1);
-    List<KeyRange> ranges = SchemaRules.divideKeySpace(request.getSplitKeysList());
-    TableRecord existing = state.findTable(schema.getName());
-    if (existing != null) {
-      if (request.getRequestId() != 0 && existing.getCreateRequestId() == request.getRequestId()) {
-        return existing.getSchema();
-      }
-      throw new StoreException(
-          ErrorCode.ALREADY_EXISTS, "table '" + schema.getName() + "' already exists");
-    }
-    List<ServerSession> servers = monitor.listAssignableServers();
-    var placement = new Placement(state, servers);
-    // No server ever gets this incarnation id, so no daughter can get one of these region ids.
-    long reservedId = counters.getLastServerId() + 1;
-    edit.putRow(
-        MetadataRows.of(
-            counters.toBuilder()
-                .setLastServerId(reservedId)
-                .setLastTableId(schema.getTableId())
-                .build()));
-    edit.putRow(
-        MetadataRows.of(
-            TableRecord.newBuilder()
-                .setSchema(schema)
-                .setCreateRequestId(request.getRequestId())
-                .build()));
-    long regionId = RegionIds.createId(reservedId, /* counter= */ 0);
-    for (KeyRange range : ranges) {
-      edit.putRow(
-          MetadataRows.of(
-              RecordTransitions.createRegion(
-                  schema.getTableId(), regionId++, range, placement.chooseServerId())));
-    }
-    return schema;
   }
 
   private TableSchema changeTable(AlterTableRequest request, MetadataEdit edit) {

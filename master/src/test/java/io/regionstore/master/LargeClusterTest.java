@@ -12,6 +12,7 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.MoveRegionRequest;
 import io.regionstore.protocol.RegionSummary;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /** The batching and paging that many regions need. */
 class LargeClusterTest {
+  private static final int LARGE_REGION_COUNT = 30_000;
+
   @Test
   void opensManyRegionsInFewCommitsAndLoadsThemAfterFailover() {
     var cluster = new TestCluster(1, 2, Map.of("storage.scan-page-size", "4KiB"));
@@ -41,14 +44,7 @@ class LargeClusterTest {
   void finishesDropOfLargeTableAfterFailover() {
     var cluster = new TestCluster(1, 2, Map.of());
     long tableId = cluster.createTable(16_000).getTableId();
-    // Slow log writes keep the whole drop from fitting between two of the polls below.
-    cluster
-        .simulation
-        .getNetwork()
-        .delayMessages(
-            message -> !message.isReply() && message.method().name().contains("Append"),
-            Duration.ofMillis(10));
-
+    delayLogWrites(cluster);
     CompletableFuture<Empty> drop =
         cluster.sendToMaster(
             AdminMethods.DROP_TABLE,
@@ -66,6 +62,39 @@ class LargeClusterTest {
     cluster.getActiveMaster().kill();
 
     cluster.waitUntil(() -> cluster.getStatus().getRegionCount() == 0);
+    assertThat(cluster.check().getViolationsList()).isEmpty();
+  }
+
+  @Test
+  void removesRegionsOfCreationThatFailoverInterrupted() {
+    var cluster = new TestCluster(1, 2, Map.of());
+    CompletableFuture<TableSchema> _ = startSlowCreation(cluster);
+
+    cluster.getActiveMaster().kill();
+
+    cluster.waitUntil(() -> cluster.getStatus().getRegionCount() == 0);
+    cluster.createTable(3);
+    assertThat(cluster.listRegions()).hasSize(3);
+    assertThat(cluster.check().getViolationsList()).isEmpty();
+  }
+
+  @Test
+  void finishesCreationDespiteDropAndSecondCreation() {
+    var cluster = new TestCluster(1, 2, Map.of());
+    CompletableFuture<TableSchema> creation = startSlowCreation(cluster);
+
+    CompletableFuture<TableSchema> secondCreation =
+        cluster.sendToMaster(
+            AdminMethods.CREATE_TABLE,
+            TestCluster.createTableRequest(1).toBuilder().clearRequestId().build(),
+            TestCluster.TIMEOUT);
+    cluster.callMaster(
+        AdminMethods.DROP_TABLE, DropTableRequest.newBuilder().setTableId(99).build());
+
+    cluster.await(creation);
+    assertThat(cluster.simulation.awaitFailure(secondCreation, TestCluster.TIMEOUT))
+        .hasMessageContaining("already exists");
+    assertThat(cluster.listRegions()).hasSize(LARGE_REGION_COUNT);
     assertThat(cluster.check().getViolationsList()).isEmpty();
   }
 
@@ -170,6 +199,29 @@ class LargeClusterTest {
                 .toList()));
 
     assertThat(rowCounts).containsExactly(1, 2, 2, 1);
+  }
+
+  /** Returns once some, but not all, of the new table's regions are in the metadata. */
+  private static CompletableFuture<TableSchema> startSlowCreation(TestCluster cluster) {
+    delayLogWrites(cluster);
+    CompletableFuture<TableSchema> creation =
+        cluster.sendToMaster(
+            AdminMethods.CREATE_TABLE,
+            TestCluster.createTableRequest(LARGE_REGION_COUNT),
+            TestCluster.TIMEOUT);
+    cluster.simulation.runFor(Duration.ofMillis(30));
+    assertThat(cluster.getStatus().getRegionCount()).isBetween(1, LARGE_REGION_COUNT / 2);
+    return creation;
+  }
+
+  /** Keeps a sequence of transactions from fitting between two steps of a test. */
+  private static void delayLogWrites(TestCluster cluster) {
+    cluster
+        .simulation
+        .getNetwork()
+        .delayMessages(
+            message -> !message.isReply() && message.method().name().contains("Append"),
+            Duration.ofMillis(10));
   }
 
   private static NetworkRule countRequests(TestCluster cluster, RpcMethod<?, ?> method) {
