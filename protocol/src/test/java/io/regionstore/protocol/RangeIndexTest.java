@@ -60,6 +60,22 @@ class RangeIndexTest {
     }
   }
 
+  @Test
+  void replacesTheValuesThatStartInARange() {
+    List<KeyRange> daughters = List.of(createRange("c", "d"), createRange("d", "f"));
+
+    RangeIndex<KeyRange> changed =
+        index
+            .replaceValues(createRange("c", "f"), new RangeIndex<>(daughters, range -> range))
+            .replaceValues(createRange("m", ""), new RangeIndex<>(List.of(), range -> range));
+
+    assertThat(changed.getValues())
+        .containsExactly(createRange("", "c"), daughters.get(0), daughters.get(1));
+    assertThat(changed.find(new byte[] {'e'}, 0, 1)).isEqualTo(daughters.get(1));
+    assertThat(changed.find(new byte[] {'m'}, 0, 1)).isNull();
+    assertThat(find("e")).isEqualTo(createRange("c", "f"));
+  }
+
   /** Returns up to 10 bytes that are 0x00 or 0xFF, and mostly equal. */
   private static ByteString generateKey(Random random) {
     byte[] key = new byte[random.nextInt(11)];

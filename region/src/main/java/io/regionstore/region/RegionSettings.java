@@ -9,7 +9,7 @@ public final class RegionSettings {
       Setting.ofSize(
           "region.memtable-memory",
           "512MiB",
-          "The heap for all memtables of a server. The largest is flushed above half of it, and writes are refused above it.");
+          "The heap for all memtables of a server. The largest are flushed above half of it, a replay spills to files above seven eighths, and writes are refused above it.");
   public static final Setting<Long> FLUSH_SIZE =
       Setting.ofSize(
           "region.flush-size",
