@@ -85,7 +85,12 @@ final class RemoteServer {
     return status != null;
   }
 
-  /** Returns whether the server's record declared it lost, and it has not responded since. */
+  /** Returns whether the server is responsive and reports no failure of its disk. */
+  boolean isOperational() {
+    return status != null && !FileRecords.hasFailedDisk(status);
+  }
+
+  /** Returns whether the server is declared lost, and has not been operational since. */
   boolean isDeclaredLost() {
     return isDeclaredLost;
   }
@@ -197,6 +202,6 @@ final class RemoteServer {
       writePenaltyEndNanos = lastResponsiveNanos;
     }
     status = newStatus;
-    isDeclaredLost = false;
+    isDeclaredLost &= !isOperational();
   }
 }

@@ -94,7 +94,7 @@ final class ServerDirectory {
     return servers;
   }
 
-  /** Lists the servers, and reads the address of each unresponsive one and probes it. */
+  /** Lists the servers, and reads the record of each that is not operational and probes it. */
   CompletableFuture<Void> discoverServers() {
     if (listing.isDone()) {
       listing =
@@ -105,7 +105,7 @@ final class ServerDirectory {
                       Futures.awaitAll(
                           names.stream()
                               .map(this::getServer)
-                              .filter(server -> !server.isResponsive())
+                              .filter(server -> !server.isOperational())
                               .map(this::rediscoverServer)
                               .toList()))
               .whenComplete((_, failure) -> discovery.complete(null));
@@ -189,7 +189,7 @@ final class ServerDirectory {
         .thenCompose(
             _ -> {
               StoreException.checkArgument(
-                  !server.isResponsive(),
+                  !server.isOperational(),
                   "file server %s responds at %s: stop it before declaring it lost"
                       .formatted(server.getName(), declared.getAddress()));
               return catalog.replaceServer(server.getName(), Optional.of(stored), declared);

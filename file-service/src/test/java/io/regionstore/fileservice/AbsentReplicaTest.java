@@ -8,6 +8,7 @@ import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,22 @@ class AbsentReplicaTest extends OpenSegmentFixture {
     failWriterAndSecondAndRestartFirst();
 
     assertWaitsForSecondUntil(() -> declareLost(second));
+  }
+
+  @Test
+  void endsWaitOnDeclarationOfRunningServerWithFailedDisk() {
+    owner.process().kill();
+    second.disk.setFailureMode(SimulatedDisk.FailureMode.WRITES);
+    cluster.runForSeconds(30);
+    first.restartAfter(first.disk::losePower);
+    Client observer = cluster.startClient();
+
+    assertWaitsForSecondUntil(() -> declareLost(second));
+
+    cluster.runForSeconds(6);
+    assertThat(observer.files().listFileServers())
+        .extracting(FileServerSummary::name)
+        .containsExactly(first.name, lagging.name);
   }
 
   @Test
