@@ -40,3 +40,17 @@ tests:
           - {labels: '{alertname="RegionstoreRegionsNotServed"}', value: 1}
           - {labels: '{alertname="RegionstoreNoActiveMaster"}', value: 1}
           - {labels: '{alertname="RegionstoreProcessDown"}', value: 1}
+  - name: a wait raises one alert that names the node, also while the masters take turns
+    interval: 30s
+    input_series:
+      - {series: 'regionstore_awaited_node{node="file-server-2",instance="a"}', values: 1 stale 1 stale 1}
+      - {series: 'regionstore_awaited_node{node="file-server-2",instance="b"}', values: _ 1 stale 1 1}
+      - {series: 'regionstore_awaited_node{node="coordinator-1",instance="c"}', values: _ _ _ 1 1}
+    alert_rule_test:
+      - alertname: RegionstoreWaitingForNode
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, node: file-server-2}
+            exp_annotations:
+              summary: The cluster waits for file-server-2
+              description: "Start it. If its disk is lost, start it with an empty data directory, or run 'regionstore node declare-lost file-server-2'"

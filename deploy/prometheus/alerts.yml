@@ -51,6 +51,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No master is active"
+      - alert: RegionstoreWaitingForNode
+        expr: max by (node) (regionstore_awaited_node) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster waits for {{ $labels.node }}"
+          description: "Start it. If its disk is lost, start it with an empty data directory, or run 'regionstore node declare-lost {{ $labels.node }}'"
       - alert: RegionstoreProcessDown
         expr: up{job="regionstore"} == 0 or regionstore_ready == 0
         for: 2m

@@ -8,12 +8,12 @@ import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import java.io.Console;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
@@ -176,28 +176,16 @@ final class TableCommands {
       description = "Drop a table and all its rows. On a terminal, ask first.",
       footer = "  regionstore table drop vehicles --yes")
   static final class Drop extends ClientCommand.ForTable {
-    @Option(
-        names = {"-y", "--yes"},
-        description = "Do not ask.")
-    private boolean isConfirmed;
+    @Mixin private Confirmation confirmation;
 
     @Override
     void execute(RegionStoreClient client) {
-      if (!isConfirmed && !confirmOnTerminal()) {
+      String question = "Drop table '%s' and all its rows?".formatted(tableName);
+      if (!confirmation.askUser(question).orElse(true)) {
         throw new StoreException(
             ErrorCode.INVALID_ARGUMENT, "not confirmed: table '" + tableName + "' is unchanged");
       }
       client.getAdmin().dropTable(tableName);
-    }
-
-    @SuppressWarnings("SystemConsoleNull") // It is null without a terminal on this JDK.
-    private boolean confirmOnTerminal() {
-      Console console = System.console();
-      if (console == null || !console.isTerminal()) {
-        return true;
-      }
-      String answer = console.readLine("Drop table '%s' and all its rows? [y/N] ", tableName);
-      return answer != null && answer.strip().matches("(?i)y|yes");
     }
   }
 

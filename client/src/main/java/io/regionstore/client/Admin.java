@@ -66,4 +66,12 @@ public final class Admin {
   public CheckResult checkCluster() {
     return caller.awaitRead(admin::checkCluster);
   }
+
+  public List<NodeInfo> listNodes() {
+    return caller.awaitRead(admin::listNodes);
+  }
+
+  public void declareNodeLost(String nodeName) {
+    caller.awaitWrite(() -> admin.declareNodeLost(nodeName));
+  }
 }

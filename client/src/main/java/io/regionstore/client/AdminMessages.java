@@ -4,6 +4,8 @@ import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.CheckReport;
 import io.regionstore.protocol.ClusterStatus;
 import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.NodeRoles;
+import io.regionstore.protocol.NodeSummary;
 import io.regionstore.protocol.RegionSummary;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RetentionRules;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** Converts between the value classes of the public API and the administrative messages. */
@@ -78,6 +81,19 @@ final class AdminMessages {
         status.getRegionCount(),
         status.getOnlineRegionCount(),
         status.getGarbageFileCount());
+  }
+
+  static NodeInfo decodeNode(NodeSummary node) {
+    return new NodeInfo(
+        node.getIdentity().getName(),
+        NodeRoles.formatRole(node.getIdentity().getRole()),
+        node.getState().name().toLowerCase(Locale.ROOT),
+        node.getIdentity().getAddress(),
+        node.hasDownMillis()
+            ? Optional.of(Duration.ofMillis(node.getDownMillis()))
+            : Optional.empty(),
+        node.getIsAwaited(),
+        node.getUnreadyReason());
   }
 
   static CheckResult decodeCheckReport(CheckReport report) {

@@ -43,6 +43,29 @@ public interface AsyncAdmin {
 
   CompletableFuture<ClusterSummary> getClusterStatus();
 
-  /** Verifies the cluster's invariants. */
+  /**
+   * Verifies the cluster's invariants. A wait for an absent node is a violation of {@code
+   * AVAILABLE}, and is reported even without an active master.
+   */
   CompletableFuture<CheckResult> checkCluster();
+
+  /**
+   * Returns every known server process, including those that are down, by role and name. It needs
+   * neither an active master nor a quorum of coordinators.
+   */
+  default CompletableFuture<List<NodeInfo>> listNodes() {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException(getClass().getName() + " does not implement listNodes"));
+  }
+
+  /**
+   * States that a process and its disk will not return, which ends every wait for it and removes it
+   * from {@link #listNodes}. Fails with {@link InvalidRequestException} if the process runs or is
+   * unknown. It needs no active master, and for a coordinator no quorum.
+   */
+  default CompletableFuture<Void> declareNodeLost(String nodeName) {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException(
+            getClass().getName() + " does not implement declareNodeLost"));
+  }
 }

@@ -6,6 +6,7 @@ import io.regionstore.client.MasterCall.Kind;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.CreateTableRequest;
+import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.MoveRegionRequest;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Builds each administrative request on the caller's thread, and runs it as a {@link MasterCall}.
+ * Builds each administrative request on the caller's thread, and runs it as an {@link AdminCall}.
  */
 final class DefaultAsyncAdmin implements AsyncAdmin {
   private static final Empty NO_ARGUMENTS = Empty.getDefaultInstance();
@@ -29,7 +30,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   private final ClientContext context;
 
   // Confined to the event loop.
-  private final Set<MasterCall<?, ?>> outstandingCalls = new LinkedHashSet<>();
+  private final Set<AdminCall<?>> outstandingCalls = new LinkedHashSet<>();
 
   DefaultAsyncAdmin(ClientContext context) {
     this.context = context;
@@ -133,8 +134,26 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   @Override
   public CompletableFuture<CheckResult> checkCluster() {
-    return submitCall(Kind.LONG_READ, AdminMethods.CHECK, () -> NO_ARGUMENTS)
-        .thenApply(AdminMessages::decodeCheckReport);
+    return submitCall(() -> new CheckCall(context));
+  }
+
+  @Override
+  public CompletableFuture<List<NodeInfo>> listNodes() {
+    return submitCall(
+            () ->
+                new AnyServerCall<>(
+                    context, /* isWrite= */ false, AdminMethods.LIST_NODES, NO_ARGUMENTS))
+        .thenApply(list -> list.getNodesList().stream().map(AdminMessages::decodeNode).toList());
+  }
+
+  @Override
+  public CompletableFuture<Void> declareNodeLost(String nodeName) {
+    DeclareNodeLostRequest request = DeclareNodeLostRequest.newBuilder().setName(nodeName).build();
+    return submitCall(
+            () ->
+                new AnyServerCall<>(
+                    context, /* isWrite= */ true, AdminMethods.DECLARE_NODE_LOST, request))
+        .thenAccept(unused -> {});
   }
 
   /** Runs on the event loop. */
@@ -155,13 +174,16 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   /** Calls {@code requestFactory} once, on the event loop. */
   private <Q, R> CompletableFuture<R> submitCall(
       Kind kind, RpcMethod<Q, R> method, Supplier<Q> requestFactory) {
+    return submitCall(() -> new MasterCall<>(context, kind, method, requestFactory.get()));
+  }
+
+  private <R> CompletableFuture<R> submitCall(Supplier<AdminCall<R>> callFactory) {
     return context.submit(
         0,
         () -> {
-          var call = new MasterCall<>(context, kind, method, requestFactory.get());
+          AdminCall<R> call = callFactory.get();
           outstandingCalls.add(call);
-          call.start();
-          return call.result.whenComplete((response, failure) -> outstandingCalls.remove(call));
+          return call.start().whenComplete((response, failure) -> outstandingCalls.remove(call));
         });
   }
 }

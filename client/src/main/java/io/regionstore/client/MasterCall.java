@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One administrative request, repeated until the active master answers it.
@@ -22,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  * to any master that has no outstanding attempt. So it follows a failover from a silent master, and
  * never repeats a request to one that is only slow. The master makes repeats harmless.
  */
-final class MasterCall<Q, R> {
+final class MasterCall<Q, R> implements AdminCall<R> {
   /** What a request does, which decides its timeout and the class of its failure. */
   enum Kind {
     READ(false, false),
@@ -41,7 +42,7 @@ final class MasterCall<Q, R> {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  final CompletableFuture<R> result = new CompletableFuture<>();
+  private final CompletableFuture<R> result = new CompletableFuture<>();
 
   private final ClientContext context;
   private final Kind kind;
@@ -54,6 +55,9 @@ final class MasterCall<Q, R> {
   private boolean isAmbiguous;
   private String retryCause;
 
+  /** When the present series of attempts that failed with {@code UNAVAILABLE} began to fail. */
+  private @Nullable Long unavailableSinceNanos;
+
   MasterCall(ClientContext context, Kind kind, RpcMethod<Q, R> method, Q request) {
     this.context = context;
     this.kind = kind;
@@ -63,12 +67,15 @@ final class MasterCall<Q, R> {
     this.retryCause = "no active master is known from " + context.directory.listServers();
   }
 
-  void start() {
+  @Override
+  public CompletableFuture<R> start() {
     resetDeadline();
     pollMaster();
+    return result;
   }
 
-  void fail(ErrorCode code, String message) {
+  @Override
+  public void fail(ErrorCode code, String message) {
     deadlineTimer.cancel();
     boolean mayHaveTakenEffect = kind.isWrite && (isAmbiguous || !awaitedMasters.isEmpty());
     result.completeExceptionally(Failures.createFailure(mayHaveTakenEffect, code, message));
@@ -161,10 +168,27 @@ final class MasterCall<Q, R> {
     awaitedMasters.remove(master);
     isAmbiguous |= Failures.isAmbiguous(code);
     retryCause = Failures.getMessage(failure);
-    if (Failures.isRetryable(failure)) {
-      schedulePoll();
-    } else {
+    if (!Failures.isRetryable(failure)) {
       fail(code, retryCause);
+    } else if (measureUnavailableNanos(code) >= context.options.operationTimeout().toNanos()) {
+      failWithTimeout();
+    } else {
+      schedulePoll();
     }
+  }
+
+  /**
+   * A master that fails each attempt slowly would otherwise renew a long request's deadline
+   * forever.
+   */
+  private long measureUnavailableNanos(ErrorCode code) {
+    if (code != ErrorCode.UNAVAILABLE) {
+      unavailableSinceNanos = null;
+      return 0;
+    }
+    if (unavailableSinceNanos == null) {
+      unavailableSinceNanos = context.loop.getMonotonicNanos();
+    }
+    return context.timing.getElapsedNanos(unavailableSinceNanos);
   }
 }

@@ -1,10 +1,12 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
+import io.regionstore.protocol.NodeWaitList;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +80,21 @@ final class ServerDirectory {
     return latestRefresh;
   }
 
+  /** Returns a random master or region server that has just responded. */
+  CompletableFuture<Address> findResponsiveServer() {
+    return callAnyServer(
+        shuffle(listServers()),
+        (server, timeout) ->
+            transport
+                .call(server, DataMethods.GET_CLUSTER_INFO, Empty.getDefaultInstance(), timeout)
+                .thenApply(this::adoptClusterInfo)
+                .thenApply(unused -> server));
+  }
+
+  CompletableFuture<NodeWaitList> fetchNodeWaits() {
+    return callAnyServer(listServers(), AdminMethods.LIST_NODE_WAITS, Empty.getDefaultInstance());
+  }
+
   CompletableFuture<LocateResponse> locate(LocateRequest request) {
     if (!hasReachedCluster) {
       return fetchClusterInfo().thenCompose(unused -> locate(request));
@@ -129,6 +147,12 @@ final class ServerDirectory {
 
   private <Q, R> CompletableFuture<R> callAnyServer(
       List<Address> servers, RpcMethod<Q, R> method, Q request) {
+    return callAnyServer(
+        servers, (server, timeout) -> transport.call(server, method, request, timeout));
+  }
+
+  private <R> CompletableFuture<R> callAnyServer(
+      List<Address> servers, BiFunction<Address, Duration, CompletableFuture<R>> sender) {
     long nowNanos = loop.getMonotonicNanos();
     demotionEndNanosByServer.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
     Duration timeout = hasReachedCluster ? CALL_TIMEOUT : options.connectTimeout();
@@ -137,7 +161,7 @@ final class ServerDirectory {
             servers.stream()
                 .sorted(Comparator.comparing(demotionEndNanosByServer::containsKey))
                 .toList(),
-            server -> transport.call(server, method, request, timeout),
+            server -> sender.apply(server, timeout),
             this::demoteServer)
         .start(hasReachedCluster ? CALL_TIMEOUT : Duration.ZERO);
   }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.CheckReport;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.NodeWaitList;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -106,6 +108,44 @@ class AdminTest extends SimulatedClientTest {
     assertThatThrownBy(() -> awaitWithinMillis(admin.compactTable("vehicles"), 30_001))
         .isInstanceOf(RequestRefusedException.class)
         .hasMessageContaining("no active master");
+  }
+
+  @Test
+  void checkTimesOutWhileMasterKeepsFailingSlowly() {
+    var context = firstServer.process.getContext();
+    context
+        .transport()
+        .serve(
+            AdminMethods.CHECK,
+            _ ->
+                Futures.sleep(context.environment().getEventLoop(), Duration.ofSeconds(5))
+                    .thenCompose(_ -> Futures.fail(ErrorCode.UNAVAILABLE, "no quorum")));
+    assertThatThrownBy(() -> awaitWithinMillis(admin.checkCluster(), 45_000))
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageContainingAll("timed out", "no quorum");
+  }
+
+  @Test
+  void checkReportsWaitForAbsentNodeWithoutMaster() {
+    cluster.masterAddress = "";
+    firstServer.serve(
+        AdminMethods.LIST_NODE_WAITS,
+        _ -> NodeWaitList.newBuilder().addDescriptions("a wait").build());
+    assertThat(awaitWithinMillis(admin.checkCluster(), 6_000).violations())
+        .startsWith("AVAILABLE: a wait");
+  }
+
+  @Test
+  void checkAddsWaitForAbsentNodeToReportOfMaster() {
+    firstServer.serve(
+        AdminMethods.CHECK,
+        _ -> CheckReport.newBuilder().addViolations("TILING: a gap").setGarbageFiles(7).build());
+    firstServer.serve(
+        AdminMethods.LIST_NODE_WAITS,
+        _ -> NodeWaitList.newBuilder().addDescriptions("a wait").build());
+    assertThat(await(admin.checkCluster()))
+        .isEqualTo(
+            new CheckResult(List.of("AVAILABLE: a wait", "TILING: a gap"), 0, 0, 7, List.of()));
   }
 
   @Test

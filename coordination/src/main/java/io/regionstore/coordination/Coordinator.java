@@ -79,6 +79,11 @@ public final class Coordinator implements Service {
   }
 
   @Override
+  public List<String> getAwaitedNodeNames() {
+    return getAwaitedMemberNames();
+  }
+
+  @Override
   public void reportMetrics(MetricSink sink) {
     if (guard.state() == Future.State.SUCCESS) {
       guard.resultNow().reportMetrics(sink);

@@ -46,4 +46,9 @@ public final class CoordinatorSettings {
       List.of(COORDINATORS, FAILURE_TIMEOUT, JOIN_TIMEOUT, ABSENT_MEMBER_TIMEOUT);
 
   private CoordinatorSettings() {}
+
+  /** Returns where the coordinator at {@code clientAddress} serves remote calls. */
+  public static Address getRpcAddress(Address clientAddress) {
+    return Ensemble.getTransportAddress(clientAddress);
+  }
 }

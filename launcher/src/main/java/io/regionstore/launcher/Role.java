@@ -1,30 +1,32 @@
 package io.regionstore.launcher;
 
+import io.regionstore.protocol.NodeRole;
+import io.regionstore.protocol.NodeRoles;
 import io.regionstore.rpc.Address;
 import java.util.Arrays;
 
 /** What a server process does. */
 public enum Role {
-  MASTER("master", 1),
-  REGION_SERVER("region-server", 1),
-  FILE_SERVER("file-server", 1),
-  COORDINATOR("coordinator", 4),
-  GATEWAY("gateway", 1);
+  MASTER(NodeRole.MASTER, 1),
+  REGION_SERVER(NodeRole.REGION_SERVER, 1),
+  FILE_SERVER(NodeRole.FILE_SERVER, 1),
+  COORDINATOR(NodeRole.COORDINATOR, 4),
+  GATEWAY(NodeRole.GATEWAY, 1);
 
-  private final String label;
+  private final NodeRole nodeRole;
 
   /** The ports before the HTTP port. */
   private final int portCount;
 
-  Role(String label, int portCount) {
-    this.label = label;
+  Role(NodeRole nodeRole, int portCount) {
+    this.nodeRole = nodeRole;
     this.portCount = portCount;
   }
 
   /** Returns the role that {@link #toString} spells as {@code text}. */
   public static Role parse(String text) {
     return Arrays.stream(values())
-        .filter(role -> role.label.equals(text))
+        .filter(role -> role.toString().equals(text))
         .findAny()
         .orElseThrow(
             () ->
@@ -39,12 +41,12 @@ public enum Role {
 
   /** Returns whether the role keeps state on its local disk. */
   public boolean hasDataDirectory() {
-    return this == FILE_SERVER || this == COORDINATOR;
+    return NodeRoles.hasDataDirectory(nodeRole);
   }
 
   /** Returns whether the role hosts regions, which makes its address a seed for clients. */
   public boolean hostsRegions() {
-    return this == MASTER || this == REGION_SERVER;
+    return NodeRoles.hostsRegions(nodeRole);
   }
 
   /** Returns the address at which a process with {@code address} serves remote calls. */
@@ -57,8 +59,12 @@ public enum Role {
     return new Address(address.host(), address.port() + portCount);
   }
 
+  NodeRole getNodeRole() {
+    return nodeRole;
+  }
+
   @Override
   public String toString() {
-    return label;
+    return NodeRoles.formatRole(nodeRole);
   }
 }

@@ -7,10 +7,14 @@ import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.fileservice.FileServer;
 import io.regionstore.fileservice.LocalDisk;
 import io.regionstore.gateway.Gateway;
+import io.regionstore.gateway.GatewaySettings;
 import io.regionstore.master.Master;
 import io.regionstore.operations.MeteredTransport;
 import io.regionstore.operations.Monitoring;
+import io.regionstore.operations.node.NodeServices;
+import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.regionserver.RegionServer;
+import io.regionstore.rpc.Address;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
@@ -23,11 +27,13 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.security.AccessControl;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,6 +100,7 @@ public final class ServerProcess {
     }
     Duration stopTimeout = settings.get(ServerSettings.STOP_TIMEOUT);
     CompletableFuture<Void> startup = Futures.invokeOn(loop, service::start);
+    loop.execute(() -> startNodeHeartbeats(configuration, loop, transport, service));
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
     serveMonitoring(configuration, loop, transport, service, accessControl);
@@ -142,8 +149,8 @@ public final class ServerProcess {
                     ZooKeeperStore.connect(
                         environment, settings.get(CoordinatorSettings.COORDINATORS))));
     return switch (configuration.role()) {
-      case MASTER -> new Master(contextFactory.get());
-      case REGION_SERVER -> new RegionServer(contextFactory.get());
+      case MASTER -> createSeedService(contextFactory.get(), Master::new);
+      case REGION_SERVER -> createSeedService(contextFactory.get(), RegionServer::new);
       case FILE_SERVER ->
           new FileServer(
               contextFactory.get(), hooks.wrapDisk(LocalDisk.open(configuration.dataDirectory())));
@@ -159,6 +166,36 @@ public final class ServerProcess {
               environment,
               transport);
     };
+  }
+
+  /** Creates a role that clients use as a seed, and that therefore handles the node commands. */
+  private static Service createSeedService(
+      ProcessContext context, Function<ProcessContext, Service> serviceFactory) {
+    Service service = serviceFactory.apply(context);
+    context
+        .environment()
+        .getEventLoop()
+        .execute(() -> NodeServices.serveAdminMethods(context, service));
+    return service;
+  }
+
+  private static void startNodeHeartbeats(
+      ServerConfiguration configuration, EventLoop loop, Transport transport, Service service) {
+    Role role = configuration.role();
+    if (role == Role.COORDINATOR) {
+      NodeServices.serveHeartbeatTable(loop, transport);
+    }
+    NodeIdentity identity =
+        NodeIdentity.newBuilder()
+            .setName(configuration.name())
+            .setRole(role.getNodeRole())
+            .setAddress(configuration.address().toString())
+            .build();
+    List<Address> receivers =
+        role == Role.GATEWAY
+            ? configuration.settings().get(GatewaySettings.SEEDS)
+            : NodeServices.listCoordinatorRpcAddresses(configuration.settings());
+    NodeServices.startHeartbeats(loop, transport, identity, service, receivers);
   }
 
   private static void serveMonitoring(

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 /** The components of one term, once it owns the metadata region and has loaded its rows. */
 final class ActiveMaster {
   final MasterTerm term;
+  final FileServiceClient fileService;
   final MetadataRegion metadataRegion;
   final ServerMonitor monitor;
   final TableAdmin tableAdmin;
@@ -28,7 +29,6 @@ final class ActiveMaster {
   final StatusReporter statusReporter;
   final ConsistencyChecker checker;
   final SnapshotCollector snapshotCollector;
-  private final FileServiceClient fileService;
   private final MetadataStore store;
   private final MapPublisher publisher;
   private final ClusterClock clock;
@@ -75,9 +75,7 @@ final class ActiveMaster {
   }
 
   /** Takes the metadata region over from the previous term, and starts to act on its rows. */
-  static CompletableFuture<ActiveMaster> activate(MasterTerm term) {
-    var fileService = new FileServiceClient(term.getContext());
-    term.addCleanup(fileService::close);
+  static CompletableFuture<ActiveMaster> activate(MasterTerm term, FileServiceClient fileService) {
     var logService = new ReplicatedLogService(term.getContext(), fileService);
     var clock =
         new ClusterClock(term.getContext().environment(), term.getContext().address().host());

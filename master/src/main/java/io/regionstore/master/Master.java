@@ -14,6 +14,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -83,6 +84,11 @@ public final class Master implements Service {
     return findActiveMasterAddress().isPresent()
         ? Optional.empty()
         : Optional.of("it knows of no active master");
+  }
+
+  @Override
+  public Set<String> getAwaitedNodeNames() {
+    return election.getAwaitedFileServerNames();
   }
 
   /** Returns the address of the active master, which may be this one. */

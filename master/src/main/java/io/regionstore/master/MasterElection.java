@@ -3,6 +3,7 @@ package io.regionstore.master;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileServiceClient;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.MasterRecord;
@@ -15,6 +16,7 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +59,8 @@ final class MasterElection {
 
   private record Claiming() implements Role {}
 
-  private record Activating(MasterTerm term, long startNanos) implements Role {}
+  private record Activating(MasterTerm term, FileServiceClient fileService, long startNanos)
+      implements Role {}
 
   private record Active(ActiveMaster master) implements Role {}
 
@@ -108,6 +111,15 @@ final class MasterElection {
       case Active(var master) -> master.getClusterInfo();
       case Standby(var clusterInfo) -> clusterInfo;
       case Claiming _, Activating _, Stopped _ -> ClusterInfo.getDefaultInstance();
+    };
+  }
+
+  /** Returns the file servers that the activation, or a recovery in the present term, waits for. */
+  Set<String> getAwaitedFileServerNames() {
+    return switch (role) {
+      case Activating activating -> activating.fileService().getAwaitedServerNames();
+      case Active(var master) -> master.fileService.getAwaitedServerNames();
+      case Standby _, Claiming _, Stopped _ -> Set.of();
     };
   }
 
@@ -172,17 +184,21 @@ final class MasterElection {
 
   /** Completes when {@code term} has ended. */
   private CompletableFuture<Void> holdTerm(MasterTerm term) {
-    if (!changeRole(new Activating(term, term.getNowNanos()))) {
+    if (role instanceof Stopped) {
       return Futures.completedVoid();
     }
+    var fileService = new FileServiceClient(context);
+    changeRole(new Activating(term, fileService, term.getNowNanos()));
     LOGGER.info("{} has claimed term {}", context.name(), term.getNumber());
     term.reachFailpoint(Failpoint.MASTER_ELECTED);
     timeoutDoublings = Math.min(timeoutDoublings + 1, MAX_TIMEOUT_DOUBLINGS);
     lastRegistryReadNanos = term.getNowNanos();
     var ended = new CompletableFuture<Void>();
     term.addCleanup(() -> ended.complete(null));
+    term.addCleanup(fileService::close);
     term.runInBackground(
-        term.require(Futures.invoke(() -> ActiveMaster.activate(term)), "the activation")
+        term.require(
+                Futures.invoke(() -> ActiveMaster.activate(term, fileService)), "the activation")
             .thenAccept(
                 master -> {
                   LOGGER.info(

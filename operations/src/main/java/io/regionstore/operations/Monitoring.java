@@ -7,6 +7,7 @@ import io.regionstore.master.Master;
 import io.regionstore.operations.HttpEndpoint.Response;
 import io.regionstore.operations.HttpEndpoint.Route;
 import io.regionstore.operations.HttpEndpoint.Sensitivity;
+import io.regionstore.operations.node.NodeWaits;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
@@ -85,7 +86,7 @@ public final class Monitoring {
   }
 
   private Response checkReadiness() {
-    return readOnLoop(target.service()::findUnreadyReason)
+    return readOnLoop(() -> NodeWaits.findUnreadyReason(target.service()))
         .map(reason -> Response.ofText(503, "not ready: " + reason))
         .orElseGet(() -> Response.ofText(200, "ready"));
   }
@@ -116,11 +117,15 @@ public final class Monitoring {
     scrape.addGauge(
         "ready",
         "1 if /health/ready succeeds",
-        target.service().findUnreadyReason().isEmpty() ? 1 : 0,
+        NodeWaits.findUnreadyReason(target.service()).isEmpty() ? 1 : 0,
         "name",
         target.name(),
         "role",
         target.role());
+    for (String nodeName : target.service().getAwaitedNodeNames()) {
+      scrape.addGauge(
+          "awaited.node", "1 for each absent node that blocks this process", 1, "node", nodeName);
+    }
     target.transport().reportMetrics(scrape);
     target.service().reportMetrics(scrape);
     return scrape;

@@ -36,6 +36,14 @@ public final class AdminMethods {
   public static final RpcMethod<Empty, CheckReport> CHECK =
       defineMethod(111, "Check", Empty.parser(), CheckReport.parser());
 
+  // Every master and region server serves these, also without an active master or a quorum.
+  public static final RpcMethod<Empty, NodeList> LIST_NODES =
+      defineMethod(120, "ListNodes", Empty.parser(), NodeList.parser());
+  public static final RpcMethod<Empty, NodeWaitList> LIST_NODE_WAITS =
+      defineMethod(121, "ListNodeWaits", Empty.parser(), NodeWaitList.parser());
+  public static final RpcMethod<DeclareNodeLostRequest, Empty> DECLARE_NODE_LOST =
+      defineMethod(122, "DeclareNodeLost", DeclareNodeLostRequest.parser(), Empty.parser());
+
   private AdminMethods() {}
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(

@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -156,6 +157,11 @@ public final class RegionServer implements Service {
     return membership instanceof Joined && cluster.getMapVersion() > 0
         ? Optional.empty()
         : Optional.of("it is joining the cluster");
+  }
+
+  @Override
+  public Set<String> getAwaitedNodeNames() {
+    return fileService.getAwaitedServerNames();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.regionstore.runtime;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,6 +16,11 @@ public interface Service {
   /** Says why the role cannot do its work now. Empty if it is ready. */
   default Optional<String> findUnreadyReason() {
     return Optional.empty();
+  }
+
+  /** Returns the absent processes without which a recovery in this role cannot proceed. */
+  default Collection<String> getAwaitedNodeNames() {
+    return List.of();
   }
 
   /** Reports the role's own metrics. */

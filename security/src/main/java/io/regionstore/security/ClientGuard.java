@@ -60,6 +60,9 @@ final class ClientGuard implements CallGuard {
           requireAdmin(AdminMethods.MOVE_REGION, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.GET_CLUSTER_STATUS, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.CHECK, _ -> ALL_TABLES),
+          requireAdmin(AdminMethods.LIST_NODES, _ -> ALL_TABLES),
+          requireAdmin(AdminMethods.LIST_NODE_WAITS, _ -> ALL_TABLES),
+          requireAdmin(AdminMethods.DECLARE_NODE_LOST, _ -> ALL_TABLES),
           requireAdmin(PolicyMethods.GET_POLICY, _ -> ALL_TABLES),
           requireAdmin(PolicyMethods.CHANGE_POLICY, _ -> ALL_TABLES));
 

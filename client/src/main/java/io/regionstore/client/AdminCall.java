@@ -1,0 +1,13 @@
+package io.regionstore.client;
+
+import io.regionstore.runtime.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+
+/** One administrative request with its retries. */
+interface AdminCall<R> {
+  /** Sends the first attempt, and returns the final outcome. */
+  CompletableFuture<R> start();
+
+  /** Ends the call with a failure, unless it has ended. */
+  void fail(ErrorCode code, String message);
+}
