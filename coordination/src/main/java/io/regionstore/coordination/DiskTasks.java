@@ -9,21 +9,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs a coordinator's blocking calls off the event loop. */
-final class DiskTasks {
+public final class DiskTasks {
   /** A task that blocks on the disk. */
-  interface DiskTask {
+  public interface DiskTask {
     void run() throws IOException;
   }
 
   /** A {@link DiskTask} with a result. */
-  interface DiskSupplier<T> {
+  public interface DiskSupplier<T> {
     T get() throws IOException;
   }
 
   private DiskTasks() {}
 
   /** Runs {@code task} on the disk executor, and completes on the event loop. */
-  static CompletableFuture<Void> runOnDisk(Environment environment, DiskTask task) {
+  public static CompletableFuture<Void> runOnDisk(Environment environment, DiskTask task) {
     return supplyOnDisk(
             environment,
             () -> {
@@ -34,7 +34,8 @@ final class DiskTasks {
   }
 
   /** As {@link #runOnDisk}, with the result of {@code task}. */
-  static <T> CompletableFuture<T> supplyOnDisk(Environment environment, DiskSupplier<T> task) {
+  public static <T> CompletableFuture<T> supplyOnDisk(
+      Environment environment, DiskSupplier<T> task) {
     Supplier<T> supplier =
         () -> {
           try {

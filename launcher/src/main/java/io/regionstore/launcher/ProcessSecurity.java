@@ -93,7 +93,12 @@ final class ProcessSecurity {
         .getEventLoop()
         .execute(
             () -> {
+              if (configuration.role() == Role.COORDINATOR) {
+                accessControl.servePolicyCopy(
+                    runtime.getTransport(), configuration.dataDirectory());
+              }
               accessControl.start(runtime.getTransport());
+              accessControl.startFetchingPolicyCopies(runtime.getTransport());
               warnOfExpiry(credential);
               PeriodicTasks.repeatAtInterval(
                   environment.getEventLoop(),

@@ -9,6 +9,7 @@ import io.regionstore.operations.HttpEndpoint.Sensitivity;
 import io.regionstore.rpc.Credential;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.AccessControl;
+import io.regionstore.security.Caller;
 import io.regionstore.security.ClientRights;
 import io.regionstore.security.Right;
 import java.io.IOException;
@@ -52,9 +53,12 @@ final class HttpSecurity {
     }
     try {
       var certificate = (X509Certificate) exchange.getSSLSession().getPeerCertificates()[0];
-      ClientRights rights = accessControl.identifyCaller(certificate).getRights();
-      rights.checkRight(
-          sensitivity == Sensitivity.METRICS ? Right.READ : Right.ADMIN, ClientRights.ALL_TABLES);
+      Caller caller = accessControl.identifyCaller(certificate);
+      if (sensitivity == Sensitivity.METRICS) {
+        caller.getRecoveryRights().checkRight(Right.READ, ClientRights.ALL_TABLES);
+      } else {
+        caller.getRights().checkRight(Right.ADMIN, ClientRights.ALL_TABLES);
+      }
       return Optional.empty();
     } catch (SSLPeerUnverifiedException noCertificate) {
       return Optional.of(Response.ofText(401, "this path requires a client certificate"));

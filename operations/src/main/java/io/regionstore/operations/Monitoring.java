@@ -122,10 +122,7 @@ public final class Monitoring {
         target.name(),
         "role",
         target.role());
-    for (String nodeName : target.service().getAwaitedNodeNames()) {
-      scrape.addGauge(
-          "awaited.node", "1 for each absent node that blocks this process", 1, "node", nodeName);
-    }
+    NodeWaits.reportMetrics(target.service(), scrape);
     target.transport().reportMetrics(scrape);
     target.service().reportMetrics(scrape);
     return scrape;

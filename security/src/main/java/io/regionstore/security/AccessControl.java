@@ -1,6 +1,7 @@
 package io.regionstore.security;
 
 import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.rpc.CallGuard;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.Transport;
@@ -10,11 +11,13 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,16 +41,23 @@ public final class AccessControl {
   private final Credential credential;
   private final PolicyStore store;
   private final Duration refreshInterval;
+  private final Settings settings;
   private volatile @Nullable Snapshot snapshot;
+
+  /** From {@link PolicyCopies}. It is used only while {@link #snapshot} is null. */
+  private volatile @Nullable Snapshot recoverySnapshot;
+
   private volatile LongFunction<@Nullable String> tableNameFinder = _ -> null;
 
   // Confined to the event loop.
   private boolean isRefreshFailing;
+  private Consumer<Policy> policyListener = _ -> {};
 
   public AccessControl(
       Environment environment, Settings settings, Credential credential, CoordinationStore store) {
     this.environment = environment;
     this.credential = credential;
+    this.settings = settings;
     this.store = new PolicyStore(store);
     this.refreshInterval = settings.get(SecuritySettings.RIGHTS_REFRESH_INTERVAL);
   }
@@ -63,6 +73,31 @@ public final class AccessControl {
         () -> isRefreshFailing ? READ_ALLOWANCE : refreshInterval,
         () -> true,
         this::refreshPolicy);
+  }
+
+  /**
+   * Makes a coordinator keep and serve a copy of the policy. Called on the loop, before {@link
+   * #start}.
+   */
+  public void servePolicyCopy(Transport transport, Path dataDirectory) {
+    var copies = new PolicyCopies(environment, dataDirectory);
+    policyListener = copies::writeCopy;
+    transport.serve(PolicyCopies.GET_POLICY_COPY, _ -> copies.readCopy());
+  }
+
+  /** Reads the coordinators' copies until the policy itself has been read. Called on the loop. */
+  public void startFetchingPolicyCopies(Transport transport) {
+    PeriodicTasks.repeatWithDelay(
+        environment.getEventLoop(),
+        "fetching the copies of the rights",
+        () -> READ_ALLOWANCE,
+        () -> snapshot == null,
+        () ->
+            PolicyCopies.fetchCommonGrants(
+                    transport, settings.get(CoordinatorSettings.COORDINATORS))
+                .thenAccept(
+                    policy ->
+                        recoverySnapshot = policy.map(AccessControl::createSnapshot).orElse(null)));
   }
 
   /** Sets how a process that hosts user tables names a table id. It runs on the event loop. */
@@ -94,12 +129,15 @@ public final class AccessControl {
   }
 
   ClientRights getRights(Caller.Client client) {
+    return getRights(client, snapshot);
+  }
+
+  private ClientRights getRights(Caller.Client client, @Nullable Snapshot current) {
     if (environment.getWallClockMicros() / 1_000 > client.expiry().toEpochMilli()) {
       throw new StoreException(
           ErrorCode.UNAUTHENTICATED,
           "the certificate of client '%s' expired at %s".formatted(client.name(), client.expiry()));
     }
-    Snapshot current = snapshot;
     if (current == null) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "the server has not yet read the rights from the coordinators");
@@ -111,6 +149,14 @@ public final class AccessControl {
           "permission denied: client '%s' has no rights in this cluster".formatted(client.name()));
     }
     return rights;
+  }
+
+  ClientRights getRecoveryRights(Caller.Client client) {
+    Snapshot copy = recoverySnapshot;
+    // A copy may lack a recent grant, so a client that it does not name gets a retryable error.
+    return snapshot == null && copy != null && copy.rightsByClientName().containsKey(client.name())
+        ? getRights(client, copy)
+        : getRights(client);
   }
 
   private CompletableFuture<Policy> changePolicy(PolicyChange change) {
@@ -141,11 +187,16 @@ public final class AccessControl {
     if (previous != null && previous.policy().equals(policy)) {
       return;
     }
+    snapshot = createSnapshot(policy);
+    policyListener.accept(policy);
+    LOGGER.info("Enforcing {} grants", policy.getGrantsCount());
+  }
+
+  private static Snapshot createSnapshot(Policy policy) {
     var rightsByClientName = new HashMap<String, ClientRights>();
     policy.getGrantsList().stream()
         .collect(Collectors.groupingBy(Grant::getClientName))
         .forEach((name, grants) -> rightsByClientName.put(name, new ClientRights(name, grants)));
-    snapshot = new Snapshot(policy, rightsByClientName);
-    LOGGER.info("Enforcing {} grants", policy.getGrantsCount());
+    return new Snapshot(policy, rightsByClientName);
   }
 }

@@ -10,6 +10,14 @@ public sealed interface Caller {
    */
   ClientRights getRights();
 
+  /**
+   * As {@link #getRights}, but until a policy has been read, the coordinators' copies of it decide.
+   * They may be stale, so this is only for diagnosing and ending a wait for a quorum.
+   */
+  default ClientRights getRecoveryRights() {
+    return getRights();
+  }
+
   /** A process of the cluster. It has every right. */
   record Server() implements Caller {
     @Override
@@ -23,6 +31,11 @@ public sealed interface Caller {
     @Override
     public ClientRights getRights() {
       return accessControl.getRights(this);
+    }
+
+    @Override
+    public ClientRights getRecoveryRights() {
+      return accessControl.getRecoveryRights(this);
     }
   }
 }

@@ -21,6 +21,7 @@ import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -66,6 +67,16 @@ final class ClientGuard implements CallGuard {
           requireAdmin(PolicyMethods.GET_POLICY, _ -> ALL_TABLES),
           requireAdmin(PolicyMethods.CHANGE_POLICY, _ -> ALL_TABLES));
 
+  /**
+   * The methods with which an operator diagnoses and ends a wait for a quorum. None reads a table.
+   */
+  private static final Set<Integer> RECOVERY_METHOD_IDS =
+      Set.of(
+          DataMethods.GET_CLUSTER_INFO.id(),
+          AdminMethods.LIST_NODES.id(),
+          AdminMethods.LIST_NODE_WAITS.id(),
+          AdminMethods.DECLARE_NODE_LOST.id());
+
   private final Caller.Client client;
   private final LongFunction<@Nullable String> tableNameFinder;
 
@@ -87,20 +98,24 @@ final class ClientGuard implements CallGuard {
               .formatted(methodId, client.name()));
     }
     // Refuses an expired certificate, or a client with no grant, before any decoding.
-    var _ = client.getRights();
+    var _ = getRights(methodId);
   }
 
   @Override
   @SuppressWarnings("unchecked") // A method id determines the request and response types.
   public <Q, R> CompletableFuture<R> invokeHandler(
       RpcMethod<Q, R> method, Q request, Function<Q, CompletableFuture<R>> handler) {
-    ClientRights rights = client.getRights();
+    ClientRights rights = getRights(method.id());
     ((Rule<Q>) requireNonNull(RULES_BY_METHOD_ID.get(method.id())))
         .checkRequest(this, rights, request);
     CompletableFuture<R> result = handler.apply(request);
     return method.id() == AdminMethods.LIST_TABLES.id()
         ? result.thenApply(tables -> (R) filterTables((TableList) tables, rights))
         : result;
+  }
+
+  private ClientRights getRights(int methodId) {
+    return RECOVERY_METHOD_IDS.contains(methodId) ? client.getRecoveryRights() : client.getRights();
   }
 
   private static TableList filterTables(TableList tables, ClientRights rights) {

@@ -8,6 +8,7 @@ import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -91,6 +92,11 @@ public final class Policies {
       grants.add(addition);
     }
     return createPolicy(grants.stream());
+  }
+
+  static Policy intersectPolicies(Policy first, Policy second) {
+    return createPolicy(
+        first.getGrantsList().stream().filter(Set.copyOf(second.getGrantsList())::contains));
   }
 
   /** Parses a stored policy, or throws {@code CORRUPTED}. */

@@ -6,20 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.WriteRequest;
+import io.regionstore.rpc.Address;
 import io.regionstore.rpc.CallGuard;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
@@ -44,7 +48,9 @@ class AccessControlTest {
   private static final Map<Long, String> TABLE_NAMES_BY_ID = Map.of(1L, "first", 2L, "second");
 
   private final Simulation simulation = new Simulation(1);
-  private final SimulatedProcess process = simulation.startProcess("server");
+  private final SimulatedProcess process =
+      simulation.startProcess(
+          "server", new Settings(Map.of("coordinators", "first:1,second:1,third:1")));
   private final ProcessContext context = process.getContext();
   private final PolicyStore store = new PolicyStore(context.coordinationStore());
   private AccessControl accessControl;
@@ -95,6 +101,44 @@ class AccessControlTest {
   @Test
   void refusesRetryablyBeforeFirstPolicyIsRead() {
     assertThat(findDenial(DataMethods.GET, createGet(1))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void majorityOfPolicyCopiesAllowsOnlyRecoveryMethodsWithoutQuorum() {
+    simulation.getCoordination().setAvailable(false);
+    accessControl.startFetchingPolicyCopies(context.transport());
+    Policy adminPolicy =
+        Policies.applyChange(Policies.INITIAL, createAddition(ALL_TABLES, Right.ADMIN));
+    servePolicyCopy("first:1", adminPolicy);
+    assertThat(findDeclarationDenial()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    servePolicyCopy("second:1", adminPolicy);
+    assertThat(findDeclarationDenial()).isNull();
+    assertThat(findDenial(DataMethods.GET, createGet(1))).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    simulation.getCoordination().setAvailable(true);
+    simulation.runFor(TIMEOUT);
+    assertThat(findDeclarationDenial()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void revocationInOnePolicyCopyOverridesOtherCopies() {
+    simulation.getCoordination().setAvailable(false);
+    accessControl.startFetchingPolicyCopies(context.transport());
+    Policy adminPolicy =
+        Policies.applyChange(Policies.INITIAL, createAddition(ALL_TABLES, Right.ADMIN));
+    servePolicyCopy("first:1", adminPolicy);
+    servePolicyCopy("second:1", Policies.INITIAL);
+    servePolicyCopy("third:1", adminPolicy);
+    assertThat(findDeclarationDenial()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void declaringNodeLostRequiresAdminOnAllTables() {
+    grantRight("first", Right.ADMIN);
+    assertThat(findDeclarationDenial()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    grantRight(ALL_TABLES, Right.ADMIN);
+    assertThat(findDeclarationDenial()).isNull();
   }
 
   @Test
@@ -155,6 +199,22 @@ class AccessControlTest {
     assertThat(awaitOnLoop(store::readPolicy).getGrantsList())
         .extracting(Grant::getTableName)
         .containsExactly(ALL_TABLES, "a", "b", "c");
+  }
+
+  private void servePolicyCopy(String coordinatorAddress, Policy policy) {
+    simulation
+        .startProcess(
+            coordinatorAddress,
+            CoordinatorSettings.getRpcAddress(Address.parse(coordinatorAddress)),
+            context.settings())
+        .getContext()
+        .transport()
+        .serve(PolicyCopies.GET_POLICY_COPY, _ -> completedFuture(policy));
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  private ErrorCode findDeclarationDenial() {
+    return findDenial(AdminMethods.DECLARE_NODE_LOST, DeclareNodeLostRequest.getDefaultInstance());
   }
 
   private void grantRight(String tableName, Right right) {

@@ -99,7 +99,8 @@ record Liveness(
                 Collectors.toMap(
                     heartbeat -> heartbeat.getIdentity().getName(),
                     heartbeat -> heartbeat,
-                    BinaryOperator.maxBy(Comparator.comparing(NodeHeartbeat::getSequenceNumber)),
+                    BinaryOperator.maxBy(
+                        Comparator.comparingLong(NodeHeartbeat::getSequenceNumber)),
                     TreeMap::new)),
         responses.stream().anyMatch(NodeHeartbeatList::getIsComplete),
         responses.size(),

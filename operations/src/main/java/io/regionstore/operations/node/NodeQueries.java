@@ -113,7 +113,7 @@ final class NodeQueries {
             copies ->
                 copies.stream()
                     .filter(copy -> !copy.isEmpty())
-                    .max(Comparator.comparing(List::size))
+                    .max(Comparator.comparingInt(List::size))
                     .orElseGet(registry::getCachedRecords));
   }
 }

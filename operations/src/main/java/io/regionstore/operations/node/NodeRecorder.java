@@ -68,7 +68,7 @@ final class NodeRecorder {
             record ->
                 record.hasDownSinceMicros()
                     && !NodeRoles.hasDataDirectory(record.getIdentity().getRole()))
-        .sorted(Comparator.comparing(NodeRecord::getDownSinceMicros).reversed())
+        .sorted(Comparator.comparingLong(NodeRecord::getDownSinceMicros).reversed())
         .skip(MAX_DOWN_DISKLESS_NODE_COUNT)
         .forEach(record -> recordsByName.remove(record.getIdentity().getName()));
     return List.copyOf(recordsByName.values());

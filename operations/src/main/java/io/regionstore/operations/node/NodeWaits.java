@@ -4,6 +4,7 @@ import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRoles;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +25,21 @@ public final class NodeWaits {
             awaitedNames.stream()
                 .map(name -> "it waits for %s. %s".formatted(name, describeRemedies(name)))
                 .collect(Collectors.joining("; ")));
+  }
+
+  /**
+   * Reports one series per awaited node, or one with the value 0, so that the metric always exists.
+   */
+  public static void reportMetrics(Service service, MetricSink sink) {
+    Collection<String> awaitedNames = service.getAwaitedNodeNames();
+    for (String name : awaitedNames.isEmpty() ? List.of("") : awaitedNames) {
+      sink.addGauge(
+          "awaited.node",
+          "1 for each absent node that this process waits for",
+          name.isEmpty() ? 0 : 1,
+          "node",
+          name);
+    }
   }
 
   /** Returns one description per awaited node, and one if too few coordinators run for a quorum. */

@@ -1,0 +1,86 @@
+package io.regionstore.security;
+
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.DiskTasks;
+import io.regionstore.protocol.Empty;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Lane;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.DurableFiles;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Futures;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The copy of the policy that each coordinator keeps in a file, outside ZooKeeper. It lets an
+ * operator diagnose and unblock a cluster that has had no quorum since its restart.
+ *
+ * <p>The file holds one {@link Policy} message, with its format version. It has no checksum,
+ * because a grant counts only if at least two copies have it.
+ */
+final class PolicyCopies {
+  /** Fails if the coordinator has no copy. */
+  static final RpcMethod<Empty, Policy> GET_POLICY_COPY =
+      RpcMethod.ofProtobuf(453, "GetPolicyCopy", Lane.CONTROL, Empty.parser(), Policy.parser());
+
+  private static final String FILE_NAME = "policy";
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Environment environment;
+  private final Path file;
+
+  // Confined to the event loop.
+  private CompletableFuture<?> lastWrite = Futures.completedVoid();
+
+  PolicyCopies(Environment environment, Path dataDirectory) {
+    this.environment = environment;
+    this.file = dataDirectory.resolve(FILE_NAME);
+  }
+
+  /**
+   * Returns the grants that every copy has, or nothing unless a majority of {@code coordinators}
+   * returns a copy.
+   */
+  static CompletableFuture<Optional<Policy>> fetchCommonGrants(
+      Transport transport, List<Address> coordinators) {
+    var copies = new ArrayList<Policy>();
+    List<CompletableFuture<Void>> calls =
+        coordinators.stream()
+            .map(CoordinatorSettings::getRpcAddress)
+            .map(
+                address ->
+                    transport
+                        .call(address, GET_POLICY_COPY, Empty.getDefaultInstance(), CALL_TIMEOUT)
+                        .thenAccept(copies::add))
+            .toList();
+    return Futures.awaitEnd(Futures.awaitAll(calls))
+        .thenApply(
+            _ ->
+                copies.size() > coordinators.size() / 2
+                    ? copies.stream().reduce(Policies::intersectPolicies)
+                    : Optional.empty());
+  }
+
+  /** Replaces the file, after any earlier write. */
+  void writeCopy(Policy policy) {
+    lastWrite =
+        Futures.awaitEnd(lastWrite)
+            .thenCompose(
+                _ ->
+                    DiskTasks.runOnDisk(
+                        environment, () -> DurableFiles.replaceFile(file, policy.toByteArray())));
+    Futures.logFailure(lastWrite, "writing " + file);
+  }
+
+  CompletableFuture<Policy> readCopy() {
+    return DiskTasks.supplyOnDisk(
+        environment, () -> Policies.decodePolicy(Files.readAllBytes(file)));
+  }
+}
