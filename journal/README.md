@@ -42,6 +42,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [dense-machines](dense-machines.md) | Latency with 24 servers on a machine, local and delayed replicas, replays that shared one machine, and the CPU time of a start |
 | [moves-and-debt](moves-and-debt.md) | Batched moves, the hand-over of log entries, filling an empty server, and reads and compaction in reference debt |
 | [client-retries](client-retries.md) | Deadlines, backoff and silent servers in the Java client |
+| [cluster-time](cluster-time.md) | Why hosts that are down still count in the vote on the time |
 | [bigtable-gateway](bigtable-gateway.md) | Serving Google's clients through splits and failovers |
 | [import-export](import-export.md) | The CSV and JSON Lines formats |
 | [security](security.md) | Mutual TLS, rights, and their measured cost |

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -21,6 +22,8 @@ import java.util.stream.Stream;
 /** Injects one fault at a time, with seeded targets. {@link FaultyCluster#undoFaults} ends them. */
 final class FaultInjector {
   private static final Duration FAILPOINT_TIMEOUT = Duration.ofSeconds(3);
+  private static final long MINORITY_CLOCK_OFFSET_MICROS = TimeUnit.DAYS.toMicros(200);
+  private static final Duration FAILURE_DETECTION_TIME = Duration.ofMillis(1500);
   private static final int MAX_LINK_DELAY_MILLIS = 400;
   private static final int MAX_SYNC_DELAY_MILLIS = 1500;
 
@@ -48,7 +51,7 @@ final class FaultInjector {
       throws IOException, InterruptedException {
     ProcessStatus target = chooseTarget(kind, masterName);
     String name = target.name();
-    if (!target.isRunning() || isExempt.test(kind, target)) {
+    if (!target.isRunning() || isExempt.test(kind, target) || exceedsClockMinority(kind)) {
       return Optional.empty();
     }
     switch (kind) {
@@ -77,6 +80,9 @@ final class FaultInjector {
               name,
               Effect.CLOCK_OFFSET,
               (random.nextBoolean() ? 1L : -1L) << random.nextInt(20, 51));
+      case MINORITY_CLOCK_JUMP -> {
+        return Optional.of(jumpMinorityClocks(name, chooseProcess(Role.REGION_SERVER).name()));
+      }
       case SLOW_DISK ->
           addProcessFault(name, Effect.DISK_DELAY, random.nextInt(MAX_SYNC_DELAY_MILLIS));
       case FULL_DISK -> {
@@ -132,6 +138,7 @@ final class FaultInjector {
       case WIPED_DISK, ROLLED_BACK_DISK, CORRUPTED_DISK ->
           diskFaults.selectTarget(
               chooseProcess(random.nextInt(3) == 0 ? Role.COORDINATOR : Role.FILE_SERVER));
+      case MINORITY_CLOCK_JUMP -> cluster.getProcess(masterName);
       case CLOCK_JUMP ->
           chooseAmongRoles(masterName, Role.REGION_SERVER, Role.MASTER, Role.FILE_SERVER);
       default ->
@@ -181,6 +188,45 @@ final class FaultInjector {
     cluster.disableFailpoint();
     String prefix = firstTarget.map(name -> name + " killed, then ").orElse("");
     return target.map(name -> prefix + name + " at " + failpoint).or(() -> firstTarget);
+  }
+
+  /** Returns whether {@code kind} could make half of the clocks wrong, beyond the fault model. */
+  private boolean exceedsClockMinority(FaultKind kind) {
+    if (kind != FaultKind.CLOCK_JUMP) {
+      return false;
+    }
+    long wrongClockCount =
+        cluster.getPlan().processFaults().values().stream()
+            .filter(fault -> fault.effect() == Effect.CLOCK_OFFSET)
+            .count();
+    int voterCount =
+        1
+            + cluster.listProcesses(Role.REGION_SERVER).size()
+            + cluster.listProcesses(Role.FILE_SERVER).size();
+    return 2 * (wrongClockCount + 1) >= voterCount;
+  }
+
+  /** Returns a description of the targets. */
+  private String jumpMinorityClocks(String masterName, String regionServerName)
+      throws IOException, InterruptedException {
+    for (String name : List.of(masterName, regionServerName)) {
+      addProcessFault(name, Effect.CLOCK_OFFSET, MINORITY_CLOCK_OFFSET_MICROS);
+    }
+    FaultKind outage = chooseElement(List.of(FaultKind.PAUSE, FaultKind.FULL_PARTITION));
+    for (ProcessStatus server : cluster.listProcesses(Role.REGION_SERVER)) {
+      if (server.name().equals(regionServerName) || isExempt.test(outage, server)) {
+        continue;
+      }
+      if (outage == FaultKind.PAUSE) {
+        cluster.signalProcess(server.name(), Signal.STOP);
+      } else {
+        degradeLinks(outage, server);
+      }
+      // One at a time, because the master extends its timeout for servers that fail together.
+      Thread.sleep(FAILURE_DETECTION_TIME);
+    }
+    return "%s,%s with %s of the other region servers"
+        .formatted(masterName, regionServerName, outage);
   }
 
   /** Returns a description of the links. */

@@ -21,6 +21,11 @@ enum FaultKind {
   ONE_WAY_PARTITION(4),
   SLOW_LINKS(2),
   CLOCK_JUMP(3),
+  /**
+   * The active master and one region server jump 200 days ahead, and the other region servers are
+   * paused or cut off.
+   */
+  MINORITY_CLOCK_JUMP(2),
   SLOW_DISK(2),
   FULL_DISK(2),
   /** Under a running file server, all disk calls fail, or only writes do, or all calls hang. */
@@ -48,7 +53,13 @@ enum FaultKind {
   /** Returns whether this fault needs a healthy cluster, so that it cannot follow another one. */
   boolean mustBeFirst() {
     return switch (this) {
-      case TERMINATE, ROLLING_RESTART, FAILED_DISK, WIPED_DISK, ROLLED_BACK_DISK, CORRUPTED_DISK ->
+      case TERMINATE,
+          MINORITY_CLOCK_JUMP,
+          ROLLING_RESTART,
+          FAILED_DISK,
+          WIPED_DISK,
+          ROLLED_BACK_DISK,
+          CORRUPTED_DISK ->
           true;
       default -> false;
     };
@@ -63,6 +74,7 @@ enum FaultKind {
           ONE_WAY_PARTITION,
           SLOW_LINKS,
           CLOCK_JUMP,
+          MINORITY_CLOCK_JUMP,
           SLOW_DISK,
           FULL_DISK,
           FAILED_DISK ->

@@ -5,6 +5,7 @@ import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.faulttest.FaultTestCommand.DurationConverter;
 import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.Verdict;
+import io.regionstore.faulttest.history.Workload;
 import io.regionstore.faulttest.injection.JvmUsage;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.ProcessStatus;
@@ -148,6 +149,7 @@ final class SoakCommand implements Callable<Integer> {
               Files.createDirectory(directory.resolve("cycle-" + cycleNumber)));
       if (verdict.isOk()) {
         runtime.getAdmin().dropTable(FaultRun.TABLE_NAME);
+        runtime.getAdmin().dropTable(FaultRun.TABLE_NAME + Workload.EXPIRY_TABLE_SUFFIX);
       }
       return new CycleResult(
           cycleNumber,

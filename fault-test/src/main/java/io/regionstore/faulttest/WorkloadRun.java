@@ -38,6 +38,7 @@ final class WorkloadRun {
 
   void start() {
     runtime.getAdmin().createTable(workload.defineTable().withMaxRegionSize(MAX_REGION_SIZE_BYTES));
+    runtime.getAdmin().createTable(workload.defineExpiryTable());
     Environment environment = runtime.getEnvironment();
     environment
         .getEventLoop()
@@ -47,6 +48,7 @@ final class WorkloadRun {
               for (int index = 1; index < CLIENT_COUNT; index++) {
                 workload.startClient(environment, runtime.createClient());
               }
+              workload.startExpiryChecks(environment, runtime.createClient());
               workload.startAdmin(environment, runtime.createClient());
             });
   }

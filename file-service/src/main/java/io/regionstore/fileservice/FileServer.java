@@ -3,6 +3,7 @@ package io.regionstore.fileservice;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
@@ -55,6 +56,7 @@ public final class FileServer implements Service {
   /** Completes once the server serves. Waits for the coordination store if it is unavailable. */
   @Override
   public CompletableFuture<Void> start() {
+    WallClockService.serveWallClock(context);
     return registration
         .register()
         .thenCompose(_ -> scheduler.call(Priority.URGENT, this::listDurableFiles))

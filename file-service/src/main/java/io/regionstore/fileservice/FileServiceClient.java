@@ -187,6 +187,11 @@ public final class FileServiceClient implements FileService {
         .toList();
   }
 
+  /** Completes once {@link #listFileServers} has the address of every registered file server. */
+  public CompletableFuture<Void> discoverFileServers() {
+    return directory.discoverServers();
+  }
+
   Catalog getCatalog() {
     return catalog;
   }

@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.FileServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Setting;
@@ -77,6 +78,7 @@ public final class ServerSettings {
       List.of(
           ADDRESS,
           NAME,
+          WallClockService.HOST_ID,
           DATA_DIRECTORY,
           BACKGROUND_THREADS,
           DISK_THREADS,

@@ -24,6 +24,7 @@ final class ActiveMaster {
   final FileServiceClient fileService;
   final MetadataRegion metadataRegion;
   final ServerMonitor monitor;
+  final ClockVoters clockVoters;
   final TableAdmin tableAdmin;
   final RegionAdmin regionAdmin;
   final StatusReporter statusReporter;
@@ -38,23 +39,23 @@ final class ActiveMaster {
       MasterTerm term,
       FileServiceClient fileService,
       LogService logService,
-      ClusterClock clock,
       MetadataRegion metadataRegion,
       MapPublisher publisher) {
     this.term = term;
     this.fileService = fileService;
-    this.clock = clock;
     this.metadataRegion = metadataRegion;
     this.publisher = publisher;
     store = new MetadataStore(term, publisher.getState(), metadataRegion);
-    monitor = new ServerMonitor(term, store, publisher, clock);
+    clockVoters = new ClockVoters(term, store, fileService);
+    clock = new ClusterClock(term, store, clockVoters);
+    monitor = new ServerMonitor(term, store, publisher, clock, clockVoters);
     var reconciler = new Reconciler(term, store, monitor, logService);
     var balancer = new Balancer(term, store.getState(), monitor);
     var splitResolver = new SplitResolver(term, store);
     var repairer = new FileRepairer(term.getContext(), fileService);
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
     regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer);
-    tableAdmin = new TableAdmin(store, monitor, regionAdmin);
+    tableAdmin = new TableAdmin(store, monitor, clock, regionAdmin);
     statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
     snapshotCollector =
         new SnapshotCollector(
@@ -64,6 +65,7 @@ final class ActiveMaster {
             stores, reconciler, splitResolver, fileService, logService, repairer);
 
     new GarbageCollector(term, store, fileService, logService).start();
+    clock.start();
     monitor.start();
     reconciler.start();
     balancer.start();
@@ -77,14 +79,12 @@ final class ActiveMaster {
   /** Takes the metadata region over from the previous term, and starts to act on its rows. */
   static CompletableFuture<ActiveMaster> activate(MasterTerm term, FileServiceClient fileService) {
     var logService = new ReplicatedLogService(term.getContext(), fileService);
-    var clock =
-        new ClusterClock(term.getContext().environment(), term.getContext().address().host());
     return RootStorage.takeOver(term, logService)
         .thenCombine(
             createLog(term, logService),
             (rootStore, log) -> {
               new GarbageCollector(term, rootStore, fileService, logService).start();
-              return new MetadataRegion(term, log, logService, fileService, rootStore, clock);
+              return new MetadataRegion(term, log, logService, fileService, rootStore);
             })
         .thenCompose(
             region ->
@@ -94,8 +94,7 @@ final class ActiveMaster {
                         state -> term.computeInBackground(() -> new MapPublisher(term, state)))
                     .thenApply(
                         publisher ->
-                            new ActiveMaster(
-                                term, fileService, logService, clock, region, publisher)));
+                            new ActiveMaster(term, fileService, logService, region, publisher)));
   }
 
   CompletableFuture<CommitResponse> commit(CommitRequest request) {
@@ -151,7 +150,7 @@ final class ActiveMaster {
           .addLocations(
               MapPublisher.createLocation(
                   metadataRegion.getRecord(), term.getContext().address().toString()))
-          .setClusterTimeMicros(clock.getTimeMicros())
+          .setClusterTimeMicros(clock.isAvailable() ? clock.getTimeMicros() : 0)
           .build();
     }
     return publisher

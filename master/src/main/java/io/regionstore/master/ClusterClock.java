@@ -1,80 +1,158 @@
 package io.regionstore.master;
 
-import io.regionstore.runtime.Environment;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The median of the wall clocks of the hosts that run a region server or this master. A host has
- * one vote, because its processes share a clock. Of two middle clocks it takes the earlier, because
- * a clock that is ahead would expire cells permanently.
+ * Cluster time in one master term: the monotonic clock plus an offset.
+ *
+ * <p>A time that is ahead expires cells permanently. So the offset starts from the stored time,
+ * which can only be behind, and changes only as far as needed to stay within the bounds on the
+ * median clock of all {@link ClockVoters}. It rises only if a majority of the known hosts is ahead,
+ * and falls only if at least half of them are behind.
  */
 final class ClusterClock {
-  /** The clocks that outvote one wrong clock. */
-  private static final int MIN_VOTER_COUNT = 3;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
 
-  /** A process's wall clock minus this process's monotonic clock. */
-  private record Sample(String host, long offsetMicros) {}
+  /** How long a new term waits for confirmation before it serves with a time that may be behind. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
 
-  private final Environment environment;
-  private final String ownHost;
-  private final Map<Long, Sample> samplesByServerId = new HashMap<>();
-  private Map<String, List<Long>> offsetsByHost = Map.of();
-  private long medianOffsetMicros;
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
+  private static final long MAX_CONFIRMED_LAG_MICROS = 1_000_000;
+  private static final long STORE_INTERVAL_MICROS = 5_000_000;
 
-  ClusterClock(Environment environment, String ownHost) {
-    this.environment = environment;
-    this.ownHost = ownHost;
-    updateMedian();
+  /** The states of a term, which only advance in this order. */
+  private enum State {
+    /** No time is stored, and no majority has responded. */
+    UNKNOWN,
+    /** The time may be behind, and is not used yet. */
+    AWAITING_CONFIRMATION,
+    /** The time is used, although it may be behind by the time during which no master ran. */
+    LOWER_BOUND,
+    /** The time has been within {@link #MAX_CONFIRMED_LAG_MICROS} of the median in this term. */
+    CONFIRMED
   }
 
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final ClockVoters voters;
+  private final CompletableFuture<Void> availability = new CompletableFuture<>();
+  private State state = State.UNKNOWN;
+  private long offsetMicros;
+
+  ClusterClock(MasterTerm term, MetadataStore store, ClockVoters voters) {
+    this.term = term;
+    this.store = store;
+    this.voters = voters;
+  }
+
+  void start() {
+    long storedTimeMicros = store.getState().getClusterTimeMicros();
+    if (storedTimeMicros != 0) {
+      initializeOffset(storedTimeMicros - getMonotonicMicros());
+    }
+    term.runInBackground(
+        term.require(voters.initializeVoters().thenRun(this::startVoting), "listing the hosts"),
+        "starting the cluster clock");
+  }
+
+  boolean isAvailable() {
+    return availability.isDone();
+  }
+
+  CompletableFuture<Void> awaitAvailable() {
+    return term.bind(availability);
+  }
+
+  boolean isConfirmed() {
+    return state == State.CONFIRMED;
+  }
+
+  /** Returns the cluster time, or throws {@code UNAVAILABLE} unless {@link #isAvailable}. */
   long getTimeMicros() {
-    return getMonotonicMicros() + medianOffsetMicros;
+    if (!isAvailable()) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, describeMissingMajority());
+    }
+    return getMonotonicMicros() + offsetMicros;
   }
 
-  /**
-   * Returns whether the median can be used before the servers on {@code pendingHosts} have
-   * answered: either it outvotes one wrong clock already, or they would add no other clock.
-   */
-  boolean isConfirmed(Stream<String> pendingHosts) {
-    boolean hasEnoughProcesses = samplesByServerId.size() + 1 >= MIN_VOTER_COUNT;
-    return offsetsByHost.size() >= MIN_VOTER_COUNT
-        || pendingHosts.allMatch(host -> hasEnoughProcesses && offsetsByHost.containsKey(host));
+  /** Returns the cluster time, or throws {@code UNAVAILABLE} unless {@link #isConfirmed}. */
+  long getConfirmedTimeMicros() {
+    if (!isConfirmed()) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, describeMissingMajority());
+    }
+    return getTimeMicros();
   }
 
-  /** Records a clock that a server read during a round trip that has just ended. */
-  void recordSample(ServerSession server, long wallClockMicros, long roundTripNanos) {
-    long readMicros = getMonotonicMicros() - roundTripNanos / 2_000;
-    var sample = new Sample(server.address.host(), wallClockMicros - readMicros);
-    if (samplesByServerId.put(server.getId(), sample) == null) {
-      updateMedian();
+  private void startVoting() {
+    term.runPeriodically(term.getSetting(MasterSettings.HEARTBEAT_INTERVAL), this::runVote);
+    term.schedule(
+        CONFIRMATION_TIMEOUT,
+        () -> term.runPeriodically(WARNING_INTERVAL, this::logMissingMajority));
+  }
+
+  private void runVote() {
+    term.runInBackground(
+        term.bind(voters.pollClocks()).thenRun(this::updateOffset), "the clock vote");
+  }
+
+  private void initializeOffset(long minOffsetMicros) {
+    offsetMicros = minOffsetMicros;
+    state = State.AWAITING_CONFIRMATION;
+    term.schedule(
+        CONFIRMATION_TIMEOUT,
+        () -> {
+          if (state == State.AWAITING_CONFIRMATION) {
+            state = State.LOWER_BOUND;
+            availability.complete(null);
+          }
+        });
+  }
+
+  private void updateOffset() {
+    ClockBounds median = voters.computeMedianBounds();
+    if (state == State.UNKNOWN) {
+      if (!median.hasMinimum()) {
+        return;
+      }
+      initializeOffset(median.minOffsetMicros());
+    }
+    offsetMicros = median.clampOffset(offsetMicros);
+    storeTimeIfDue();
+    if (median.maxOffsetMicros() <= offsetMicros + MAX_CONFIRMED_LAG_MICROS) {
+      state = State.CONFIRMED;
+      availability.complete(null);
     }
   }
 
-  void removeServer(long serverId) {
-    samplesByServerId.remove(serverId);
+  private void storeTimeIfDue() {
+    long timeMicros = getMonotonicMicros() + offsetMicros;
+    if (Math.abs(timeMicros - store.getState().getClusterTimeMicros()) >= STORE_INTERVAL_MICROS) {
+      term.runInBackground(
+          store.update(edit -> edit.putRow(MetadataRows.ofClusterTime(timeMicros))),
+          "storing the cluster time");
+    }
   }
 
-  void updateMedian() {
-    var ownSample = new Sample(ownHost, environment.getWallClockMicros() - getMonotonicMicros());
-    offsetsByHost =
-        Stream.concat(Stream.of(ownSample), samplesByServerId.values().stream())
-            .collect(
-                Collectors.groupingBy(
-                    Sample::host, Collectors.mapping(Sample::offsetMicros, Collectors.toList())));
-    medianOffsetMicros =
-        selectMedian(offsetsByHost.values().stream().map(ClusterClock::selectMedian).toList());
+  private void logMissingMajority() {
+    if (!isConfirmed() || !voters.computeMedianBounds().hasMinimum()) {
+      LOGGER.warn(
+          "Cluster time {}: {}",
+          isAvailable() ? "advances by the monotonic clock" : "is unknown",
+          describeMissingMajority());
+    }
   }
 
-  private static long selectMedian(Collection<Long> values) {
-    return values.stream().sorted().toList().get((values.size() - 1) / 2);
+  private String describeMissingMajority() {
+    return "no majority of the known hosts confirms the time; start the unresponsive processes %s or declare them lost"
+        .formatted(voters.listUnresponsiveNames());
   }
 
   private long getMonotonicMicros() {
-    return environment.getEventLoop().getMonotonicNanos() / 1_000;
+    return term.getNowNanos() / 1_000;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.WallClockService;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
@@ -34,6 +35,7 @@ public final class Master implements Service {
 
   @Override
   public CompletableFuture<Void> start() {
+    WallClockService.serveWallClock(context);
     Transport transport = context.transport();
     transport.serve(
         DataMethods.GET_CLUSTER_INFO, request -> completedFuture(election.getClusterInfo()));

@@ -76,19 +76,13 @@ final class MetadataRegion implements MetadataStorage {
       WriteAheadLog log,
       LogService logService,
       FileService fileService,
-      MetadataStore rootStore,
-      ClusterClock clock) {
+      MetadataStore rootStore) {
     this.term = term;
     this.log = log;
     this.rootStore = rootStore;
     host =
         new RegionHost(
-            limitMemory(term.getContext()),
-            log,
-            logService,
-            fileService,
-            rootStore,
-            new View(clock));
+            limitMemory(term.getContext()), log, logService, fileService, rootStore, new View());
     term.addCleanup(host::close);
   }
 
@@ -253,7 +247,8 @@ final class MetadataRegion implements MetadataStorage {
         "the metadata region refused with " + refusal.getReason() + " " + refusal.getMessage());
   }
 
-  private record View(ClusterClock clock) implements ClusterView {
+  /** The metadata has no age limit, assigned timestamp or operation id, so it needs no time. */
+  private record View() implements ClusterView {
     @Override
     public @Nullable TableSchema findSchema(long tableId) {
       return tableId == TABLE_ID ? SCHEMA : null;
@@ -266,7 +261,7 @@ final class MetadataRegion implements MetadataStorage {
 
     @Override
     public long getClusterTimeMicros() {
-      return clock.getTimeMicros();
+      return 0;
     }
   }
 }

@@ -6,8 +6,9 @@ import io.regionstore.runtime.StoreException;
 import java.util.HexFormat;
 
 /**
- * Builds the rows of the metadata table, and derives their keys. A key is {@code counters}, or the
- * row's kind, a slash and its id in 16 hexadecimal digits.
+ * Builds the rows of the metadata table, and derives their keys. A key is {@code counters}, {@code
+ * cluster-time}, or the row's kind, a slash and its process name or its id in 16 hexadecimal
+ * digits.
  */
 final class MetadataRows {
   private MetadataRows() {}
@@ -32,6 +33,14 @@ final class MetadataRows {
     return MetadataRow.newBuilder().setSplitParent(splitParent).build();
   }
 
+  static MetadataRow of(ClockVoter voter) {
+    return MetadataRow.newBuilder().setClockVoter(voter).build();
+  }
+
+  static MetadataRow ofClusterTime(long timeMicros) {
+    return MetadataRow.newBuilder().setClusterTimeMicros(timeMicros).build();
+  }
+
   static MetadataRow ofGarbageFile(long fileId) {
     return MetadataRow.newBuilder().setGarbageFileId(fileId).build();
   }
@@ -47,6 +56,8 @@ final class MetadataRows {
   static String getKey(MetadataRow row) {
     return switch (row.getContentCase()) {
       case COUNTERS -> "counters";
+      case CLUSTER_TIME_MICROS -> "cluster-time";
+      case CLOCK_VOTER -> "clock-voter/" + row.getClockVoter().getName();
       case TABLE -> formatKey("table", row.getTable().getSchema().getTableId());
       case REGION -> formatKey("region", row.getRegion().getRegionId());
       case SERVER -> formatKey("server", row.getServer().getServerId());

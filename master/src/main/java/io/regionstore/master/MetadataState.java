@@ -47,6 +47,8 @@ final class MetadataState {
   private final Set<Long> garbageFileIds = new HashSet<>();
   private final Set<Long> garbageLogIds = new HashSet<>();
   private final MentionIndex mentions = new MentionIndex();
+  private final Map<String, ClockVoter> clockVotersByName = new TreeMap<>();
+  private long clusterTimeMicros;
   private IdCounters counters = IdCounters.getDefaultInstance();
 
   /** Creates an empty state that is responsible for the incarnations from {@code minServerId}. */
@@ -174,6 +176,19 @@ final class MetadataState {
     return serversById.get(serverId);
   }
 
+  Collection<ClockVoter> getClockVoters() {
+    return clockVotersByName.values();
+  }
+
+  @Nullable ClockVoter findClockVoter(String name) {
+    return clockVotersByName.get(name);
+  }
+
+  /** Returns the stored cluster time, or 0 if there is none. */
+  long getClusterTimeMicros() {
+    return clusterTimeMicros;
+  }
+
   int getRegionCount() {
     return regionsById.size();
   }
@@ -253,6 +268,8 @@ final class MetadataState {
         tableIds.add(row.getTable().getSchema().getTableId());
         pendingTableIds.remove(row.getTable().getSchema().getTableId());
       }
+      case CLUSTER_TIME_MICROS -> clusterTimeMicros = row.getClusterTimeMicros();
+      case CLOCK_VOTER -> clockVotersByName.put(row.getClockVoter().getName(), row.getClockVoter());
       case SERVER -> serversById.put(row.getServer().getServerId(), row.getServer());
       case GARBAGE_FILE_ID -> garbageFileIds.add(row.getGarbageFileId());
       case GARBAGE_LOG_ID -> garbageLogIds.add(row.getGarbageLogId());
@@ -284,6 +301,7 @@ final class MetadataState {
         tablesByName.remove(row.getTable().getSchema().getName());
         tableIds.remove(row.getTable().getSchema().getTableId());
       }
+      case CLOCK_VOTER -> clockVotersByName.remove(row.getClockVoter().getName());
       case SERVER -> serversById.remove(row.getServer().getServerId());
       case GARBAGE_FILE_ID -> garbageFileIds.remove(row.getGarbageFileId());
       case GARBAGE_LOG_ID -> garbageLogIds.remove(row.getGarbageLogId());
@@ -299,7 +317,7 @@ final class MetadataState {
           removeFromGroup(parentRowsByFileId, file.getFileId(), MetadataRows.getKey(row));
         }
       }
-      case COUNTERS, CONTENT_NOT_SET -> {}
+      case COUNTERS, CLUSTER_TIME_MICROS, CONTENT_NOT_SET -> {}
     }
   }
 

@@ -48,6 +48,7 @@ final class ServerMonitor {
   private final MetadataStore store;
   private final MapPublisher publisher;
   private final ClusterClock clock;
+  private final ClockVoters clockVoters;
   private final Duration heartbeatInterval;
   private final Duration heartbeatTimeout;
   private final FailureDetector detector;
@@ -60,13 +61,18 @@ final class ServerMonitor {
 
   private long mapBytesInFlight;
   private long lastJoinNanos;
-  private boolean wasTimeConfirmed;
 
-  ServerMonitor(MasterTerm term, MetadataStore store, MapPublisher publisher, ClusterClock clock) {
+  ServerMonitor(
+      MasterTerm term,
+      MetadataStore store,
+      MapPublisher publisher,
+      ClusterClock clock,
+      ClockVoters clockVoters) {
     this.term = term;
     this.store = store;
     this.publisher = publisher;
     this.clock = clock;
+    this.clockVoters = clockVoters;
     heartbeatInterval = term.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
     Duration failureTimeout = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
     heartbeatTimeout = failureTimeout.multipliedBy(2);
@@ -78,6 +84,7 @@ final class ServerMonitor {
     store.getState().getServers().forEach(this::addSession);
     store.addListener(this::publishChanges);
     term.runPeriodically(heartbeatInterval, this::runHeartbeatRound);
+    term.runInBackground(clock.awaitAvailable().thenRun(this::pushMap), "the first map update");
   }
 
   /** Calls {@code listener} after each report. A server's first answer includes one. */
@@ -240,7 +247,6 @@ final class ServerMonitor {
     detector
         .detectFailures(nowNanos)
         .forEach(verdict -> declareDead(verdict.peerId(), verdict.reason()));
-    clock.updateMedian();
     publisher.publishServers(
         sessionsById.values().stream().filter(this::mayBeServing).map(session -> session.record));
     for (ServerSession session : List.copyOf(sessionsById.values())) {
@@ -252,27 +258,8 @@ final class ServerMonitor {
     }
   }
 
-  /** Returns the cluster time, or throws {@code UNAVAILABLE} while one clock could decide it. */
-  long getConfirmedTimeMicros() {
-    if (!isTimeConfirmed()) {
-      throw new StoreException(
-          ErrorCode.UNAVAILABLE, "too few servers have reported their clocks to this master");
-    }
-    return clock.getTimeMicros();
-  }
-
-  private boolean isTimeConfirmed() {
-    wasTimeConfirmed =
-        wasTimeConfirmed
-            || clock.isConfirmed(
-                sessionsById.values().stream()
-                    .filter(session -> !session.hasAnswered && mayBeServing(session))
-                    .map(session -> session.address.host()));
-    return wasTimeConfirmed;
-  }
-
   private boolean canSendTime(ServerSession session) {
-    return session.hasAnswered && isTimeConfirmed();
+    return session.hasAnswered && clock.isAvailable();
   }
 
   /** A server that has a map serves requests, so the first map goes with the cluster time. */
@@ -290,6 +277,7 @@ final class ServerMonitor {
             .setServerId(session.getId())
             .setMasterTerm(term.getNumber())
             .setClusterTimeMicros(canSendTime(session) ? clock.getTimeMicros() : 0)
+            .setIsClusterTimeLowerBound(!clock.isConfirmed())
             .setIsReportRequested(isReportRequested);
     Duration timeout = heartbeatTimeout;
     if (canSendMapUpdate(session)) {
@@ -318,7 +306,7 @@ final class ServerMonitor {
               }
               if (term.isActive() && sessionsById.containsKey(session.getId())) {
                 if (failure == null) {
-                  processResponse(session, request, response, term.getNowNanos() - sendNanos);
+                  processResponse(session, request, response, sendNanos);
                 } else {
                   processFailure(session, failure);
                 }
@@ -329,10 +317,7 @@ final class ServerMonitor {
   }
 
   private void processResponse(
-      ServerSession session,
-      HeartbeatRequest request,
-      HeartbeatResponse response,
-      long roundTripNanos) {
+      ServerSession session, HeartbeatRequest request, HeartbeatResponse response, long sendNanos) {
     long nowNanos = term.getNowNanos();
     boolean isFirstAnswer = !session.hasAnswered;
     if (isFirstAnswer) {
@@ -340,7 +325,7 @@ final class ServerMonitor {
       lastJoinNanos = nowNanos;
     }
     detector.recordResponse(session.getId(), Duration.ofMillis(response.getLogStallMillis()));
-    clock.recordSample(session, response.getWallClockMicros(), roundTripNanos);
+    clockVoters.recordHeartbeat(session.record, response, sendNanos);
     session.isDraining |= response.getIsDraining();
     session.isNewProcess = response.getIsNewProcess();
     session.mapDigest = response.getMapDigest();
@@ -384,7 +369,6 @@ final class ServerMonitor {
     }
     LOGGER.info("{} with serverId={} is dead: {}", session.record.getName(), serverId, reason);
     detector.removePeer(serverId);
-    clock.removeServer(serverId);
     term.runInBackground(
         store.update(edit -> edit.removeRow(MetadataRows.of(session.record))), "barring a server");
     session.pendingCalls.failAll(

@@ -22,13 +22,16 @@ final class TableAdmin {
   private final MetadataStore store;
   private final MetadataState state;
   private final ServerMonitor monitor;
+  private final ClusterClock clock;
   private final RegionAdmin regionAdmin;
   private final TableCreator creator;
 
-  TableAdmin(MetadataStore store, ServerMonitor monitor, RegionAdmin regionAdmin) {
+  TableAdmin(
+      MetadataStore store, ServerMonitor monitor, ClusterClock clock, RegionAdmin regionAdmin) {
     this.store = store;
     this.state = store.getState();
     this.monitor = monitor;
+    this.clock = clock;
     this.regionAdmin = regionAdmin;
     creator = new TableCreator(store, monitor);
   }
@@ -92,7 +95,7 @@ final class TableAdmin {
       return table.getSchema();
     }
     TableSchema schema =
-        SchemaRules.alterSchema(table.getSchema(), request, monitor::getConfirmedTimeMicros);
+        SchemaRules.alterSchema(table.getSchema(), request, clock::getConfirmedTimeMicros);
     edit.putRow(
         MetadataRows.of(
             table.toBuilder()

@@ -136,7 +136,11 @@ class GarbageCollectionTest {
     cluster.waitUntil(() -> cluster.check().getGarbageFiles() == 0);
     assertThat(cluster.listMetadataRows())
         .extracting(MetadataRow::getContentCase)
-        .containsExactly(MetadataRow.ContentCase.COUNTERS, MetadataRow.ContentCase.SERVER);
+        .filteredOn(kind -> kind != MetadataRow.ContentCase.CLOCK_VOTER)
+        .containsExactly(
+            MetadataRow.ContentCase.CLUSTER_TIME_MICROS,
+            MetadataRow.ContentCase.COUNTERS,
+            MetadataRow.ContentCase.SERVER);
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterReplica implements ClusterView {
   private final Environment environment;
+  private final ClockReplica clock;
   private ClusterMap map = new ClusterMap();
   private CompletableFuture<Void> snapshotLoad = Futures.completedVoid();
   private long newestTerm;
@@ -32,11 +33,9 @@ final class ClusterReplica implements ClusterView {
   /** The term of the initial schemas. Until {@link #mapTerm} is set, the map has their version. */
   private long initialSchemasTerm;
 
-  /** Cluster time minus monotonic time. It has no value before the first heartbeat. */
-  private long clusterTimeOffsetMicros;
-
   ClusterReplica(Environment environment) {
     this.environment = environment;
+    clock = new ClockReplica(environment.getEventLoop()::getMonotonicNanos);
   }
 
   /**
@@ -50,9 +49,7 @@ final class ClusterReplica implements ClusterView {
           "masterTerm=%d is older than term %d".formatted(heartbeat.getMasterTerm(), newestTerm));
     }
     newestTerm = heartbeat.getMasterTerm();
-    if (heartbeat.getClusterTimeMicros() != 0) {
-      clusterTimeOffsetMicros = heartbeat.getClusterTimeMicros() - getMonotonicMicros();
-    }
+    clock.applyHeartbeat(heartbeat);
     if (!snapshotLoad.isDone()) {
       return heartbeat.hasMapUpdate() ? snapshotLoad : Futures.completedVoid();
     }
@@ -132,10 +129,6 @@ final class ClusterReplica implements ClusterView {
 
   @Override
   public long getClusterTimeMicros() {
-    return getMonotonicMicros() + clusterTimeOffsetMicros;
-  }
-
-  private long getMonotonicMicros() {
-    return environment.getEventLoop().getMonotonicNanos() / 1_000;
+    return clock.getTimeMicros();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.FileServiceClient;
 import io.regionstore.log.LogService;
 import io.regionstore.log.ReplicatedLogService;
@@ -84,6 +85,7 @@ public final class RegionServer implements Service {
 
   @Override
   public CompletableFuture<Void> start() {
+    WallClockService.serveWallClock(process);
     PeriodicTasks.repeatAtInterval(
         process.environment().getEventLoop(),
         FILE_CACHE_TRIM_INTERVAL,
@@ -241,6 +243,7 @@ public final class RegionServer implements Service {
         .setMapVersion(cluster.getMapVersion())
         .setMapDigest(cluster.getMapDigest())
         .setWallClockMicros(process.environment().getWallClockMicros())
+        .setHostId(process.settings().get(WallClockService.HOST_ID))
         .setLogStallMillis(
             Math.clamp(incarnation.log.getStallDuration().toMillis(), 0, Integer.MAX_VALUE))
         .setIsDraining(isDraining)

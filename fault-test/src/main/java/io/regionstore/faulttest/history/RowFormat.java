@@ -9,6 +9,7 @@ import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +22,9 @@ final class RowFormat {
   static final byte[] TEXT = encodeText("text");
   static final Selection ALL_VERSIONS = Selection.NEWEST.withAllVersions();
 
+  /** No cell reaches this age in a run, so the checker reports any expiry as a lost write. */
+  static final Duration MAX_AGE = Duration.ofDays(100);
+
   private static final String VERSIONS_FAMILY = "versions";
   private static final byte[] VALUE = encodeText("value");
   // Incompressible bytes that derive from the value. They fill memtables and regions.
@@ -32,7 +36,12 @@ final class RowFormat {
   static TableDefinition defineTable(String tableName) {
     return TableDefinition.create(tableName)
         .withFamily(DATA_FAMILY)
-        .withFamily(VERSIONS_FAMILY, Retention.keepVersions(RowState.MAX_VERSIONS));
+        .withFamily(VERSIONS_FAMILY, limitAgeAndVersions(RowState.MAX_VERSIONS));
+  }
+
+  static Retention limitAgeAndVersions(int maxVersions) {
+    return new Retention.AnyOf(
+        List.of(Retention.keepVersions(maxVersions), Retention.keepFor(MAX_AGE)));
   }
 
   static String formatKey(int key) {

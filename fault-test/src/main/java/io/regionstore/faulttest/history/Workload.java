@@ -20,9 +20,13 @@ import java.util.function.Supplier;
  * table must be empty at the start.
  */
 public final class Workload {
+  /** Follows {@link Options#tableName} in the name of {@link #defineExpiryTable}. */
+  public static final String EXPIRY_TABLE_SUFFIX = "-expiry";
+
   private static final int LOOPS_PER_CLIENT = 2;
   private static final int AUDIT_PAGE_SIZE = 500;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final Duration SETTLING_TIMEOUT = HistoryChecker.MAX_SETTLING_TIME.multipliedBy(2);
 
   /**
@@ -70,6 +74,20 @@ public final class Workload {
         environment, interval.multipliedBy(3), () -> runUnlessSettling(admin::moveRandomRegion));
     startLoop(environment, interval.multipliedBy(10), admin::checkCluster);
     startLoop(environment, interval.multipliedBy(50), admin::flushOrCompact);
+  }
+
+  /**
+   * Returns the definition of the table of {@link #startExpiryChecks}, which the caller creates.
+   */
+  public TableDefinition defineExpiryTable() {
+    return ExpiryProbe.defineTable(options.tableName() + EXPIRY_TABLE_SUFFIX);
+  }
+
+  /** Starts to check expiry and server-assigned timestamps through {@code client}. */
+  public void startExpiryChecks(Environment environment, RegionStoreClient client) {
+    var probe =
+        new ExpiryProbe(environment, client.getAsyncTable(defineExpiryTable().name()), history);
+    startLoop(environment, EXPIRY_CHECK_INTERVAL, probe::checkExpiry);
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.WallClockService;
 import io.regionstore.launcher.ProcessHooks;
 import io.regionstore.launcher.Role;
 import io.regionstore.launcher.ServerConfiguration;
@@ -52,7 +53,9 @@ public final class FaultyServer implements ProcessHooks {
 
   /** Takes {@code ROLE CONFIGURATION_FILE}, and runs in a subdirectory of the cluster's. */
   public static void main(String[] arguments) throws IOException {
-    var server = new FaultyServer(ServerConfiguration.parseArguments(arguments), Path.of(".."));
+    var server =
+        new FaultyServer(
+            assignHostId(ServerConfiguration.parseArguments(arguments)), Path.of(".."));
     Thread.ofPlatform().name("fault-plan").daemon().start(server::pollPlan);
     JvmUsage.startReportsIfEnabled();
     ServerConfiguration configuration = server.configuration;
@@ -130,6 +133,17 @@ public final class FaultyServer implements ProcessHooks {
     var faultyDisk = new FaultyDisk(localDisk, configuration.dataDirectory(), this::findAmount);
     disk = faultyDisk;
     return faultyDisk;
+  }
+
+  /** Each process has a clock offset of its own, so it votes on cluster time as a separate host. */
+  private static ServerConfiguration assignHostId(ServerConfiguration original) {
+    return new ServerConfiguration(
+        original.role(),
+        original.name(),
+        original.address(),
+        original.dataDirectory(),
+        original.settings().withValue(WallClockService.HOST_ID, original.name()),
+        original.credential());
   }
 
   private OptionalLong findAmount(FaultPlan.Effect effect) {

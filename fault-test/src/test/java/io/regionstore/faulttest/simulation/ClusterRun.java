@@ -167,11 +167,14 @@ final class ClusterRun {
     TableDefinition table =
         workload.defineTable().withMaxRegionSize(cluster.choose(16 << 10, 1 << 20));
     simulation.await(adminClient.getAsyncAdmin().createTable(table, List.of()), TIMEOUT);
+    simulation.await(
+        adminClient.getAsyncAdmin().createTable(workload.defineExpiryTable()), TIMEOUT);
     for (int index = 1; index <= CLIENT_COUNT; index++) {
       SimulatedProcess process = startClientProcess("client-" + index);
       workload.startClient(process.getContext().environment(), cluster.createClient(process));
     }
     workload.startAdmin(adminEnvironment, adminClient);
+    workload.startExpiryChecks(adminEnvironment, adminClient);
     cycleTemporaryTable(1);
   }
 

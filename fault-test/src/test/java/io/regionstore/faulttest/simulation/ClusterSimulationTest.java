@@ -133,6 +133,13 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void keepsAgeLimitsWhileMinorityOfClocksIsWrong() {
+    SeedRunner.runCases(
+        List.of(new Case("wrong clocks", Scenarios::runRandomFaultsWithWrongClocks)),
+        getRunShare(10));
+  }
+
+  @Test
   void servesNoStaleReadFromDeposedServer() {
     SeedRunner.runCases(List.of(new Case("deposed server", Scenarios::runDeposedServer)), 8);
   }

@@ -50,7 +50,8 @@ final class FaultInjector {
     COORDINATION_OUTAGE,
     COORDINATION_PARTITION,
     COORDINATION_FAILURES,
-    CLOCK_STEP
+    CLOCK_STEP,
+    MINORITY_CLOCK_STEP
   }
 
   private final SimulatedCluster cluster;
@@ -131,13 +132,15 @@ final class FaultInjector {
     schedule(
         Duration.ofMillis(random.nextInt(maxGapMillis)),
         () -> {
-          injectFault(cluster.chooseFrom(faults), cluster.chooseFrom(cluster.getNodes()));
+          injectFault(
+              cluster.chooseFrom(faults),
+              cluster.chooseFrom(cluster.getNodes()),
+              cluster.chooseFrom(addresses));
           scheduleRandomFault(faults, maxGapMillis);
         });
   }
 
-  private void injectFault(Fault fault, Node node) {
-    Address address = cluster.chooseFrom(addresses);
+  private void injectFault(Fault fault, Node node, Address address) {
     LOGGER.info("injecting {} with node={} address={}", fault, node, address);
     switch (fault) {
       case KILL -> killNode(node);
@@ -182,7 +185,29 @@ final class FaultInjector {
           injectUntilEnd(
               () -> node.setClockOffset(Duration.ofSeconds(random.nextInt(-7200, 7200))),
               () -> node.setClockOffset(Duration.ZERO));
+      case MINORITY_CLOCK_STEP -> {
+        stepMinorityClocks();
+        scheduleEnd(() -> setMinorityClockOffset(Duration.ZERO));
+      }
     }
+  }
+
+  /**
+   * Steps a minority of the clocks by more than the workload's age limit, and pauses, kills or
+   * isolates the other region servers, or all other nodes.
+   */
+  void stepMinorityClocks() {
+    setMinorityClockOffset(Duration.ofDays(cluster.choose(200, -200)));
+    var otherNodes =
+        new ArrayList<>(
+            random.nextBoolean() ? cluster.getNodes(Role.REGION_SERVER) : cluster.getNodes());
+    otherNodes.removeAll(cluster.listClockMinority());
+    Fault outage = cluster.choose(Fault.PAUSE, Fault.KILL, Fault.ISOLATE);
+    otherNodes.forEach(node -> injectFault(outage, node, node.getAddress()));
+  }
+
+  private void setMinorityClockOffset(Duration offset) {
+    cluster.listClockMinority().forEach(node -> node.setClockOffset(offset));
   }
 
   private void stopGracefully(Node node) {

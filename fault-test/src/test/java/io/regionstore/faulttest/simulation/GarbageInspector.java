@@ -93,7 +93,7 @@ final class GarbageInspector {
         case SERVER -> expectedLogIds.add(row.getServer().getServerId());
         case GARBAGE_FILE_ID, GARBAGE_LOG_ID, SPLIT_PARENT ->
             findings.add("row " + row.getContentCase());
-        case COUNTERS, TABLE, CONTENT_NOT_SET -> {}
+        case COUNTERS, CLOCK_VOTER, CLUSTER_TIME_MICROS, TABLE, CONTENT_NOT_SET -> {}
       }
     }
     for (String name : simulation.getCoordination().listChildren("/logs")) {

@@ -92,6 +92,11 @@ final class Scenarios {
     simulation.runFor(RANDOM_FAULT_TIME);
   }
 
+  void runRandomFaultsWithWrongClocks() {
+    faults.stepMinorityClocks();
+    runRandomFaults();
+  }
+
   void runRandomFaultsWithLargeValues() {
     run.startLargeValues();
     // The first compactions leave files to recycle.

@@ -282,7 +282,7 @@ class ScriptedScenarioTest {
     script.put("moved", "before");
     script.put("replayed", "before");
     script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofHours(-1)));
-    script.simulation.runFor(Duration.ofSeconds(2));
+    script.simulation.runFor(Duration.ofSeconds(3));
     script.splitAt("n");
     script.moveRegion("moved", script.findOtherServer(script.findOwner("moved")));
     script.put("moved", "after");

@@ -62,6 +62,13 @@ final class SimulatedCluster {
     return nodes.stream().filter(node -> node.getRole() == role).toList();
   }
 
+  /** Returns the masters and one region server, which are fewer than half of the voting hosts. */
+  List<Node> listClockMinority() {
+    var minority = new ArrayList<>(getNodes(Role.MASTER));
+    minority.add(getNodes(Role.REGION_SERVER).getFirst());
+    return minority;
+  }
+
   Optional<Node> findNode(String name) {
     return nodes.stream().filter(node -> node.getName().equals(name)).findAny();
   }

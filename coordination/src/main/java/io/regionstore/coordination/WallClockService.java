@@ -1,0 +1,40 @@
+package io.regionstore.coordination;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Empty;
+import io.regionstore.rpc.Lane;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.Setting;
+
+/** The call with which the active master reads the wall clock of a process. */
+public final class WallClockService {
+  public static final Setting<String> HOST_ID =
+      Setting.ofText(
+          "server.host-id",
+          "",
+          "Identifies this machine in the vote on cluster time. Empty means the host of"
+              + " server.address. Set it if one machine's processes have different hosts in their"
+              + " addresses, as containers do.");
+
+  public static final RpcMethod<Empty, WallClockReading> READ_WALL_CLOCK =
+      RpcMethod.ofProtobuf(
+          290, "ReadWallClock", Lane.CONTROL, Empty.parser(), WallClockReading.parser());
+
+  private WallClockService() {}
+
+  /** Serves {@link #READ_WALL_CLOCK} on the transport of {@code process}. */
+  public static void serveWallClock(ProcessContext process) {
+    process
+        .transport()
+        .serve(
+            READ_WALL_CLOCK,
+            _ ->
+                completedFuture(
+                    WallClockReading.newBuilder()
+                        .setProcessName(process.name())
+                        .setHostId(process.settings().get(HOST_ID))
+                        .setWallClockMicros(process.environment().getWallClockMicros())
+                        .build()));
+  }
+}

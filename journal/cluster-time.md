@@ -1,0 +1,57 @@
+# Cluster time: a majority of the known hosts
+
+## Problem
+
+In 0.1.0, cluster time was the median clock of the active master's host and the hosts of the *live* region servers.
+A dead server lost its vote. With the master's machine 200 days ahead and the other machines' region servers paused,
+one clock was the median. Compaction then dropped every file of a table with a 100-day age limit, and `check` reported nothing.
+No random test had an age limit, so none could find it.
+
+## Decision
+
+The voters are durable, and an unresponsive host counts as a clock that could have any value. `ClockBounds` computes the
+interval in which the median of *all* known hosts must lie. Cluster time advances by the monotonic clock, and is clamped to
+that interval. Without a majority the interval is unbounded, so the missing majority needs no special case.
+
+| question | choice | rejected |
+| --- | --- | --- |
+| Which hosts vote? | Those of file servers, region servers and masters that have been active | Region servers and masters only: of five machines, one may run them all. File servers are in at least three failure domains, and two of them run whenever the cluster serves |
+| When does a host leave? | When an operator declares its last process lost | After a timeout: a longer outage restores the bug. At SIGTERM: a stop of the whole cluster would empty the set |
+| What if a new master has no majority? | After 3 s it continues from the stored time, which is written every 5 s | Its own clock: the same bug. Waiting: of three hosts, one that is down and one wrong clock would stop the cluster. Serving at once: after every restart, the first timestamps would be behind by the downtime |
+| What about data of 0.1.0? | The first voters include every file server in the catalog, also those that are down. With no stored time, the master waits for a majority | Only the registered region servers: 0.1.0 deleted the rows of dead ones |
+| How is a reading dated? | As an interval, from the request to the response | The middle of the round trip: a master that pauses before it sends shifts every reading forward by half of the pause |
+| How long does a reading count? | 1.5 s | Until the next one: hosts that were wrong at different times would add up to a majority |
+
+## Users of the time
+
+Reads, flushes, compactions, drops of whole files, row limits, assigned timestamps and the discarding of operation ids all call
+`ClusterView.getClusterTimeMicros`. Only certificate checks use a server's wall clock. Reading the paths between the vote and these users found three more faults:
+
+- The master's `Locate` returned its own clock before any vote. Clients date operation ids with it. It now fails retryably until the time is available.
+- Before its first heartbeat, a region server sent clients its raw monotonic clock. It now sends 0, which they ignore.
+- A delayed heartbeat set a region server's time back by the delay, which revealed expired cells. See `ClockReplica`.
+
+A change to a retention rule stores its time permanently. A time that is behind would reveal expired cells, so the change requires a confirmed time.
+
+## What cannot be decided
+
+After a restart, hosts that report a much later time than the stored one may be wrong, or the cluster may have been down that long.
+Without a majority, the master assumes the earlier time. Timestamps that it assigns meanwhile are behind by the downtime, and
+their cells expire that much earlier. Rejecting those writes would have made one wrong clock beside one dead host an outage.
+
+## Tests
+
+| test | before | after |
+| --- | --- | --- |
+| `WrongClockTest` | Rows lost in both cases with clocks ahead | Passes |
+| `ClusterSimulationTest`, random faults, 52 seeds | 8 fail | 0 |
+| The same with wrong clocks from the start, 13 seeds | 10 fail | 0 |
+| `fault-test --faults minority-clock-jump --duration 40s` | Live cells expire | No violation in 6 faults |
+
+At first that fault passed on the old code. It paused two servers together, which extends the failure timeout beyond most rounds. It now pauses one at a time.
+
+The fault test's processes share one address but have separate clock offsets, so it gives each its own `server.host-id`.
+Containers need that setting for the opposite reason.
+
+The added messages changed the simulation's timing, and `ScriptedRaceTest.moveWaitsForTheRollbackOfASplit` failed. It assumed that
+the move's retry precedes the split's retry, which was false for 9 of 40 seeds before the change too. It now enforces that order.

@@ -1,0 +1,196 @@
+package io.regionstore.master;
+
+import com.google.protobuf.Empty;
+import io.regionstore.coordination.WallClockReading;
+import io.regionstore.coordination.WallClockService;
+import io.regionstore.fileservice.FileServerSummary;
+import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.protocol.HeartbeatResponse;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The durable set of processes whose hosts vote on cluster time, and their recent clock readings.
+ *
+ * <p>Every file server, region server and once active master is a voter. It stays one while it is
+ * down, until {@link #removeVoter}: a timeout would turn the remaining minority into a majority. A
+ * host has one vote, because its processes share a clock.
+ */
+final class ClockVoters {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Older readings do not count, so that clock errors at different times form no majority. */
+  private static final Duration MAX_SAMPLE_AGE = Duration.ofMillis(1500);
+
+  private record Sample(ClockBounds bounds, long sendNanos) {}
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final FileServiceClient fileService;
+  private final Map<String, Sample> samplesByName = new HashMap<>();
+  private final Map<String, Long> pollNanosByName = new HashMap<>();
+
+  ClockVoters(MasterTerm term, MetadataStore store, FileServiceClient fileService) {
+    this.term = term;
+    this.store = store;
+    this.state = store.getState();
+    this.fileService = fileService;
+  }
+
+  /**
+   * Creates the set if the metadata has none, in one commit. It includes the file servers that are
+   * down: the catalog is the only record of hosts whose region servers have been declared dead.
+   */
+  CompletableFuture<Void> initializeVoters() {
+    return state.getClockVoters().isEmpty()
+        ? term.retry(fileService::discoverFileServers)
+            .thenRun(() -> addVoters(fileService.listFileServers()))
+        : Futures.completedVoid();
+  }
+
+  /** Adds the new processes, and reads the clocks that are due. The future never fails. */
+  CompletableFuture<Void> pollClocks() {
+    addVoters(
+        fileService.listFileServers().stream()
+            .filter(server -> server.state() != FileServerSummary.State.UNREACHABLE)
+            .toList());
+    return Futures.awaitAll(
+        List.copyOf(state.getClockVoters()).stream()
+            .filter(this::isPollDue)
+            .map(this::pollClock)
+            .toList());
+  }
+
+  /** Records the clock in the response to a heartbeat that was sent at {@code sendNanos}. */
+  void recordHeartbeat(ServerRecord server, HeartbeatResponse response, long sendNanos) {
+    WallClockReading reading =
+        WallClockReading.newBuilder()
+            .setProcessName(server.getName())
+            .setHostId(response.getHostId())
+            .setWallClockMicros(response.getWallClockMicros())
+            .build();
+    recordReading(server.getAddress(), reading, sendNanos);
+  }
+
+  /** Bounds the median clock of all known hosts, whatever the unresponsive ones would report. */
+  ClockBounds computeMedianBounds() {
+    var clocksByHost = new HashMap<String, List<ClockBounds>>();
+    for (ClockVoter voter : state.getClockVoters()) {
+      List<ClockBounds> clocks =
+          clocksByHost.computeIfAbsent(getHost(voter), _ -> new ArrayList<>());
+      findSample(voter, MAX_SAMPLE_AGE).ifPresent(sample -> clocks.add(sample.bounds()));
+    }
+    return ClockBounds.computeMedian(
+        clocksByHost.values().stream().map(ClockBounds::computeMedian).toList());
+  }
+
+  List<String> listUnresponsiveNames() {
+    return state.getClockVoters().stream()
+        .filter(voter -> findSample(voter, MAX_SAMPLE_AGE).isEmpty())
+        .map(ClockVoter::getName)
+        .toList();
+  }
+
+  /**
+   * Durably removes a process that will not return, and returns whether it was a voter. Its host
+   * leaves the vote with its last process. A process that is alive is added again.
+   */
+  CompletableFuture<Boolean> removeVoter(String processName) {
+    samplesByName.remove(processName);
+    pollNanosByName.remove(processName);
+    return store.transact(
+        edit -> {
+          ClockVoter voter = state.findClockVoter(processName);
+          if (voter != null) {
+            edit.removeRow(MetadataRows.of(voter));
+          }
+          return voter != null;
+        });
+  }
+
+  /** Adds {@code fileServers}, the registered region servers and this master. */
+  private void addVoters(List<FileServerSummary> fileServers) {
+    var addressesByName = new TreeMap<String, String>();
+    fileServers.forEach(server -> addressesByName.put(server.name(), server.address()));
+    state
+        .getServers()
+        .forEach(server -> addressesByName.put(server.getName(), server.getAddress()));
+    addressesByName.put(term.getContext().name(), term.getContext().address().toString());
+    addressesByName.values().removeIf(String::isEmpty);
+    var newVoters = new ArrayList<ClockVoter>();
+    addressesByName.forEach(
+        (name, address) -> {
+          ClockVoter voter = state.findClockVoter(name);
+          if (voter == null || !voter.getAddress().equals(address)) {
+            newVoters.add(ClockVoter.newBuilder().setName(name).setAddress(address).build());
+          }
+        });
+    if (!newVoters.isEmpty()) {
+      storeVoters(newVoters);
+    }
+  }
+
+  /** Heartbeats read a region server's clock, so it is polled only while they fail. */
+  private boolean isPollDue(ClockVoter voter) {
+    Long pollNanos = pollNanosByName.get(voter.getName());
+    return pollNanos == null
+        || (!isRecent(pollNanos, POLL_INTERVAL) && findSample(voter, POLL_INTERVAL).isEmpty());
+  }
+
+  private CompletableFuture<Void> pollClock(ClockVoter voter) {
+    long sendNanos = term.getNowNanos();
+    pollNanosByName.put(voter.getName(), sendNanos);
+    return term.getContext()
+        .transport()
+        .call(
+            Address.parse(voter.getAddress()),
+            WallClockService.READ_WALL_CLOCK,
+            Empty.getDefaultInstance(),
+            MAX_SAMPLE_AGE)
+        .exceptionally(_ -> WallClockReading.getDefaultInstance())
+        .thenAccept(reading -> recordReading(voter.getAddress(), reading, sendNanos));
+  }
+
+  private void recordReading(String address, WallClockReading reading, long sendNanos) {
+    ClockVoter voter = state.findClockVoter(reading.getProcessName());
+    if (voter == null || !voter.getAddress().equals(address)) {
+      return;
+    }
+    var bounds =
+        ClockBounds.fromReading(reading.getWallClockMicros(), sendNanos, term.getNowNanos());
+    samplesByName.put(voter.getName(), new Sample(bounds, sendNanos));
+    if (!voter.getHostId().equals(reading.getHostId())) {
+      storeVoters(List.of(voter.toBuilder().setHostId(reading.getHostId()).build()));
+    }
+  }
+
+  private void storeVoters(List<ClockVoter> voters) {
+    term.runInBackground(
+        store.update(edit -> voters.forEach(voter -> edit.putRow(MetadataRows.of(voter)))),
+        "storing the clock voters");
+  }
+
+  private Optional<Sample> findSample(ClockVoter voter, Duration maxAge) {
+    return Optional.ofNullable(samplesByName.get(voter.getName()))
+        .filter(sample -> isRecent(sample.sendNanos(), maxAge));
+  }
+
+  private boolean isRecent(long timeNanos, Duration maxAge) {
+    return term.getNowNanos() - timeNanos < maxAge.toNanos();
+  }
+
+  private static String getHost(ClockVoter voter) {
+    return voter.getHostId().isEmpty()
+        ? Address.parse(voter.getAddress()).host()
+        : voter.getHostId();
+  }
+}
