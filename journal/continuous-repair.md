@@ -37,6 +37,10 @@ at the cost of a second round of catalog writes; it was not tried.
 
 Strict order by copies would put files with no intact replica first, where their timeouts could occupy every slot. They have slots of their own.
 
+A listed server without a copy used to stay the target however often its copy failed, for example when it could not reach the sources.
+The 5 s write penalty ends before the next survey, so the repairer remembers each file's failed targets instead. It keeps only those of the last attempt:
+a growing set would list every server for a file whose source is at fault.
+
 ## Shared failure domains
 
 The plan for a file already chose distinct domains, but the survey counted servers, so no plan was made after a relabelling.

@@ -9,6 +9,7 @@ import io.regionstore.fileservice.RepairQueue.Task;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
+import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Environment;
@@ -65,6 +66,9 @@ public final class FileRepairer {
 
   /** When each open file that the last survey found degraded was first found so. */
   private final Map<Long, Long> degradedSinceNanosByFileId = new HashMap<>();
+
+  /** The targets that failed in each file's last attempt. The next attempt draws targets anew. */
+  private final Map<Long, Set<RemoteServer>> failedTargetsByFileId = new HashMap<>();
 
   private Set<String> inventoriedServerNames = Set.of();
   private long nextInventoryNanos;
@@ -126,6 +130,7 @@ public final class FileRepairer {
   private CompletableFuture<Void> refreshTasks(ReplicaSurvey survey) {
     fileCount = survey.getFileCount();
     inventoriedServerNames = survey.getServerNames();
+    failedTargetsByFileId.keySet().removeIf(fileId -> !survey.containsFile(fileId));
     return Futures.computeInBackground(environment, () -> createReplicaTasks(survey))
         .thenAcceptBoth(
             Futures.computeInBackground(environment, survey::findDegradedOpenFileIds),
@@ -276,7 +281,9 @@ public final class FileRepairer {
       ServerStatus status = server.getStatus().orElseThrow();
       return holders.contains(server)
           ? isOperational(server) && !status.getIsDecommissioning()
-          : status.getAcceptsStoreFiles() && !server.hasWritePenalty();
+          : status.getAcceptsStoreFiles()
+              && !server.hasWritePenalty()
+              && !failedTargetsByFileId.getOrDefault(fileId, Set.of()).contains(server);
     }
 
     private boolean isComplete() {
@@ -286,24 +293,29 @@ public final class FileRepairer {
 
     /** Has the responsive targets confirm or make their copy, and returns whether three did. */
     private CompletableFuture<Boolean> copyToTargets() {
-      long length = file.getSealedLength();
-      if (length == 0) {
+      if (file.getSealedLength() == 0) {
         return completedFuture(isComplete());
       }
+      failedTargetsByFileId.remove(fileId);
+      return Futures.collectAll(
+              targets.stream().filter(RemoteServer::isResponsive).map(this::copyToTarget).toList())
+          .thenApply(copies -> copies.size() == FileRecords.REPLICA_COUNT);
+    }
+
+    private CompletableFuture<NoContent> copyToTarget(RemoteServer target) {
+      long length = file.getSealedLength();
       List<RemoteServer> sources =
           Stream.concat(holders.stream(), directory.getServers(file).stream()).distinct().toList();
       Duration timeout =
           MIN_CALL_TIMEOUT.plusSeconds(MAX_CONCURRENT_COPIES * length / repairBytesPerSecond);
       CopyRequest.Builder request = CopyRequest.newBuilder().setFileId(fileId).setLength(length);
-      return Futures.collectAll(
-              targets.stream()
-                  .filter(RemoteServer::isResponsive)
-                  .map(
-                      target ->
-                          abortOnServerFailure(
-                              target, directory.requestCopy(target, request, sources, timeout)))
-                  .toList())
-          .thenApply(copies -> copies.size() == FileRecords.REPLICA_COUNT);
+      return abortOnServerFailure(target, directory.requestCopy(target, request, sources, timeout))
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  failedTargetsByFileId.computeIfAbsent(fileId, _ -> new HashSet<>()).add(target);
+                }
+              });
     }
 
     private CompletableFuture<Void> trimRecord(Versioned<FileRecord> listed, boolean isComplete) {

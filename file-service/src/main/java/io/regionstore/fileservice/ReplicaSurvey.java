@@ -124,6 +124,10 @@ final class ReplicaSurvey {
     return Set.copyOf(inventories.keySet());
   }
 
+  boolean containsFile(long fileId) {
+    return files.containsKey(fileId);
+  }
+
   int getFileCount() {
     return files.size();
   }

@@ -180,6 +180,19 @@ class FileRepairerTest {
   }
 
   @Test
+  void replacesTargetThatIsHealthyButFailsItsCopy() {
+    Node spare = cluster.addNode();
+    target.restartAfter(target.disk::wipe);
+    for (Node source : cluster.nodes.subList(1, 4)) {
+      cluster.simulation.getNetwork().partition(target.address, source.address);
+    }
+
+    cluster.waitUntilHealthy(cluster.startRepairer());
+
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+  }
+
+  @Test
   void keepsDeadServerListedWhileNoOtherCanReplaceIt() {
     target.process.kill();
     FileRepairer repairer = cluster.startRepairer();
