@@ -28,6 +28,11 @@ was refused, and a comment above JSON Lines got a message about CSV headers. Bot
 unit rows are reported as bad rows because a key column is empty; one that fills all key columns cannot
 be told from data. Numbers and dates are stored as typed, since cells are bytes.
 
+161 more variants, of two samples with a timestamp column and of one export, misread no timestamp. Dates such as
+`06/01/2027` are reported as bad rows. They showed that an empty input, which a failed export leaves, passed without a
+message, and that the advice to name a unit was wrong for a spreadsheet's serial date. Both messages are fixed. An export
+from which an editor has removed the final line break is rejected, with the remedy: it cannot be told from a truncated one.
+
 ## Truncated exports
 
 A CSV export that ended inside an unquoted value imported the shortened value with status 0: the value is the last

@@ -122,6 +122,16 @@ class TransferCommandsTest {
   }
 
   @Test
+  void emptyExportIsImportedWithNote() throws IOException {
+    cluster.execute("table create empty --family f").expectSuccess();
+
+    CommandResult result = cluster.execute("import empty " + writeFile(""));
+
+    assertThat(result.exitStatus()).isZero();
+    assertThat(result.errors()).contains("note: the input is empty");
+  }
+
+  @Test
   void ageLimitCountsFromTimestampColumn() throws IOException {
     cluster.execute("table create aged --family f:max-age=100d").expectSuccess();
     Instant recentTime = Instant.now().minus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS);

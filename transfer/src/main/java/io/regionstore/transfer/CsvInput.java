@@ -142,7 +142,9 @@ final class CsvInput {
                 "the export seems truncated, because this line has no line break at its end. Export again, or add the line break if the line is complete");
           });
     } else if (submitRecord(record, consumer)) {
-      consumer.reportUnterminatedLine(getLineNumber(record));
+      consumer.reportNote(
+          "the input ends without a line break, and line %d was taken as complete"
+              .formatted(getLineNumber(record)));
     }
   }
 

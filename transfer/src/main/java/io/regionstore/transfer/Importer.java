@@ -88,7 +88,10 @@ public final class Importer {
     }
     if (JSON_OBJECT_START.matcher(prefix).lookingAt()) {
       new JsonLinesInput(mapping).readRecords(input, consumer);
-    } else if (!prefix.isEmpty() || !options.isExport()) { // An empty table's JSON export is empty.
+    } else if (prefix.isEmpty() && options.isExport()) {
+      consumer.reportNote(
+          "the input is empty: it is the JSON export of an empty table, or the export failed");
+    } else {
       CsvInput.readRecords(input, lineEnd, mapping, consumer);
     }
   }

@@ -15,6 +15,6 @@ interface RowConsumer {
   /** Reports a line that is not data. */
   void reportSkippedLine(long lineNumber, String text);
 
-  /** Reports that the last line was accepted, although it cannot be told from a truncated one. */
-  void reportUnterminatedLine(long lineNumber);
+  /** Reports how ambiguous input was interpreted. It is not an error. */
+  void reportNote(String message);
 }

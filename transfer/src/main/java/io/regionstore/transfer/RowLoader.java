@@ -83,10 +83,8 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   }
 
   @Override
-  public void reportUnterminatedLine(long lineNumber) {
-    progress.printMessage(
-        "note: the input ends without a line break, and line %d was taken as complete"
-            .formatted(lineNumber));
+  public void reportNote(String message) {
+    progress.printMessage("note: " + message);
   }
 
   /** Waits until every accepted record has an outcome. */

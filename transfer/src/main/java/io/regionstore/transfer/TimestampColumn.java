@@ -81,7 +81,9 @@ public record TimestampColumn(String name, @Nullable Unit unit, @Nullable ZoneId
 
   private long parseNumber(String text) {
     if (unit == null && !UNAMBIGUOUS_MICROS.matcher(text).matches()) {
-      throw createError(text, "has no unit. Give --timestamp-unit s, ms, us or ns");
+      throw createError(
+          text,
+          "has no unit. Give --timestamp-unit s, ms, us or ns if it counts from 1970, and otherwise write it in ISO 8601");
     }
     return new BigDecimal(text)
         .movePointRight(unit == null ? 0 : unit.microsExponent)

@@ -25,5 +25,5 @@ record RecordingConsumer(Consumer<InputRow> rowSink, List<String> messages) impl
   }
 
   @Override
-  public void reportUnterminatedLine(long lineNumber) {}
+  public void reportNote(String message) {}
 }
