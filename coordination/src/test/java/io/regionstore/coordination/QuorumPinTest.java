@@ -3,6 +3,7 @@ package io.regionstore.coordination;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,7 +78,7 @@ class QuorumPinTest extends EnsembleFixture {
   }
 
   @Test
-  void waitsIfOnlyARolledBackDiskHasThePin() throws IOException {
+  void waitsIfOnlyOneMemberHasThePin() throws IOException {
     formEnsemble();
     stopAndExclude(1);
     ensemble.stopMembers(0, 2);
@@ -88,7 +89,18 @@ class QuorumPinTest extends EnsembleFixture {
   }
 
   @Test
-  void waitsIfTheExcludedMemberHasReturnedSinceThePin() throws IOException {
+  void waitsIfOneMemberHasHeardOfTheExcludedOneSinceThePin() throws IOException {
+    formEnsemble();
+    stopAndExclude(1);
+    ensemble.stopMembers(0, 2);
+    long newGeneration = ensemble.readGenerations(1).getDiskGeneration() + 1;
+    ensemble.updateGenerations(0, file -> file.mergeGenerations(List.of(0L, newGeneration, 0L)));
+    assertMembersZeroAndTwoStartWithoutServing();
+    ensemble.waitUntilAwaiting(2, "member-1");
+  }
+
+  @Test
+  void waitsAfterARollbackToAPinThatWasReleased() throws IOException {
     formEnsemble();
     stopAndExclude(1);
     ensemble.stopMembers(0, 2);
