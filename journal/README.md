@@ -9,7 +9,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [rpc-transport](rpc-transport.md) | Framing, buffers and timeouts on Netty, instead of gRPC |
 | [process-sizing](process-sizing.md) | Garbage collectors, heap sizes and start time |
 | [coordination-reads-and-failover](coordination-reads-and-failover.md) | Linearizable reads and fast failover on ZooKeeper |
-| [coordinator-disk-guard](coordinator-disk-guard.md) | Keeping a coordinator with an empty or old disk from voting |
+| [coordinator-disk-guard](coordinator-disk-guard.md) | Keeping a coordinator with an empty or old disk from voting, the wait for an absent one, and moving one |
 | [replica-format](replica-format.md) | Pages, checksums and disk I/O of a replica |
 | [absent-replicas](absent-replicas.md) | Why a seal waits for an absent replica, and the evidence that avoids the wait |
 | [file-fencing](file-fencing.md) | Fencing, sealing and repair of replicated files |

@@ -21,25 +21,77 @@ store it. A disk id proved unnecessary: an empty disk is generation 0, which is 
 | --- | --- |
 | Empty, and all peers answer that they do not know it | New: write an empty snapshot, and vote |
 | Not behind, according to a majority that excludes it | Current: vote |
-| Not behind, but only a majority that includes it has answered for 15 s | Taken as current |
+| Not behind, but only a majority that includes it has answered | Wait, unless that majority has pinned its quorum or an absent member is declared lost |
 | Behind, or ZooKeeper cannot load it | Wait for a quorum of the others, rename the data to `zookeeper.old`, and copy the leader's |
+
+A new ensemble needs all its members once.
 
 ## The case that cannot be decided
 
 B and C restart, and A is absent. Either all three stopped together, or C stopped first, A and B went
 on, and B was rolled back to the moment of C's stop. The disks of B and C are the same in both cases, so
-no rule is both safe and available. As for file replicas, A counts as the one lost disk after
-`coordinator.absent-member-timeout`. A very long timeout chooses safety.
+no rule is both safe and available.
 
-The timeout at first covered more than that case: C stops, A and B go on, and B is rolled back to any later moment. B's disk then shows
-that it was in a quorum with A after C had left, so B is the only witness of that time. Each member now stores the generations that
-it knew when it last served, and such a B waits for A with no timeout. An empty machine in A's place ends the wait.
-What remains is a rollback to between 1 s before and about 5 s after C's stop.
+Version 0.1.0 chose availability: after 15 s, A counted as the one lost disk. That was a mistake. A slow machine is no lost disk,
+so one rollback, which is inside the fault model, lost committed records: in a reproduction all 71 regions named deleted files, and
+A's return restored nothing. Now B and C wait. `coordinator.absent-member-timeout` remains as an option that is off. Even with it, a
+member whose disk shows that it last served with A alone waits for A.
 
-Waiting in every case was rejected again. It would stop the cluster after one destroyed machine and one restart.
-File servers could bear witness, since their generations pass through ZooKeeper, but a coordinator would have to find and ask them before it votes. That was not built.
+## Evidence that avoids the wait
 
-A new ensemble needs all its members once.
+The old objection to waiting was that one destroyed machine and one later restart, both plain crashes, would stop the cluster. Each
+candidate below was checked against a rollback of B to any earlier moment, with A absent.
+
+| candidate | verdict |
+| --- | --- |
+| B's disk records a clean shutdown | Unsound. A backup that was taken after a clean shutdown has that record |
+| C witnessed B's clean shutdown | Unsound if A's testimony counts too. B stops, restarts on A's testimony while C is paused, commits with A, and is rolled back to the shutdown. C's testimony is still true, and out of date |
+| C never restarted, and was in the quorum when B stopped | Unsound. C cannot tell its own pause or partition from a stop of A and B, who may have elected a leader without it |
+| C has seen A refuse connections | Unsound alone. A firewall refuses too, and A may have returned while C was paused |
+| File servers testify, since their generations pass through ZooKeeper | Not built. A coordinator would have to find them before it votes, and they miss the last 2 s |
+| B and C have both promised to form no quorum with A | Chosen |
+
+The first four fail for one reason: an observation does not limit what A and B do afterwards. Only a promise does.
+
+**The pin.** While exactly a minimal majority serves, each of its members stops leading and following the others, reads the last
+zxid that it has logged or proposed, and stores both facts with the absent members' generations (`QuorumPin`). After a restart, equal pins
+on all of that majority replace A's answer, and the leader must reach every pinned position and every pinned peer's log.
+
+| B is rolled back to | result |
+| --- | --- |
+| Before its pin | B has no pin, and waits |
+| A moment at which the pins held, and they still hold | C has logged all that was committed since the pins. B follows C |
+| The same, but the pins were released since | B released its pin only after C had stored a newer generation of A. C's first response releases the restored pin, and B waits |
+| Any moment, in its log only | A transaction after the pinned positions is on C. If one before them is on neither disk, no leader is approved |
+
+A pin is released when two members of the majority have stored A's return, because one of the two may be rolled back. With five members,
+that lets two of a pinned three admit the others.
+
+**The cost.** If A returns while C is absent, A and B wait for C. Only one pair can be allowed to continue: were A and B allowed too,
+B's rollback would revive the pair B and C. A stopped A needs C anyway, so a refused connection leads to a pin after two generations.
+Safety never rests on that refusal. An A that is only paused or partitioned could have served with B, so it is excluded only after 60
+generations. That number is a judgement: above the partitions that heal by themselves, and below the time until the next restart.
+
+The wait remains when a member restarts before the pin is stored, as in a power loss after which one machine does not start.
+
+## The declaration
+
+`node declare-lost` calls the members directly, since there may be no quorum. Every reachable member first calls the absent one, and any
+response rejects the declaration. A majority can never be declared lost.
+
+The first design was a flag that lapses when A responds. It has two faults. A rollback revives the flag. And A's log may have diverged: if B
+was rolled back after all, B and C reuse epochs and zxids that A holds with other contents. So a declaration instead raises A's known
+generation to the next multiple of 2^32. That is durable and spreads as any generation does, it makes every disk of A old, and it lapses
+when A has retired its data and passes that generation. Until then no member leads or follows A.
+
+If B's disk is known to be old and A is declared lost, B would wait forever for a quorum of A and C. That is two faults, and C's log is the best
+that remains, so B votes with an empty log and logs an error. An empty replacement alone does not have this effect.
+
+## Moving a member
+
+Members required equal `coordinators` lists, so a move with one restart at a time left no master for 53 s. Now two members accept lists that differ
+in one third member's address. The old and the new process cannot both be admitted, because each needs responses from a majority that lists it.
+ZooKeeper's `reconfig` would avoid the restarts, but it keeps the membership on the disks that this guard distrusts, and was not tried.
 
 ## A rollback within one generation
 
@@ -51,17 +103,18 @@ A shorter generation only narrows the gap. So members now also exchange the ends
 supports only a leader whose log reaches as far as each peer's did (`LeaderApproval`). Ends are compared by epoch and then
 by zxid, as the election does. By zxid alone, a member with an uncommitted tail would block the election's winner forever.
 
-A file server needs no such change. A restarted replica never vouches for a length while the third one may still answer,
-so the same rollback is harmless unless the third also counts as lost. Removing that timeout was rejected: one destroyed
-machine plus one restart, both plain crashes, would stop the affected ranges until an operator replaced the machine.
-
-## Evidence
+## Tests and measurements
 
 | rule removed | test that fails |
 | --- | --- |
 | Comparing generations | `keepsARolledBackMemberFromVoting`, `neverMistakesTwoWipedMembersForANewEnsemble` |
 | Waiting for the absent member | `waitsForTheOnlyMemberThatKnowsOfARollback` |
-| Waiting beyond the timeout | `waitsPastTheTimeoutForTheOnlyMemberOfItsLastQuorum` |
+| Waiting beyond the optional timeout | `waitsPastTheOptionalTimeoutForTheOnlyMemberOfItsLastQuorum` |
+| The rules of the pin and the declaration | See `mutants/pin-*` and `mutants/lost-member-*` |
+
+Two of those mutants survived at first. One removed a check that the own pin is not obsolete. The check was redundant, since a peer's
+response releases such a pin, and it was deleted. The other accepted a pin on one member alone. Its test had restarted both members, so the one without a pin
+waited anyway. The test now keeps that one running.
 
 The test with one wiped member passed without the comparison, because an empty disk also waits for
 every peer. The test with two was added for that reason.

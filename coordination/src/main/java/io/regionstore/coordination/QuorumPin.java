@@ -87,8 +87,9 @@ final class QuorumPin {
   }
 
   /**
-   * If every member of the majority holds the same valid pin, returns the position after which each
-   * committed transaction was logged by all of them.
+   * If every member of the majority holds the same pin, returns the position after which each
+   * committed transaction was logged by all of them. The response of a peer whose pin is obsolete
+   * has released this member's pin.
    */
   Optional<LogPosition> findConfirmedPosition() {
     PinRecord ownPin = generations.getPin();
@@ -99,7 +100,7 @@ final class QuorumPin {
             .filter(PinRecord::hasLogPosition)
             .map(PinRecord::getLogPosition)
             .toList();
-    return positions.size() > ensemble.getQuorumPeerCount() && !generations.isPinObsolete()
+    return positions.size() > ensemble.getQuorumPeerCount()
         ? positions.stream().max(LeaderApproval.POSITION_ORDER)
         : Optional.empty();
   }

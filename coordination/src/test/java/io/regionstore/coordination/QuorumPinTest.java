@@ -2,8 +2,8 @@ package io.regionstore.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.coordination.CoordinatorMessages.GenerationRecord;
 import java.io.IOException;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,24 +78,18 @@ class QuorumPinTest extends EnsembleFixture {
   }
 
   @Test
-  void waitsIfOnlyOneMemberHasThePin() throws IOException {
-    formEnsemble();
-    stopAndExclude(1);
-    ensemble.stopMembers(0, 2);
-    // Member 0 has stopped before it stored its pin.
-    ensemble.updateGenerations(0, GenerationFile::releasePin);
-    assertMembersZeroAndTwoStartWithoutServing();
-    ensemble.waitUntilAwaiting(2, "member-1");
-  }
-
-  @Test
-  void waitsIfOneMemberHasHeardOfTheExcludedOneSinceThePin() throws IOException {
-    formEnsemble();
-    stopAndExclude(1);
-    ensemble.stopMembers(0, 2);
-    long newGeneration = ensemble.readGenerations(1).getDiskGeneration() + 1;
-    ensemble.updateGenerations(0, file -> file.mergeGenerations(List.of(0L, newGeneration, 0L)));
-    assertMembersZeroAndTwoStartWithoutServing();
+  void waitsIfOnlyOneMemberHasThePin() {
+    ensemble.startMembers(1, 2);
+    // A member with a timeout stores no pin.
+    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
+    ensemble.startMembers(0);
+    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "off");
+    ensemble.waitUntilAllServe();
+    ensemble.stopMembers(1);
+    ensemble.waitUntilStored(2, GenerationRecord::hasPin);
+    ensemble.stopMembers(2);
+    ensemble.startMembers(2);
+    assertNotServing(0, 2);
     ensemble.waitUntilAwaiting(2, "member-1");
   }
 

@@ -152,18 +152,6 @@ final class TestEnsemble implements AutoCloseable {
     return GenerationFile.readRecord(getGenerationPath(index)).orElseThrow();
   }
 
-  /** Changes the generation file of a stopped member. */
-  void updateGenerations(int index, Function<GenerationFile, CompletableFuture<Void>> update)
-      throws IOException {
-    var file =
-        GenerationFile.open(
-            getClientEnvironment(),
-            getDirectory(index),
-            new Ensemble(addresses, index),
-            getName(index));
-    runOnLoop(getClientEnvironment(), () -> update.apply(file));
-  }
-
   void waitUntilStored(int index, Predicate<GenerationRecord> condition) {
     await().atMost(TIMEOUT).until(() -> readGenerations(index), condition);
   }
