@@ -64,6 +64,7 @@ killed, and all but A were started. The times include the start of the JVMs and 
 | Coordinators and C paused, B restored from a copy, timeout of 15 s | Served after 22 s, with **5,000 rows lost** | A's return restored nothing |
 | The same with the default | Waited for all 76 s | 10,000 rows, 4.4 s after A's start |
 | No rollback, A replaced by an empty server | Waited for all 71 s | 10,000 rows, 9.6 s after its start |
+| No rollback, A declared lost | Waited for all 76 s | 10,000 rows, 2.2 s after the start of `node declare-lost`, and again after A had returned with its disk |
 | A killed 2 s before the second 5,000 rows | 10,000 rows after 17 s | No wait |
 
 These runs showed the warning, with its advice to declare a server lost, for a server that was merely starting. It now appears after 5 s.
