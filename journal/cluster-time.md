@@ -25,7 +25,7 @@ that interval. Without a majority the interval is unbounded, so the missing majo
 ## Users of the time
 
 Reads, flushes, compactions, drops of whole files, row limits, assigned timestamps and the discarding of operation ids all call
-`ClusterView.getClusterTimeMicros`. Only certificate checks use a server's wall clock. Reading the paths between the vote and these users found three more faults:
+`ClusterView.getClusterTimeMicros`. A server's own wall clock serves only certificate checks and displayed times. Reading the paths between the vote and these users found three more faults:
 
 - The master's `Locate` returned its own clock before any vote. Clients date operation ids with it. It now fails retryably until the time is available.
 - Before its first heartbeat, a region server sent clients its raw monotonic clock. It now sends 0, which they ignore.

@@ -6,6 +6,8 @@ import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.fileservice.FileServiceClient;
 import io.regionstore.protocol.HeartbeatResponse;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRole;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
@@ -16,6 +18,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable set of processes whose hosts vote on cluster time, and their recent clock readings.
@@ -93,6 +98,18 @@ final class ClockVoters {
         clocksByHost.values().stream().map(ClockBounds::computeMedian).toList());
   }
 
+  List<NodeIdentity> listIdentities() {
+    return state.getClockVoters().stream()
+        .map(
+            voter ->
+                NodeIdentity.newBuilder()
+                    .setName(voter.getName())
+                    .setRole(voter.getRole())
+                    .setAddress(voter.getAddress())
+                    .build())
+        .toList();
+  }
+
   List<String> listUnresponsiveNames() {
     return state.getClockVoters().stream()
         .filter(voter -> findSample(voter, MAX_SAMPLE_AGE).isEmpty())
@@ -119,24 +136,39 @@ final class ClockVoters {
 
   /** Adds {@code fileServers}, the registered region servers and this master. */
   private void addVoters(List<FileServerSummary> fileServers) {
-    var addressesByName = new TreeMap<String, String>();
-    fileServers.forEach(server -> addressesByName.put(server.name(), server.address()));
-    state
-        .getServers()
-        .forEach(server -> addressesByName.put(server.getName(), server.getAddress()));
-    addressesByName.put(term.getContext().name(), term.getContext().address().toString());
-    addressesByName.values().removeIf(String::isEmpty);
-    var newVoters = new ArrayList<ClockVoter>();
-    addressesByName.forEach(
-        (name, address) -> {
-          ClockVoter voter = state.findClockVoter(name);
-          if (voter == null || !voter.getAddress().equals(address)) {
-            newVoters.add(ClockVoter.newBuilder().setName(name).setAddress(address).build());
-          }
-        });
-    if (!newVoters.isEmpty()) {
-      storeVoters(newVoters);
+    var newVotersByName = new TreeMap<String, ClockVoter>();
+    Stream.of(
+            fileServers.stream()
+                .map(server -> createVoter(NodeRole.FILE_SERVER, server.name(), server.address())),
+            state.getServers().stream()
+                .map(
+                    server ->
+                        createVoter(NodeRole.REGION_SERVER, server.getName(), server.getAddress())),
+            Stream.of(
+                createVoter(
+                    NodeRole.MASTER,
+                    term.getContext().name(),
+                    term.getContext().address().toString())))
+        .flatMap(Function.identity())
+        .forEach(voter -> newVotersByName.put(voter.getName(), voter));
+    newVotersByName
+        .values()
+        .removeIf(
+            voter ->
+                voter.getAddress().isEmpty()
+                    || findVoter(voter.getName(), voter.getAddress()) != null);
+    if (!newVotersByName.isEmpty()) {
+      storeVoters(List.copyOf(newVotersByName.values()));
     }
+  }
+
+  private @Nullable ClockVoter findVoter(String name, String address) {
+    ClockVoter voter = state.findClockVoter(name);
+    return voter != null && voter.getAddress().equals(address) ? voter : null;
+  }
+
+  private static ClockVoter createVoter(NodeRole role, String name, String address) {
+    return ClockVoter.newBuilder().setRole(role).setName(name).setAddress(address).build();
   }
 
   /** Heartbeats read a region server's clock, so it is polled only while they fail. */
@@ -161,8 +193,8 @@ final class ClockVoters {
   }
 
   private void recordReading(String address, WallClockReading reading, long sendNanos) {
-    ClockVoter voter = state.findClockVoter(reading.getProcessName());
-    if (voter == null || !voter.getAddress().equals(address)) {
+    ClockVoter voter = findVoter(reading.getProcessName(), address);
+    if (voter == null) {
       return;
     }
     var bounds =

@@ -8,12 +8,14 @@ import io.regionstore.coordination.WallClockService;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +108,26 @@ public final class Master implements Service {
     return master == null
         ? completedFuture(Optional.empty())
         : master.snapshotCollector.takeSnapshot().thenApply(Optional::of);
+  }
+
+  /** Starts to remove processes from the vote on cluster time, if this master is active. */
+  public void removeClockVoters(Set<String> processNames) {
+    ActiveMaster master = election.findActiveMaster();
+    if (master != null) {
+      master.clockVoters.listIdentities().stream()
+          .map(NodeIdentity::getName)
+          .filter(processNames::contains)
+          .forEach(
+              name ->
+                  master.term.runInBackground(
+                      master.clockVoters.removeVoter(name), "removing a clock voter"));
+    }
+  }
+
+  /** Returns the processes that vote on cluster time, or none unless this master is active. */
+  public List<NodeIdentity> listClockVoters() {
+    ActiveMaster master = election.findActiveMaster();
+    return master == null ? List.of() : master.clockVoters.listIdentities();
   }
 
   private <Q, R> void serveIfActive(

@@ -1,18 +1,23 @@
 package io.regionstore.operations.node;
 
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.master.Master;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Copies new nodes, and the moments at which nodes go down, from the heartbeats to the registry.
- * Every master runs one, so that this goes on while none is active. Confined to the event loop.
+ * Every master runs one, so that this goes on while none is active. The active one also removes the
+ * clock votes of nodes that are declared lost. Confined to the event loop.
  */
 final class NodeRecorder {
   /** Bounds the registry where a scheduler gives each new process without a disk another name. */
@@ -20,10 +25,12 @@ final class NodeRecorder {
 
   private final ProcessContext context;
   private final NodeRegistry registry;
+  private final Master master;
 
-  NodeRecorder(ProcessContext context, NodeRegistry registry) {
+  NodeRecorder(ProcessContext context, NodeRegistry registry, Master master) {
     this.context = context;
     this.registry = registry;
+    this.master = master;
   }
 
   void start() {
@@ -44,7 +51,36 @@ final class NodeRecorder {
     return Liveness.fetchFromCoordinators(context)
         .thenApply(
             liveness ->
-                applyLiveness(records, liveness, context.environment().getWallClockMicros()));
+                applyLiveness(
+                    addClockVoters(records), liveness, context.environment().getWallClockMicros()))
+        .thenApply(
+            newRecords -> {
+              removeVotesOfLostNodes(newRecords);
+              return newRecords;
+            });
+  }
+
+  /**
+   * Adds the voters that went down before they were recorded, so that they can be declared lost.
+   */
+  private List<NodeRecord> addClockVoters(List<NodeRecord> records) {
+    Set<String> recordedNames = collectNames(records.stream());
+    long downCount = records.stream().filter(NodeRecord::hasDownSinceMicros).count();
+    return Stream.concat(
+            records.stream(),
+            master.listClockVoters().stream()
+                .filter(voter -> !recordedNames.contains(voter.getName()))
+                .limit(Math.max(0, MAX_DOWN_DISKLESS_NODE_COUNT - downCount))
+                .map(voter -> NodeRecord.newBuilder().setIdentity(voter).build()))
+        .toList();
+  }
+
+  private void removeVotesOfLostNodes(List<NodeRecord> records) {
+    master.removeClockVoters(collectNames(records.stream().filter(NodeRecord::getIsDeclaredLost)));
+  }
+
+  private static Set<String> collectNames(Stream<NodeRecord> records) {
+    return records.map(record -> record.getIdentity().getName()).collect(Collectors.toSet());
   }
 
   static List<NodeRecord> applyLiveness(

@@ -65,11 +65,11 @@ public final class NodeServices {
               transport, listCoordinatorRpcAddresses(context.settings()), heartbeat);
           return completedFuture(Empty.getDefaultInstance());
         });
-    if (service instanceof Master) {
+    if (service instanceof Master master) {
       transport.serve(
           NodeMethods.GET_CACHED_NODE_REGISTRY,
           _ -> completedFuture(NodeRegistry.encodeRecords(registry.getCachedRecords())));
-      new NodeRecorder(context, registry).start();
+      new NodeRecorder(context, registry, master).start();
     }
   }
 

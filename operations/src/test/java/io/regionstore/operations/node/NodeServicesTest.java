@@ -8,6 +8,7 @@ import io.regionstore.client.ClientOptions;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.NodeInfo;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileServer;
@@ -70,6 +71,7 @@ class NodeServicesTest {
   private final Simulation simulation = new Simulation(1);
   private final Map<String, SimulatedProcess> processesByName = new HashMap<>();
   private final Map<String, SimulatedDisk> disksByName = new HashMap<>();
+  private final Map<String, Master> mastersByName = new HashMap<>();
   private AsyncAdmin admin;
 
   @BeforeEach
@@ -124,6 +126,40 @@ class NodeServicesTest {
     killNode(nodeName);
     runForSeconds(5);
     assertThat(getNode(nodeName).state()).isEqualTo("down");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"region-server-2", "file-server-4"})
+  void removesClockVoteOnlyAfterDeclaration(String nodeName) {
+    killNode(nodeName);
+    runForSeconds(600);
+    assertThat(listClockVoterNames()).contains(nodeName);
+
+    Stream.of("master-1", "master-2").forEach(this::killNode);
+    await(admin.declareNodeLost(nodeName));
+    startNode("master-1");
+    runForSeconds(10);
+
+    assertThat(listClockVoterNames()).contains("region-server-1").doesNotContain(nodeName);
+  }
+
+  @Test
+  void declaresClockVoterLostThatRegistryLacks() {
+    killNode("region-server-2");
+    runForSeconds(10);
+    await(
+        simulation
+            .startProcess("editor")
+            .getContext()
+            .coordinationStore()
+            .delete("/nodes", CoordinationStore.ANY_VERSION));
+    runForSeconds(5);
+    assertThat(getNode("region-server-2").role()).isEqualTo("region-server");
+
+    await(admin.declareNodeLost("region-server-2"));
+    runForSeconds(5);
+
+    assertThat(listClockVoterNames()).contains("region-server-1").doesNotContain("region-server-2");
   }
 
   @Test
@@ -230,6 +266,9 @@ class NodeServicesTest {
                       nodeName, _ -> new SimulatedDisk(simulation.getRandom())));
           default -> new IdleService();
         };
+    if (service instanceof Master master) {
+      mastersByName.put(nodeName, master);
+    }
     Futures.logFailure(service.start(), "starting " + nodeName);
     if (role == NodeRole.COORDINATOR) {
       NodeServices.serveHeartbeatTable(loop, context.transport());
@@ -251,6 +290,7 @@ class NodeServicesTest {
   }
 
   private void killNode(String nodeName) {
+    mastersByName.remove(nodeName);
     processesByName.remove(nodeName).kill();
   }
 
@@ -268,6 +308,13 @@ class NodeServicesTest {
 
   private List<String> listNodeNames() {
     return await(admin.listNodes()).stream().map(NodeInfo::name).toList();
+  }
+
+  private List<String> listClockVoterNames() {
+    return mastersByName.values().stream()
+        .flatMap(master -> master.listClockVoters().stream())
+        .map(NodeIdentity::getName)
+        .toList();
   }
 
   private void runForSeconds(int durationSeconds) {
