@@ -21,6 +21,9 @@ Only the last was built. Three details came from asking how it could do harm:
 - A failed disk rejects a fence. Answering "damaged" would let a timeout count as the set's lost disk. Answering "intact" would let
   recovery choose a tail that nobody can read.
 
+On a local cluster with four file servers under `bench fleet --rate 20000`, one data directory was renamed for 31 s. In samples 5 s apart, the server
+was not ready from the first, and 244, 120, 3 and then 0 of about 600 files were under-replicated. It was ready in the first sample after the directory returned.
+
 ## The order of repair
 
 A pass sorted files by copies, but the next pass began only after its last copy. Now a survey replaces the waiting tasks

@@ -112,7 +112,7 @@ public final class FileRepairer {
     if (loop.getMonotonicNanos() - nextInventoryNanos < 0
         && inventoriedServerNames.stream()
             .map(directory::getServer)
-            .allMatch(FileRepairer::isOperational)) {
+            .allMatch(RemoteServer::isOperational)) {
       return Futures.completedVoid();
     }
     inventoriedServerNames = Set.of();
@@ -161,10 +161,6 @@ public final class FileRepairer {
     return tasks;
   }
 
-  private static boolean isOperational(RemoteServer server) {
-    return server.getStatus().filter(status -> !FileRecords.hasFailedDisk(status)).isPresent();
-  }
-
   /** Fails {@code copy} once {@code target} has failed, because its timeout can be minutes long. */
   private <T> CompletableFuture<T> abortOnServerFailure(
       RemoteServer target, CompletableFuture<T> copy) {
@@ -173,7 +169,7 @@ public final class FileRepairer {
         POLL_INTERVAL,
         () -> !copy.isDone(),
         () -> {
-          if (!isOperational(target)) {
+          if (!target.isOperational()) {
             copy.completeExceptionally(
                 new StoreException(
                     ErrorCode.UNAVAILABLE,
@@ -280,7 +276,7 @@ public final class FileRepairer {
       }
       ServerStatus status = server.getStatus().orElseThrow();
       return holders.contains(server)
-          ? isOperational(server) && !status.getIsDecommissioning()
+          ? server.isOperational() && !status.getIsDecommissioning()
           : status.getAcceptsStoreFiles()
               && !server.hasWritePenalty()
               && !failedTargetsByFileId.getOrDefault(fileId, Set.of()).contains(server);
