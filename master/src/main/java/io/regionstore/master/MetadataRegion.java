@@ -145,7 +145,7 @@ final class MetadataRegion implements MetadataStorage {
         new WriteRequest(TABLE_ID, SCHEMA.getVersion(), entries.getArray(), entries.getLength());
     return term.retry(
         () ->
-            host.write(request)
+            host.writeImmediately(request)
                 .thenAccept(
                     response -> {
                       if (response.getRefusalsCount() > 0) {

@@ -326,6 +326,9 @@ final class ServerMonitor {
     }
     detector.recordResponse(session.getId(), Duration.ofMillis(response.getLogStallMillis()));
     clockVoters.recordHeartbeat(session.record, response, sendNanos);
+    if (response.getSilenceGraceMillis() > 0) {
+      detector.excuseSilence(session.getId(), Duration.ofMillis(response.getSilenceGraceMillis()));
+    }
     session.isDraining |= response.getIsDraining();
     session.isNewProcess = response.getIsNewProcess();
     session.mapDigest = response.getMapDigest();

@@ -1,8 +1,12 @@
 package io.regionstore.protocol;
 
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import java.util.function.Supplier;
 
 /** The calls that clients make to region servers, and to the master for the metadata table. */
 public final class DataMethods {
@@ -13,25 +17,54 @@ public final class DataMethods {
 
   /** Served by every region server and master, active or not. Also a probe for liveness. */
   public static final RpcMethod<Empty, ClusterInfo> GET_CLUSTER_INFO =
-      RpcMethod.ofProtobuf(1, "GetClusterInfo", Lane.DATA, Empty.parser(), ClusterInfo.parser());
+      defineMethod(1, "GetClusterInfo", Empty.parser(), Empty::getDescriptor, ClusterInfo.parser());
 
   /** Fails with {@code NOT_FOUND} only if the active master confirms that the table is absent. */
   public static final RpcMethod<LocateRequest, LocateResponse> LOCATE =
-      RpcMethod.ofProtobuf(2, "Locate", Lane.DATA, LocateRequest.parser(), LocateResponse.parser());
+      defineMethod(
+          2,
+          "Locate",
+          LocateRequest.parser(),
+          LocateRequest::getDescriptor,
+          LocateResponse.parser());
 
   public static final RpcMethod<WriteRequest, WriteResponse> WRITE =
       new RpcMethod<>(
           3, "Write", Lane.DATA, WriteRequest.CODEC, Codec.forProtobuf(WriteResponse.parser()));
   public static final RpcMethod<UpdateRequest, UpdateResponse> UPDATE =
-      RpcMethod.ofProtobuf(4, "Update", Lane.DATA, UpdateRequest.parser(), UpdateResponse.parser());
+      defineMethod(
+          4,
+          "Update",
+          UpdateRequest.parser(),
+          UpdateRequest::getDescriptor,
+          UpdateResponse.parser());
   public static final RpcMethod<GetRequest, GetResponse> GET =
-      RpcMethod.ofProtobuf(5, "Get", Lane.DATA, GetRequest.parser(), GetResponse.parser());
+      defineMethod(5, "Get", GetRequest.parser(), GetRequest::getDescriptor, GetResponse.parser());
   public static final RpcMethod<ScanRequest, ScanResponse> SCAN =
-      RpcMethod.ofProtobuf(6, "Scan", Lane.DATA, ScanRequest.parser(), ScanResponse.parser());
+      defineMethod(
+          6, "Scan", ScanRequest.parser(), ScanRequest::getDescriptor, ScanResponse.parser());
 
   public static final RpcMethod<SettledOperations, Empty> SETTLE_OPERATIONS =
-      RpcMethod.ofProtobuf(
-          7, "SettleOperations", Lane.DATA, SettledOperations.parser(), Empty.parser());
+      defineMethod(
+          7,
+          "SettleOperations",
+          SettledOperations.parser(),
+          SettledOperations::getDescriptor,
+          Empty.parser());
 
   private DataMethods() {}
+
+  private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
+      int id,
+      String name,
+      Parser<Q> requestParser,
+      Supplier<Descriptor> requestDescriptor,
+      Parser<R> responseParser) {
+    return new RpcMethod<>(
+        id,
+        name,
+        Lane.DATA,
+        new FieldLimitCodec<>(requestParser, requestDescriptor),
+        Codec.forProtobuf(responseParser));
+  }
 }

@@ -26,7 +26,22 @@ public final class Limits {
   /** The levels of a retention rule, of which a rule without operands has one. */
   public static final int MAX_RETENTION_DEPTH = 8;
 
+  /**
+   * The rows of a write request, the unsorted mutations of a row, the rules of an update, or the
+   * columns of a selection. Cloud Bigtable has the same limit for mutations and rules.
+   */
+  public static final int MAX_ELEMENT_COUNT = 100_000;
+
   private Limits() {}
+
+  /** Throws {@code INVALID_ARGUMENT} if {@code count} exceeds {@link #MAX_ELEMENT_COUNT}. */
+  public static void checkElementCount(String elements, int count) {
+    if (count > MAX_ELEMENT_COUNT) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the number of %s exceeds the limit of %d".formatted(elements, MAX_ELEMENT_COUNT));
+    }
+  }
 
   /** Throws {@code INVALID_ARGUMENT} unless a row key may have {@code length} bytes. */
   public static void checkKeyLength(int length) {

@@ -124,6 +124,10 @@ public final class RowEntryCursor {
     return resultLength;
   }
 
+  public byte[] copyResult() {
+    return Arrays.copyOfRange(getArray(), resultOffset, resultOffset + resultLength);
+  }
+
   public int getMutationsOffset() {
     return mutationsOffset;
   }

@@ -239,13 +239,16 @@ public final class RegionServer implements Service {
   }
 
   private HeartbeatResponse createHeartbeatResponse(HeartbeatRequest request, Joined incarnation) {
+    long graceMillis = incarnation.host.reportGracePeriod().toMillis();
     return HeartbeatResponse.newBuilder()
         .setMapVersion(cluster.getMapVersion())
         .setMapDigest(cluster.getMapDigest())
         .setWallClockMicros(process.environment().getWallClockMicros())
         .setHostId(process.settings().get(WallClockService.HOST_ID))
         .setLogStallMillis(
-            Math.clamp(incarnation.log.getStallDuration().toMillis(), 0, Integer.MAX_VALUE))
+            Math.clamp(
+                incarnation.log.getStallDuration().toMillis() - graceMillis, 0, Integer.MAX_VALUE))
+        .setSilenceGraceMillis((int) graceMillis)
         .setIsDraining(isDraining)
         .setIsNewProcess(getNowNanos() - startNanos < NEW_PROCESS_TIME.toNanos())
         .addAllSplits(request.getIsReportRequested() ? incarnation.host.reportSplits() : List.of())

@@ -14,14 +14,12 @@ import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.MutationSorter;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.RowMerger;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Validates a row entry, and removes what depends on the moment at which it is applied, so that a
@@ -33,6 +31,12 @@ final class MutationResolver {
 
   /** The year 2286 in milliseconds. */
   private static final long MAX_MISSCALED_TIMESTAMP = 10_000_000_000_000L;
+
+  // More mutations or bytes in one row are announced as a long step.
+  private static final int LONG_STEP_MUTATION_COUNT = 10_000;
+  private static final int LONG_STEP_BYTES = 8 << 20;
+
+  private static final int MAX_REWRITTEN_COLUMN_COUNT = 10_000;
 
   private final HostContext host;
   private final MutationCursor mutations = new MutationCursor();
@@ -58,8 +62,10 @@ final class MutationResolver {
         output.getLength() - entry.getMutationsLength(),
         entry.getMutationsLength());
     long assignedTimestampMicros = PackedMutations.SERVER_TIMESTAMP;
-    List<ColumnSelector> partlyDeletedColumns = null;
+    Set<ColumnSelector> partlyDeletedColumns = null;
+    int mutationCount = 0;
     while (mutations.advance()) {
+      mutationCount++;
       validateMutation(schema);
       if (mutations.getType() == MutationType.SET_CELL
           && mutations.getTimestampMicros() == PackedMutations.SERVER_TIMESTAMP) {
@@ -68,15 +74,28 @@ final class MutationResolver {
         }
         mutations.setTimestampMicros(assignedTimestampMicros);
       } else if (canUncoverOldVersions(schema)) {
-        partlyDeletedColumns = Objects.requireNonNullElseGet(partlyDeletedColumns, ArrayList::new);
+        partlyDeletedColumns =
+            Objects.requireNonNullElseGet(
+                partlyDeletedColumns, () -> new TreeSet<>(RowUpdates.COLUMN_ORDER));
         partlyDeletedColumns.add(selectCurrentColumn());
+        if (partlyDeletedColumns.size() > MAX_REWRITTEN_COLUMN_COUNT) {
+          throw new StoreException(
+              ErrorCode.INVALID_ARGUMENT,
+              "the row mutation deletes time ranges from more than %d columns that have a version limit"
+                  .formatted(MAX_REWRITTEN_COLUMN_COUNT));
+        }
       }
+    }
+    if (mutationCount > LONG_STEP_MUTATION_COUNT || entry.getLength() > LONG_STEP_BYTES) {
+      context.announceLongStep();
+    }
+    if (mutationCount > Limits.MAX_ELEMENT_COUNT) {
+      seekEntry(output, entryOffset);
+      MutationSorter.checkSorted(copy, mutationCount);
     }
     if (partlyDeletedColumns != null) {
       seekEntry(output, entryOffset);
-      replaceMutations(
-          output,
-          rewriteColumns(new LinkedHashSet<>(partlyDeletedColumns), region, schema, context));
+      replaceMutations(output, rewriteColumns(partlyDeletedColumns, region, schema, context));
     }
     if (schema.getRetiredRulesCount() > 0 && entry.getMutationsLength() > 0) {
       seekEntry(output, entryOffset);
@@ -102,11 +121,7 @@ final class MutationResolver {
 
   private void replaceMutations(ByteWriter output, ByteWriter newMutations) {
     byte[] key = copy.copyKey();
-    byte[] result =
-        Arrays.copyOfRange(
-            copy.getArray(),
-            copy.getResultOffset(),
-            copy.getResultOffset() + copy.getResultLength());
+    byte[] result = copy.copyResult();
     output.truncate(copy.getOffset());
     RowEntryCursor.writeEntry(
         output, key, copy.getClientId(), copy.getOperationTimeNanos(), result, newMutations);
@@ -178,22 +193,32 @@ final class MutationResolver {
   }
 
   /**
-   * Returns the mutations of {@link #copy}, followed by the whole new content of {@code columns}.
+   * Returns the mutations of {@link #copy}, with those of {@code columns} replaced by the whole new
+   * content of these columns.
    */
   private ByteWriter rewriteColumns(
       Set<ColumnSelector> columns, Region region, TableSchema schema, ReadContext context) {
     long nowMicros = host.cluster().getClusterTimeMicros();
     CellSelection selection = CellSelection.newBuilder().addAllColumns(columns).build();
-    byte[] original =
-        Arrays.copyOfRange(
-            copy.getArray(),
-            copy.getMutationsOffset(),
-            copy.getMutationsOffset() + copy.getMutationsLength());
     byte[] oldCells =
         region.getStore().readRow(copy.copyKey(), selection, schema, nowMicros, context);
-    byte[] newCells = RowMerger.applyMutations(oldCells, original, schema, nowMicros);
-    var rewritten = new ByteWriter(original.length + newCells.length);
-    rewritten.writeBytes(original, 0, original.length);
+    var columnMutations = new ByteWriter(0);
+    var rewritten = new ByteWriter(0);
+    mutations.reset(copy.getArray(), copy.getMutationsOffset(), copy.getMutationsLength());
+    while (mutations.advance()) {
+      boolean hasColumn =
+          mutations.getType() == MutationType.SET_CELL
+              || mutations.getType() == MutationType.DELETE_COLUMN;
+      boolean isReplaced = hasColumn && columns.contains(selectCurrentColumn());
+      if (isReplaced || !hasColumn) {
+        columnMutations.writeBytes(copy.getArray(), mutations.getOffset(), mutations.getLength());
+      }
+      if (!isReplaced) {
+        rewritten.writeBytes(copy.getArray(), mutations.getOffset(), mutations.getLength());
+      }
+    }
+    byte[] newCells =
+        RowMerger.applyMutations(oldCells, columnMutations.toByteArray(), schema, nowMicros);
     for (ColumnSelector column : columns) {
       PackedMutations.writeDeleteColumn(
           rewritten,

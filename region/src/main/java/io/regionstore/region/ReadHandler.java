@@ -20,9 +20,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Serves gets and scans.
  *
- * <p>A read runs at once, and its response is held back until every entry that it consulted is
- * durable and a read barrier, sent after the request arrived, has shown that no other server can
- * have taken its region over.
+ * <p>A read runs without waiting for the log, but its response is held back until every entry that
+ * it consulted is durable and a read barrier, sent after the request arrived, has shown that no
+ * other server can have taken its region over.
  */
 final class ReadHandler {
   /** Bounds the responses that wait for a stalled log. */
@@ -34,16 +34,21 @@ final class ReadHandler {
 
   private final HostContext host;
   private final RequestRouter router;
+  private final RequestRunner runner;
   private long heldBytes;
 
-  ReadHandler(HostContext host, RequestRouter router) {
+  ReadHandler(HostContext host, RequestRouter router, RequestRunner runner) {
     this.host = host;
     this.router = router;
+    this.runner = runner;
   }
 
   CompletableFuture<GetResponse> get(GetRequest request) {
     CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
-    return router.runWithBlocks(
+    return runner.runScheduled(
+        request.getTableId(),
+        request::getSerializedSize,
+        rejection -> GetResponse.newBuilder().addRefusals(rejection).build(),
         context -> {
           GetResponse response = readRows(request, context);
           return isOnlyOpening(response)
@@ -54,7 +59,10 @@ final class ReadHandler {
 
   CompletableFuture<ScanResponse> scan(ScanRequest request) {
     CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
-    return router.runWithBlocks(
+    return runner.runScheduled(
+        request.getTableId(),
+        request::getSerializedSize,
+        rejection -> ScanResponse.newBuilder().setRefusal(rejection).build(),
         context -> {
           ScanResponse page = readPage(request, context);
           return page.hasRefusal()
@@ -100,6 +108,9 @@ final class ReadHandler {
         response.addRows(cells);
       }
       responseBytes += cells.size() + context.takeFilterCostBytes();
+      if (index + 1 < keyCount && runner.isStepBudgetSpent()) {
+        break; // The client requests the remaining keys again.
+      }
     }
     if (!loads.isEmpty()) {
       throw new BlockMissException(Futures.awaitAll(loads));

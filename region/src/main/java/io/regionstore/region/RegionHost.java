@@ -31,6 +31,7 @@ import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.LsmStorageEngine;
 import io.regionstore.storage.StorageSettings;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RegionHost {
   private final HostContext host;
+  private final RequestScheduler scheduler;
+  private final LongStepAnnouncer announcer;
   private final ReadHandler readHandler;
   private final WriteHandler writeHandler;
   private final UpdateHandler updateHandler;
@@ -80,9 +83,13 @@ public final class RegionHost {
     var router = new RequestRouter(host, process.address(), heldRefusals);
     var admission = new WriteAdmission(host);
     var applier = new RowApplier(host);
-    readHandler = new ReadHandler(host, router);
-    writeHandler = new WriteHandler(host, router, admission, applier);
-    updateHandler = new UpdateHandler(host, router, admission, applier);
+    scheduler = new RequestScheduler(process.environment().getEventLoop());
+    announcer = new LongStepAnnouncer(process.environment().getEventLoop());
+    var runner = new RequestRunner(engine, scheduler, announcer::announceLongStep);
+    var presorter = new RequestPresorter(process.environment());
+    readHandler = new ReadHandler(host, router, runner);
+    writeHandler = new WriteHandler(host, router, runner, admission, applier, presorter);
+    updateHandler = new UpdateHandler(host, router, runner, admission, applier, presorter);
 
     var commitQueue = new CommitQueue(host, committer);
     var jobCommitter = new JobCommitter(host, commitQueue);
@@ -115,9 +122,17 @@ public final class RegionHost {
             process.settings().withValue(StorageSettings.BLOCK_CACHE_SIZE, "1MiB")));
   }
 
-  /** Applies the accepted rows in order. Those that need no file read form one log entry. */
+  /** Applies the accepted rows of a client's request in order. */
   public CompletableFuture<WriteResponse> write(WriteRequest request) {
     return Futures.invoke(() -> writeHandler.write(request));
+  }
+
+  /**
+   * As {@link #write}, for a metadata commit. It waits behind no client's request, and the rows
+   * that need no file read form one log entry.
+   */
+  public CompletableFuture<WriteResponse> writeImmediately(WriteRequest request) {
+    return Futures.invoke(() -> writeHandler.writeImmediately(request));
   }
 
   public CompletableFuture<Empty> settleOperations(SettledOperations settled) {
@@ -126,7 +141,7 @@ public final class RegionHost {
   }
 
   public CompletableFuture<UpdateResponse> update(UpdateRequest request) {
-    return updateHandler.update(request);
+    return Futures.invoke(() -> updateHandler.update(request));
   }
 
   public CompletableFuture<GetResponse> get(GetRequest request) {
@@ -217,6 +232,13 @@ public final class RegionHost {
         .collect(Collectors.toSet());
   }
 
+  /**
+   * Returns what the master is to add to its failure timeout. Call it for each heartbeat response.
+   */
+  public Duration reportGracePeriod() {
+    return announcer.reportGracePeriod();
+  }
+
   public List<SplitReport> reportSplits() {
     return splitter.getTracker().reportSplits();
   }
@@ -237,6 +259,7 @@ public final class RegionHost {
     sink.addGauge("running.flushes", "Running flushes", flusher.getRunningCount());
     sink.addGauge("running.compactions", "Running compactions", compactor.getRunningCount());
     splitter.getTracker().reportMetrics(sink);
+    scheduler.reportMetrics(sink);
   }
 
   /** Closes the log, which stops the host. */

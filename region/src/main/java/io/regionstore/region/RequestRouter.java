@@ -1,28 +1,17 @@
 package io.regionstore.region;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.rpc.Address;
-import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
-import io.regionstore.storage.ReadContext;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the region that serves a key now, or the reason why there is none. */
 final class RequestRouter {
-  /** How often a request starts again because a file that it needs has been deleted. */
-  private static final int MAX_FAILED_LOADS = 3;
 
   private final HostContext host;
   private final String ownAddress;
@@ -50,48 +39,6 @@ final class RequestRouter {
     return schema.getVersion() < schemaVersion || !host.isRunning()
         ? new Routes(tableId, Refusals.OFFLINE)
         : new Routes(schema);
-  }
-
-  /**
-   * Runs {@code attempt} until it no longer misses a block. Each attempt routes its keys again, so
-   * it sees any split, move or compaction that happened during the load.
-   */
-  <T> CompletableFuture<T> runWithBlocks(Function<ReadContext, CompletableFuture<T>> attempt) {
-    return runAttempt(attempt, host.engine().createReadContext(), 0);
-  }
-
-  private <T> CompletableFuture<T> runAttempt(
-      Function<ReadContext, CompletableFuture<T>> attempt,
-      ReadContext context,
-      int failedLoadCount) {
-    try {
-      return attempt.apply(context);
-    } catch (BlockMissException miss) {
-      return miss.awaitBlocks()
-          .handle((_, failure) -> Optional.ofNullable(failure))
-          .thenCompose(
-              failure -> {
-                if (failure.isEmpty()) {
-                  return runAttempt(attempt, context, failedLoadCount);
-                }
-                // A compaction may have replaced the file, and the collector deleted it.
-                return StoreException.getCode(failure.get()) == ErrorCode.NOT_FOUND
-                        && failedLoadCount < MAX_FAILED_LOADS
-                    ? runAttempt(attempt, host.engine().createReadContext(), failedLoadCount + 1)
-                    : failedFuture(describeFailedLoad(Futures.unwrap(failure.get())));
-              });
-    } catch (RuntimeException exception) {
-      return failedFuture(exception);
-    }
-  }
-
-  /** Other rows of the request may have been applied, so the code must not promise otherwise. */
-  private static StoreException describeFailedLoad(Throwable failure) {
-    boolean isCorrupted = StoreException.getCode(failure) == ErrorCode.CORRUPTED;
-    return new StoreException(
-        isCorrupted ? ErrorCode.CORRUPTED : ErrorCode.OUTCOME_UNKNOWN,
-        "cannot read a store file: " + failure.getMessage(),
-        failure);
   }
 
   /** The serving regions of one table. */

@@ -24,14 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes what a conditional or read-modify-write operation writes and returns. */
 final class RowUpdates {
-  private static final Comparator<ColumnSelector> COLUMN_ORDER =
+  static final Comparator<ColumnSelector> COLUMN_ORDER =
       Comparator.comparingInt(ColumnSelector::getFamilyId)
           .thenComparing(ColumnSelector::getQualifier, KeyRange.KEY_ORDER);
 
   /** The packed mutations to apply, and the result as {@link UpdateResponse} defines it. */
   record Effect(ByteWriter mutations, byte[] result) {}
 
-  private record Cell(long timestampMicros, byte[] value) {}
+  /** {@code value} is a rope, so an append does not copy it. */
+  private record Cell(long timestampMicros, ByteString value) {}
 
   private RowUpdates() {}
 
@@ -78,6 +79,7 @@ final class RowUpdates {
     if (rules.isEmpty()) {
       throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the read-modify-write has no rule");
     }
+    Limits.checkElementCount("rules in an update", rules.size());
     CellSelection.Builder selection = CellSelection.newBuilder().setMaxVersions(1);
     rules.forEach(
         rule -> selection.addColumns(selectColumn(rule.getFamilyId(), rule.getQualifier())));
@@ -85,7 +87,10 @@ final class RowUpdates {
     for (MutationCursor cells = openCells(readRow.apply(selection.build())); cells.advance(); ) {
       newestCells.put(
           selectColumn(cells.getFamilyId(), ByteString.copyFrom(cells.copyQualifier())),
-          new Cell(cells.getTimestampMicros(), cells.copyValue()));
+          new Cell(
+              cells.getTimestampMicros(),
+              UnsafeByteOperations.unsafeWrap(
+                  cells.getArray(), cells.getValueOffset(), cells.getValueLength())));
     }
     long timestampMicros = assignTimestampMicros.getAsLong();
     for (ModifyRule rule : rules) {
@@ -106,28 +111,29 @@ final class RowUpdates {
                 column.getFamilyId(),
                 column.getQualifier().toByteArray(),
                 cell.timestampMicros,
-                cell.value));
+                cell.value.toByteArray()));
     return new Effect(mutations, mutations.toByteArray());
   }
 
-  private static byte[] applyRule(ModifyRule rule, byte @Nullable [] oldValue) {
+  private static ByteString applyRule(ModifyRule rule, @Nullable ByteString oldValue) {
     return switch (rule.getRuleCase()) {
-      case APPEND_VALUE -> append(oldValue == null ? new byte[0] : oldValue, rule.getAppendValue());
+      case APPEND_VALUE ->
+          append(oldValue == null ? ByteString.EMPTY : oldValue, rule.getAppendValue());
       case INCREMENT_AMOUNT ->
-          increment(oldValue == null ? new byte[Long.BYTES] : oldValue, rule.getIncrementAmount());
+          ByteString.copyFrom(
+              increment(
+                  oldValue == null ? new byte[Long.BYTES] : oldValue.toByteArray(),
+                  rule.getIncrementAmount()));
       case RULE_NOT_SET ->
           throw new StoreException(
               ErrorCode.INVALID_ARGUMENT, "a rule is neither an append nor an increment");
     };
   }
 
-  private static byte[] append(byte[] oldValue, ByteString suffix) {
+  private static ByteString append(ByteString oldValue, ByteString suffix) {
     Limits.checkLength(
-        "appended value", (long) oldValue.length + suffix.size(), Limits.MAX_VALUE_BYTES);
-    return ByteBuffer.allocate(oldValue.length + suffix.size())
-        .put(oldValue)
-        .put(suffix.asReadOnlyByteBuffer())
-        .array();
+        "appended value", (long) oldValue.size() + suffix.size(), Limits.MAX_VALUE_BYTES);
+    return oldValue.concat(suffix);
   }
 
   private static byte[] increment(byte[] oldValue, long amount) {

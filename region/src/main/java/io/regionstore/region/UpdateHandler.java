@@ -25,26 +25,46 @@ import java.util.concurrent.CompletableFuture;
 final class UpdateHandler {
   private final HostContext host;
   private final RequestRouter router;
+  private final RequestRunner runner;
   private final WriteAdmission admission;
   private final RowApplier applier;
+  private final RequestPresorter presorter;
 
   UpdateHandler(
-      HostContext host, RequestRouter router, WriteAdmission admission, RowApplier applier) {
+      HostContext host,
+      RequestRouter router,
+      RequestRunner runner,
+      WriteAdmission admission,
+      RowApplier applier,
+      RequestPresorter presorter) {
     this.host = host;
     this.router = router;
+    this.runner = runner;
     this.admission = admission;
     this.applier = applier;
+    this.presorter = presorter;
   }
 
   CompletableFuture<UpdateResponse> update(UpdateRequest request) {
+    return presorter.sortUpdate(request).thenCompose(this::scheduleUpdate);
+  }
+
+  private CompletableFuture<UpdateResponse> scheduleUpdate(UpdateRequest request) {
     byte[] key = request.getKey().toByteArray();
-    return router.runWithBlocks(context -> attemptUpdate(request, key, context));
+    return runner.runScheduled(
+        request.getTableId(),
+        request::getSerializedSize,
+        rejection -> createResponse().setRefusal(rejection).build(),
+        context -> attemptUpdate(request, key, context));
+  }
+
+  private UpdateResponse.Builder createResponse() {
+    return UpdateResponse.newBuilder().setClusterTimeMicros(host.cluster().getClusterTimeMicros());
   }
 
   private CompletableFuture<UpdateResponse> attemptUpdate(
       UpdateRequest request, byte[] key, ReadContext context) {
-    UpdateResponse.Builder response =
-        UpdateResponse.newBuilder().setClusterTimeMicros(host.cluster().getClusterTimeMicros());
+    UpdateResponse.Builder response = createResponse();
     RequestRouter.Routes routes =
         router.getRoutes(request.getTableId(), request.getSchemaVersion());
     Region region = routes.findServingRegion(key, false);
@@ -79,6 +99,7 @@ final class UpdateHandler {
   private byte[] applyUpdate(
       UpdateRequest request, byte[] key, Region region, TableSchema schema, ReadContext context) {
     long nowMicros = host.cluster().getClusterTimeMicros();
+    context.requireCurrentRows();
     RowUpdates.Effect effect =
         RowUpdates.evaluate(
             request,

@@ -16,7 +16,10 @@ import io.regionstore.storage.ReadContext;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves batches of unconditional row mutations. */
@@ -36,59 +39,49 @@ final class WriteHandler {
 
   private final HostContext host;
   private final RequestRouter router;
+  private final RequestRunner runner;
   private final WriteAdmission admission;
   private final RowApplier applier;
+  private final RequestPresorter presorter;
   private final RowEntryCursor entry = new RowEntryCursor();
   private final RowEntryCursor lookahead = new RowEntryCursor();
   private long heldBytes;
 
   WriteHandler(
-      HostContext host, RequestRouter router, WriteAdmission admission, RowApplier applier) {
+      HostContext host,
+      RequestRouter router,
+      RequestRunner runner,
+      WriteAdmission admission,
+      RowApplier applier,
+      RequestPresorter presorter) {
     this.host = host;
     this.router = router;
+    this.runner = runner;
     this.admission = admission;
     this.applier = applier;
+    this.presorter = presorter;
   }
 
   CompletableFuture<WriteResponse> write(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
     if (heldBytes > MAX_HELD_BYTES) {
       return completedFuture(
-          WriteResponse.newBuilder()
-              .addRefusals(
-                  Refusals.createOverloaded(
-                      "too many writes are waiting for blocks or for the log"))
-              .build());
+          createRejection(
+              Refusals.createOverloaded("too many writes are waiting for blocks or for the log")));
     }
-    // Counting also rejects a malformed request before any of its rows is applied.
-    var appliedRows = new BitSet(countEntries(request));
+    boolean needsSort = inspectEntries(request);
     int length = request.length();
     heldBytes += length;
-    return applyRequest(request, appliedRows).whenComplete((_, _) -> heldBytes -= length);
+    return (needsSort
+            ? presorter.sortWrite(request).thenCompose(this::scheduleWrite)
+            : scheduleWrite(request))
+        .whenComplete((_, _) -> heldBytes -= length);
   }
 
-  private CompletableFuture<WriteResponse> applyRequest(WriteRequest request, BitSet appliedRows) {
-    return router.runWithBlocks(
-        context -> {
-          applier.beginBatch(request.tableId());
-          Refusals refusals;
-          try {
-            refusals = applyRows(request, appliedRows, context);
-          } finally {
-            applier.endBatch();
-          }
-          WriteResponse response =
-              WriteResponse.newBuilder()
-                  .addAllRefusals(refusals.toList())
-                  .setClusterTimeMicros(host.cluster().getClusterTimeMicros())
-                  .build();
-          if (refusals.hasInvalidRow()) {
-            return applier.respondAsRead(response);
-          }
-          return appliedRows.isEmpty()
-              ? router.refuseRequest(response, response.getRefusalsList())
-              : applier.respondWhenDurable(response);
-        });
+  /** Applies {@code request} without queueing or slicing it. */
+  CompletableFuture<WriteResponse> writeImmediately(WriteRequest request) {
+    Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
+    return runner.runImmediately(new Batch(request, () -> false));
   }
 
   void settleOperations(SettledOperations settled) {
@@ -98,53 +91,37 @@ final class WriteHandler {
     }
   }
 
-  private int countEntries(WriteRequest request) {
-    int entryCount = 0;
-    entry.reset(request.entries(), 0, request.length());
-    while (entry.advance()) {
-      entryCount++;
-    }
-    return entryCount;
+  private CompletableFuture<WriteResponse> scheduleWrite(WriteRequest request) {
+    return runner.runScheduled(
+        request.tableId(),
+        request::length,
+        this::createRejection,
+        new Batch(request, runner::isStepBudgetSpent));
   }
 
-  /** Applies the rows that need no block load, then throws if some do. Each key keeps its order. */
-  private Refusals applyRows(WriteRequest request, BitSet appliedRows, ReadContext context) {
-    RequestRouter.Routes routes = router.getRoutes(request.tableId(), request.schemaVersion());
-    Refusal hostRefusal = admission.checkHost();
-    var refusals = new Refusals();
-    var loadsByKey = new HashMap<ByteBuffer, CompletableFuture<Void>>();
+  private WriteResponse createRejection(Refusal rejection) {
+    return createResponse(List.of(rejection));
+  }
+
+  private WriteResponse createResponse(List<Refusal> refusals) {
+    return WriteResponse.newBuilder()
+        .addAllRefusals(refusals)
+        .setClusterTimeMicros(host.cluster().getClusterTimeMicros())
+        .build();
+  }
+
+  /**
+   * Returns whether a row needs the {@link RequestPresorter}. Throws {@code INVALID_ARGUMENT} for a
+   * malformed request, before any of its rows is applied.
+   */
+  private boolean inspectEntries(WriteRequest request) {
+    boolean needsSort = false;
     entry.reset(request.entries(), 0, request.length());
-    lookahead.reset(request.entries(), 0, request.length());
-    Memtable memtable =
-        hostRefusal == null ? host.regions().findActiveMemtable(request.tableId()) : null;
-    for (int index = 0; entry.advance(); index++) {
-      if (index % PREFETCH_ROW_COUNT == 0 && memtable != null) {
-        memtable.prefetchKeys(lookahead, PREFETCH_ROW_COUNT);
-      }
-      if (appliedRows.get(index) || (!loadsByKey.isEmpty() && loadsByKey.containsKey(wrapKey()))) {
-        continue;
-      }
-      if (hostRefusal == null && applier.getBatchBytes() > request.length() + MAX_EXPANSION_BYTES) {
-        hostRefusal =
-            Refusals.createOverloaded("earlier rows of the request have filled its log entry");
-      }
-      try {
-        Refusal refusal = applyRow(routes, hostRefusal, context);
-        if (refusal == null) {
-          appliedRows.set(index);
-        } else {
-          refusals.add(index, refusal);
-        }
-      } catch (BlockMissException miss) {
-        loadsByKey.put(wrapKey(), miss.awaitBlocks());
-      } catch (StoreException exception) {
-        refusals.add(index, Refusals.createFromFailure(exception));
-      }
+    for (int rowCount = 1; entry.advance(); rowCount++) {
+      Limits.checkElementCount("rows in a write request", rowCount);
+      needsSort = needsSort || RequestPresorter.needsSort(entry);
     }
-    if (!loadsByKey.isEmpty()) {
-      throw new BlockMissException(Futures.awaitAll(loadsByKey.values()));
-    }
-    return refusals;
+    return needsSort;
   }
 
   private @Nullable Refusal applyRow(
@@ -166,5 +143,97 @@ final class WriteHandler {
 
   private ByteBuffer wrapKey() {
     return ByteBuffer.wrap(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+  }
+
+  /**
+   * The progress of one request. A pass, which takes one or more steps, applies the rows that need
+   * no block load. Another pass follows the loads. Each key keeps its order.
+   */
+  private final class Batch implements RequestRunner.Step<WriteResponse> {
+    private final WriteRequest request;
+    private final BooleanSupplier shouldYield;
+    private final BitSet appliedRows = new BitSet();
+
+    // The state of the current pass.
+    private final Map<ByteBuffer, CompletableFuture<Void>> loadsByKey = new HashMap<>();
+    private Refusals refusals = new Refusals();
+    private int nextIndex;
+    private int nextOffset;
+
+    Batch(WriteRequest request, BooleanSupplier shouldYield) {
+      this.request = request;
+      this.shouldYield = shouldYield;
+    }
+
+    @Override
+    public @Nullable CompletableFuture<WriteResponse> runStep(ReadContext context) {
+      applier.beginBatch(request.tableId());
+      try {
+        applyRows(context);
+      } finally {
+        applier.endBatch();
+      }
+      if (nextOffset < request.length()) {
+        return null;
+      }
+      if (!loadsByKey.isEmpty()) {
+        CompletableFuture<Void> loads = Futures.awaitAll(loadsByKey.values());
+        resetPass();
+        throw new BlockMissException(loads);
+      }
+      WriteResponse response = createResponse(refusals.toList());
+      if (refusals.hasInvalidRow()) {
+        return applier.respondAsRead(response);
+      }
+      return appliedRows.isEmpty()
+          ? router.refuseRequest(response, response.getRefusalsList())
+          : applier.respondWhenDurable(response);
+    }
+
+    private void resetPass() {
+      loadsByKey.clear();
+      refusals = new Refusals();
+      nextIndex = 0;
+      nextOffset = 0;
+    }
+
+    private void applyRows(ReadContext context) {
+      RequestRouter.Routes routes = router.getRoutes(request.tableId(), request.schemaVersion());
+      Refusal hostRefusal = admission.checkHost();
+      entry.reset(request.entries(), nextOffset, request.length() - nextOffset);
+      lookahead.reset(request.entries(), nextOffset, request.length() - nextOffset);
+      Memtable memtable =
+          hostRefusal == null ? host.regions().findActiveMemtable(request.tableId()) : null;
+      for (int rowCount = 0;
+          entry.advance() && (rowCount == 0 || !shouldYield.getAsBoolean());
+          rowCount++) {
+        if (rowCount % PREFETCH_ROW_COUNT == 0 && memtable != null) {
+          memtable.prefetchKeys(lookahead, PREFETCH_ROW_COUNT);
+        }
+        int index = nextIndex++;
+        nextOffset += entry.getLength();
+        if (appliedRows.get(index)
+            || (!loadsByKey.isEmpty() && loadsByKey.containsKey(wrapKey()))) {
+          continue;
+        }
+        if (hostRefusal == null
+            && applier.getBatchBytes() > request.length() + MAX_EXPANSION_BYTES) {
+          hostRefusal =
+              Refusals.createOverloaded("earlier rows of the request have filled its log entry");
+        }
+        try {
+          Refusal refusal = applyRow(routes, hostRefusal, context);
+          if (refusal == null) {
+            appliedRows.set(index);
+          } else {
+            refusals.add(index, refusal);
+          }
+        } catch (BlockMissException miss) {
+          loadsByKey.put(wrapKey(), miss.awaitBlocks());
+        } catch (StoreException exception) {
+          refusals.add(index, Refusals.createFromFailure(exception));
+        }
+      }
+    }
   }
 }

@@ -11,7 +11,10 @@ import java.util.concurrent.Executor;
  * thread, never runs the task inline, and preserves the order of each thread's tasks.
  */
 public interface EventLoop extends Executor {
-  /** Runs {@code task} on this loop after {@code delay}. */
+  /**
+   * Runs {@code task} on this loop after {@code delay}. If a task calls this method, the loop polls
+   * its sockets first, even for a {@code delay} of zero.
+   */
   ScheduledTask schedule(Duration delay, Runnable task);
 
   /** Returns the monotonic time. It is comparable only within this process. */

@@ -48,6 +48,7 @@ public final class SimulatedProcess {
   private Duration clockOffset = Duration.ZERO;
   private long diskLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
   private long backgroundLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
+  private long nanosPerClockRead;
 
   SimulatedProcess(
       Simulation simulation,
@@ -130,6 +131,14 @@ public final class SimulatedProcess {
     }
   }
 
+  /**
+   * Makes each read of the monotonic clock advance it by {@code duration}, so that tasks use up
+   * their time budgets.
+   */
+  public void setTimePerClockRead(Duration duration) {
+    nanosPerClockRead = duration.toNanos();
+  }
+
   /** Sets the least delay of a task on the background executor. */
   public void setBackgroundLatency(Duration latency) {
     backgroundLatencyNanos = latency.toNanos();
@@ -201,7 +210,7 @@ public final class SimulatedProcess {
 
   private final class SimulatedEnvironment implements Environment, EventLoop {
     private final RandomGenerator random;
-    private final long monotonicOriginNanos;
+    private long monotonicOriginNanos;
 
     SimulatedEnvironment(RandomGenerator random) {
       this.random = random;
@@ -271,6 +280,7 @@ public final class SimulatedProcess {
 
     @Override
     public long getMonotonicNanos() {
+      monotonicOriginNanos += nanosPerClockRead;
       return monotonicOriginNanos + simulation.getNowNanos();
     }
   }

@@ -3,9 +3,9 @@ package io.regionstore.storage;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A call to a {@link RegionStore} needs file blocks that are not in memory. It changed nothing, and
- * is to be repeated with the same {@link ReadContext}, on the region's current store, once they
- * are.
+ * A call to a {@link RegionStore} needs file blocks that are not in memory, or the result of a
+ * background computation. It changed nothing, and is to be repeated with the same {@link
+ * ReadContext}, on the region's current store, once they are available.
  */
 public final class BlockMissException extends RuntimeException {
   private final CompletableFuture<Void> load;

@@ -9,14 +9,17 @@ import java.util.Arrays;
 
 /** An RE2 pattern that must match all of a byte string. Each byte is one Latin-1 character. */
 sealed interface BytePattern {
-  /** Compiles {@code source}, or throws {@code INVALID_ARGUMENT}. */
+  /**
+   * Compiles {@code source}, which has passed {@link PatternTokens#countTerms}, or throws {@code
+   * INVALID_ARGUMENT}.
+   */
   static BytePattern compile(ByteString source) {
     var tokens = new PatternTokens(source.toString(ISO_8859_1));
     String literal = tokens.findLiteral();
     if (literal != null) {
       return new Literal(ByteString.copyFrom(literal, ISO_8859_1).toByteArray());
     }
-    tokens.checkSize();
+
     try {
       return new Automaton(Pattern.compile(tokens.translateToRe2j()));
     } catch (PatternSyntaxException malformed) {

@@ -50,12 +50,19 @@ final class Canonicalizer {
       return mutations;
     }
     var runs = new ArrayList<Slice>();
-    for (int offset = mutations.getOffset();
-        offset < endOffset;
-        offset += runs.getLast().getLength()) {
+    int offset = mutations.getOffset();
+    for (int runCount = 1; offset < endOffset; runCount++) {
       var run = new Slice();
       run.set(array, offset, findRunEnd(array, offset, endOffset) - offset);
+      offset = run.getEndOffset();
       runs.add(run);
+      // Merging each full group of one level keeps the list logarithmic in runCount.
+      for (int count = runCount; count % MAX_MERGE_WIDTH == 0; count /= MAX_MERGE_WIDTH) {
+        List<Slice> group = runs.subList(runs.size() - MAX_MERGE_WIDTH, runs.size());
+        Slice merged = mergeRuns(group);
+        group.clear();
+        runs.add(merged);
+      }
     }
     return mergeRuns(runs);
   }
@@ -81,7 +88,7 @@ final class Canonicalizer {
   }
 
   /** Returns the end offset of the longest delta that starts at {@code offset}. */
-  private int findRunEnd(byte[] array, int offset, int endOffset) {
+  int findRunEnd(byte[] array, int offset, int endOffset) {
     current.reset(array, offset, endOffset - offset);
     previous.reset(array, offset, endOffset - offset);
     current.advance();

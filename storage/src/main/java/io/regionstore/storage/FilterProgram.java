@@ -6,13 +6,12 @@ import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ColumnSelector;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.FilterExpression;
-import io.regionstore.protocol.FilterRules;
 import io.regionstore.protocol.TableSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A compiled row filter. It is independent of any table, and confined to the event loop. */
+/** A compiled row filter. It is independent of any table, and any thread may run it. */
 final class FilterProgram {
   private final FilterCompiler.Node root;
 
@@ -22,9 +21,12 @@ final class FilterProgram {
   private long startMicros;
   private int maxVersions;
 
-  /** Throws {@code INVALID_ARGUMENT} if {@code expression} is invalid. */
+  /**
+   * Throws {@code INVALID_ARGUMENT} if a pattern is malformed. {@code expression} is within all
+   * limits.
+   */
   FilterProgram(FilterExpression expression) {
-    FilterRules.checkExpression(expression);
+
     root = FilterCompiler.compileNode(expression);
     collectBounds(expression);
   }
@@ -47,20 +49,15 @@ final class FilterProgram {
     return narrowed.build();
   }
 
-  /** Replaces the packed cells in {@code cells} with the filter's output. */
-  void filterRow(Slice key, ByteWriter cells, Retention retention, RequestContext context) {
-    var row = new FilterRow(key, cells.toByteArray(), retention.schema(), retention.nowMicros());
-    try {
-      List<FilterRow.Cell> output = root.filterCells(row, row.decodeCells());
-      if (!row.sunkCells.isEmpty()) {
-        row.sunkCells.addAll(output);
-        output = FilterRow.sortCells(row.sunkCells);
-      }
-      cells.truncate(0);
-      row.encodeCells(output, cells);
-    } finally {
-      context.addFilterCostBytes(row.getCostBytes());
+  /** Replaces the content of {@code output} with the packed cells that remain of {@code row}. */
+  void filterRow(FilterRow row, ByteWriter output) {
+    List<FilterRow.Cell> cells = root.filterCells(row, row.decodeCells());
+    if (!row.sunkCells.isEmpty()) {
+      row.sunkCells.addAll(cells);
+      cells = FilterRow.sortCells(row.sunkCells);
     }
+    output.truncate(0);
+    row.encodeCells(cells, output);
   }
 
   /**

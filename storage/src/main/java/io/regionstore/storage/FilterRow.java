@@ -1,15 +1,12 @@
 package io.regionstore.storage;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.TableSchema;
-import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,11 +16,10 @@ import java.util.function.Predicate;
 
 /** One row during the evaluation of a filter: its cells, the output of sinks, and the work done. */
 final class FilterRow {
-  /** Keeps the event loop responsive. A step is one instruction of a pattern on one byte. */
-  private static final long MAX_STEP_COUNT = 32_000_000;
 
   private static final int STEPS_PER_CELL = 8;
   private static final int STEPS_PER_COST_BYTE = 4;
+  private static final int RESERVED_BYTES_PER_CELL = 20;
 
   /**
    * A cell whose qualifier and value are in {@link #array}.
@@ -65,18 +61,27 @@ final class FilterRow {
     }
   }
 
+  /** The evaluation needs more steps than its row allows. */
+  static final class StepLimitException extends RuntimeException {
+    StepLimitException() {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
+
   final Slice key;
   final byte[] array;
   final TableSchema schema;
   final long nowMicros;
   final List<Cell> sunkCells = new ArrayList<>();
+  private final long maxStepCount;
   private long stepCount;
 
-  FilterRow(Slice key, byte[] packedCells, TableSchema schema, long nowMicros) {
+  FilterRow(Slice key, byte[] packedCells, Retention retention, long maxStepCount) {
     this.key = key;
     this.array = packedCells;
-    this.schema = schema;
-    this.nowMicros = nowMicros;
+    this.schema = retention.schema();
+    this.nowMicros = retention.nowMicros();
+    this.maxStepCount = maxStepCount;
   }
 
   /** Sorts {@code cells} into cell order. Copies of one cell keep their order. */
@@ -105,6 +110,12 @@ final class FilterRow {
   }
 
   void encodeCells(List<Cell> cells, ByteWriter output) {
+    long sizeBytes = 0;
+    for (Cell cell : cells) {
+      sizeBytes += cell.qualifierLength() + cell.valueLength();
+    }
+    Limits.checkLength("filtered row", sizeBytes, Limits.MAX_ROW_READ_BYTES);
+    output.reserve((int) sizeBytes + RESERVED_BYTES_PER_CELL * cells.size());
     for (Cell cell : cells) {
       if (!cell.label().isEmpty()) {
         byte[] label = cell.label().getBytes(StandardCharsets.UTF_8);
@@ -160,16 +171,11 @@ final class FilterRow {
     addSteps(STEPS_PER_CELL * (cells.size() + 1L));
   }
 
-  /**
-   * Accounts for work that is about to be done, or throws {@code INVALID_ARGUMENT} at the limit.
-   */
+  /** Accounts for work that is about to be done, or throws {@link StepLimitException}. */
   void addSteps(long count) {
     stepCount += count;
-    if (stepCount > MAX_STEP_COUNT) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT,
-          "the row filter needs more than %d steps for row '%s'; select fewer cells before a pattern or an interleave"
-              .formatted(MAX_STEP_COUNT, ByteText.format(key.toByteArray())));
+    if (stepCount > maxStepCount) {
+      throw new StepLimitException();
     }
   }
 

@@ -100,7 +100,7 @@ final class LsmRegionStore implements RegionStore {
     return rowReader.readRow(
         sources,
         key,
-        rowReader.createFilter(schema, nowMicros, selection),
+        rowReader.createFilter(schema, nowMicros, selection, (RequestContext) context),
         (RequestContext) context);
   }
 
@@ -110,7 +110,7 @@ final class LsmRegionStore implements RegionStore {
     return rowReader.scanPage(
         sources,
         request,
-        rowReader.createFilter(schema, nowMicros, request.getSelection()),
+        rowReader.createFilter(schema, nowMicros, request.getSelection(), (RequestContext) context),
         (RequestContext) context);
   }
 

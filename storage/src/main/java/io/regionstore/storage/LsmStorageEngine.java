@@ -7,6 +7,7 @@ import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.BackgroundQueue;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
@@ -69,7 +70,8 @@ public final class LsmStorageEngine implements StorageEngine {
     rowReader =
         new RowReader(
             settings.get(StorageSettings.SCAN_PAGE_SIZE),
-            new LargeRowPacer(environment.getEventLoop()));
+            new LargeRowPacer(environment.getEventLoop()),
+            new BackgroundQueue(environment, "costly filters"));
     rowSizeLimit =
         new RowSizeLimit(environment.getEventLoop(), settings.get(StorageSettings.MAX_ROW_SIZE));
     receiptRetention = settings.get(StorageSettings.RECEIPT_RETENTION);

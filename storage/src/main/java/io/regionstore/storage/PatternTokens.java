@@ -19,6 +19,18 @@ import org.jspecify.annotations.Nullable;
 final class PatternTokens {
   private static final int MAX_EXPANDED_TERM_COUNT = 25_000;
   private static final int MAX_GROUP_DEPTH = 100;
+
+  /** A class such as {@code \pL} has hundreds of ranges, which an alternation sorts repeatedly. */
+  private static final int TERMS_PER_UNICODE_CLASS = 50;
+
+  private static final Pattern CASE_FOLDING_FLAG = Pattern.compile("\\(\\?[msU]*+i");
+
+  /** An escape, also inside a character class. {@code wide} is a code point above 0xff. */
+  private static final Pattern ESCAPE =
+      Pattern.compile(
+          "\\\\(?:Q.*?(?:\\\\E|\\z)|(?<unicodeClass>[pP])|(?<wide>x\\{0*+\\p{XDigit}{3})|.)",
+          Pattern.DOTALL);
+
   private static final String OPERATORS = "\\.+*?()|[]{}^$";
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -76,10 +88,18 @@ final class PatternTokens {
         .collect(Collectors.joining());
   }
 
-  /** Throws {@code INVALID_ARGUMENT} if the pattern is nested too deeply or expands too far. */
-  void checkSize() {
+  /**
+   * Returns the size of the expanded pattern. Throws {@code INVALID_ARGUMENT} if RE2/J could not
+   * compile it in bounded time and memory.
+   */
+  long countTerms() {
+    // RE2/J's case folding loops forever on U+1C80 to U+1C88, and visits all of a range.
+    if (countEscapes("wide") > 0 && CASE_FOLDING_FLAG.matcher(source).find()) {
+      throw createError(
+          source, "it is case-insensitive, and has a code point above 0xff, which no byte matches");
+    }
     var groupStartCounts = new ArrayDeque<Long>();
-    long termCount = 0;
+    long termCount = TERMS_PER_UNICODE_CLASS * countEscapes("unicodeClass");
     // The value of termCount before the operand to which a repetition would apply.
     long operandStartCount = 0;
     for (MatchResult token : tokens) {
@@ -107,5 +127,14 @@ final class PatternTokens {
                 .formatted(MAX_EXPANDED_TERM_COUNT, MAX_GROUP_DEPTH));
       }
     }
+    return termCount;
+  }
+
+  private long countEscapes(String groupName) {
+    return ESCAPE
+        .matcher(source)
+        .results()
+        .filter(escape -> escape.group(groupName) != null)
+        .count();
   }
 }

@@ -13,4 +13,16 @@ public interface ReadContext {
    * produce.
    */
   long takeFilterCostBytes();
+
+  /**
+   * Forbids reads to return a row as an earlier attempt saw it, which they otherwise do after a
+   * costly filter. A request that writes depending on what it reads must call this first.
+   */
+  void requireCurrentRows();
+
+  /** Sets what {@link #announceLongStep} runs, which is nothing by default. */
+  void setLongStepListener(Runnable listener);
+
+  /** Precedes indivisible work on a large row. It may throw {@link BlockMissException}. */
+  void announceLongStep();
 }

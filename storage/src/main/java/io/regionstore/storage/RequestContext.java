@@ -21,6 +21,9 @@ final class RequestContext implements ReadContext {
   private List<ExternalValue> externalValues = List.of();
   private long newestLsn;
   private long filterCostBytes;
+  private @Nullable Runnable longStepListener;
+  private boolean requiresCurrentRows;
+  private @Nullable BackgroundResults backgroundResults;
   private @Nullable Map<BlockId, LoadedBlock> loadedBlocks;
 
   /** Completes when the loads that the current attempt lacks have. */
@@ -36,6 +39,38 @@ final class RequestContext implements ReadContext {
     long costBytes = filterCostBytes;
     filterCostBytes = 0;
     return costBytes;
+  }
+
+  @Override
+  public void requireCurrentRows() {
+    requiresCurrentRows = true;
+  }
+
+  @Override
+  public void setLongStepListener(Runnable listener) {
+    longStepListener = listener;
+  }
+
+  @Override
+  public void announceLongStep() {
+    if (longStepListener != null) {
+      longStepListener.run();
+    }
+  }
+
+  boolean requiresCurrentRows() {
+    return requiresCurrentRows;
+  }
+
+  boolean hasBackgroundResults() {
+    return backgroundResults != null;
+  }
+
+  BackgroundResults getBackgroundResults() {
+    if (backgroundResults == null) {
+      backgroundResults = new BackgroundResults();
+    }
+    return backgroundResults;
   }
 
   void addFilterCostBytes(long costBytes) {

@@ -3,9 +3,11 @@ package io.regionstore.storage;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.BackgroundQueue;
 import io.regionstore.storage.SourceCursor.PageRequest;
 import io.regionstore.storage.SourceCursor.Step;
 
@@ -30,24 +32,29 @@ final class RowReader {
   private final long pageBytes;
   private final LargeRowPacer pacer;
   private final DeltaMerger merger = new DeltaMerger();
-  private final FilterProgramCache programs = new FilterProgramCache();
+  private final FilterProgramCache programs;
+  private final FilterEvaluator evaluator;
   private final Slice lastKey = new Slice();
   private final PageWriter page = new PageWriter();
   private ByteWriter cellBuffer = new ByteWriter(0);
 
-  RowReader(long pageBytes, LargeRowPacer pacer) {
+  RowReader(long pageBytes, LargeRowPacer pacer, BackgroundQueue filterQueue) {
+    this.programs = new FilterProgramCache(filterQueue);
+    this.evaluator = new FilterEvaluator(filterQueue);
     this.pacer = pacer;
     this.pageBytes = pageBytes;
   }
 
-  CellFilter createFilter(TableSchema schema, long nowMicros, CellSelection selection) {
+  CellFilter createFilter(
+      TableSchema schema, long nowMicros, CellSelection selection, RequestContext context) {
+    Limits.checkElementCount("columns in a selection", selection.getColumnsCount());
     if (selection.getIncludesExpiredRows() && selection.getIsKeysOnly()) {
       return CellFilter.forKeysOfStoredRows();
     }
     if (!selection.hasFilter()) {
       return CellFilter.forRead(schema, nowMicros, selection);
     }
-    FilterProgram program = programs.getOrCompile(selection.getFilter());
+    FilterProgram program = programs.getOrCompile(selection.getFilter(), context);
     return CellFilter.forRead(
         schema, nowMicros, program.narrowSelection(selection, schema), program);
   }
@@ -139,7 +146,10 @@ final class RowReader {
           examinationCostBytes = (long) ROW_COST_BYTES * copiedCount;
         } else {
           rowCount += appendRow(rows, loader, filter, context) ? 1 : 0;
-          examinationCostBytes = ROW_COST_BYTES + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR;
+          examinationCostBytes =
+              ROW_COST_BYTES
+                  + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR
+                  + (filter.spans().size() - 1L) * merger.getDeltaCount();
         }
         costBytes +=
             context.takeFilterCostBytes()
@@ -193,7 +203,7 @@ final class RowReader {
       return merger.readCells(cellBuffer, filter);
     }
     merger.writeCells(cellBuffer, filter);
-    filter.program().filterRow(key, cellBuffer, filter.retention(), context);
+    evaluator.filterRow(filter.program(), key, cellBuffer, filter.retention(), context);
     return Slice.wrap(cellBuffer);
   }
 
@@ -204,10 +214,11 @@ final class RowReader {
   /** A request that has begun to load large values is not deferred, since it would keep them. */
   private void loadLargeRow(
       StoredValues values, BlockLoader loader, CellFilter filter, RequestContext context) {
-    if (values.getSizeBytes() > MIN_PACED_BYTES
-        && filter.selectsEveryColumn()
-        && !context.hasExternalValues()) {
-      pacer.deferDuringPause();
+    if (values.getSizeBytes() > MIN_PACED_BYTES) {
+      context.announceLongStep();
+      if (filter.selectsEveryColumn() && !context.hasExternalValues()) {
+        pacer.deferDuringPause();
+      }
     }
     values.loadInto(merger, loader, context);
   }

@@ -70,7 +70,9 @@ final class RowSizeLimit {
   /** Returns a row delete, followed by the cells that remain of {@code row}. */
   private ByteWriter mergeRow(
       StoredValues row, SourceSet sources, CellFilter filter, RequestContext context) {
-    // A write cannot wait, because its batch would then merge its refused rows again.
+    context.announceLongStep();
+    // A write cannot wait for each pause, because its batch would then merge its refused rows
+    // again.
     pacer.refuseDuringPause();
     var merger = new DeltaMerger();
     row.loadInto(merger, sources.loader(), context);

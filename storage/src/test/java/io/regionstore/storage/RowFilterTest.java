@@ -94,6 +94,8 @@ class RowFilterTest {
         "value_pattern: '('",
         "value_pattern: '((a{1000}){1000}){1000}'",
         "value_pattern: '(a{1000})(?i){1000}'",
+        "value_pattern: '(?i)\\\\x{1c80}'",
+        "value_pattern: '(?si:[b-\\\\x{ffff}])'",
         "row_cell_limit: -1",
         "sample_probability: nan",
         "pass_all: false",
@@ -111,6 +113,33 @@ class RowFilterTest {
     assertRefused("value_pattern: '" + "a".repeat(20_480) + "'", "the limit is 20480");
     String doubling = "operands {interleave {operands {} operands {}}}";
     assertRefused("chain {" + doubling.repeat(40) + "}", "steps for row 'row'");
+  }
+
+  @Test
+  void limitsTheTermsOfAllPatternsTogether() throws Exception {
+    String operand = "operands {value_pattern: '(.{1000}){24}|b1'}";
+    assertThat(region.readRow("row", parseSelection("interleave {" + operand.repeat(10) + "}")))
+        .hasSize(10);
+    assertRefused("interleave {" + operand.repeat(11) + "}", "the limit is 250000");
+    assertRefused("value_pattern: '" + "\\\\pL|".repeat(1_000) + "'", "more than 25000 terms");
+  }
+
+  @Test
+  void compilesALargePatternInTheBackground() throws Exception {
+    CellSelection selection = parseSelection("value_pattern: '(.{1000}){2}|b1'");
+    assertThatThrownBy(
+            () ->
+                region
+                    .openStore()
+                    .readRow(
+                        TestData.toBytes("absent"),
+                        selection,
+                        TableSchema.getDefaultInstance(),
+                        0,
+                        new RequestContext()))
+        .isInstanceOf(BlockMissException.class);
+    assertThat(formatCells(region.readRow("row", selection))).isEqualTo("b1");
+    assertRefused("value_pattern: '(.{1000}){2}('", "invalid row filter");
   }
 
   @Test

@@ -1,0 +1,153 @@
+package io.regionstore.region;
+
+import io.regionstore.protocol.Refusal;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.StorageEngine;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the steps of a request until one has a response. Each step routes its keys again, so it sees
+ * any split, move or compaction that happened since the step before.
+ */
+final class RequestRunner {
+  /** How often a request starts again because a file that it needs has been deleted. */
+  private static final int MAX_FAILED_LOADS = 3;
+
+  /** The work of a request within one task of the event loop. */
+  interface Step<T> {
+    /**
+     * Returns the response, or null to be called again in a later turn. After a {@link
+     * BlockMissException} it is called again when the blocks are in memory.
+     */
+    @Nullable CompletableFuture<T> runStep(ReadContext context);
+  }
+
+  private final StorageEngine engine;
+  private final RequestScheduler scheduler;
+  private final Runnable longStepListener;
+
+  RequestRunner(StorageEngine engine, RequestScheduler scheduler, Runnable longStepListener) {
+    this.engine = engine;
+    this.scheduler = scheduler;
+    this.longStepListener = longStepListener;
+  }
+
+  /** Runs a client's request. {@code createRejection} builds the response of an overload. */
+  <T> CompletableFuture<T> runScheduled(
+      long tableId, IntSupplier sizeBytes, Function<Refusal, T> createRejection, Step<T> step) {
+    var execution = new ScheduledExecution<>(tableId, sizeBytes, createRejection, step);
+    scheduler.startRequest(execution);
+    return execution.result;
+  }
+
+  /** Runs a request of this process itself, ahead of all queued ones. */
+  <T> CompletableFuture<T> runImmediately(Step<T> step) {
+    var execution = new Execution<>(step);
+    execution.runStep();
+    return execution.result;
+  }
+
+  /** Returns whether the running step of a scheduled request should end. */
+  boolean isStepBudgetSpent() {
+    return scheduler.isStepBudgetSpent();
+  }
+
+  private ReadContext createContext() {
+    ReadContext context = engine.createReadContext();
+    context.setLongStepListener(longStepListener);
+    return context;
+  }
+
+  /** Other rows of the request may have been applied, so the code must not promise otherwise. */
+  private static StoreException describeFailedLoad(Throwable failure) {
+    boolean isCorrupted = StoreException.getCode(failure) == ErrorCode.CORRUPTED;
+    return new StoreException(
+        isCorrupted ? ErrorCode.CORRUPTED : ErrorCode.OUTCOME_UNKNOWN,
+        "cannot read a store file: " + failure.getMessage(),
+        failure);
+  }
+
+  private class Execution<T> {
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    private final Step<T> step;
+    private ReadContext context = createContext();
+    private int failedLoadCount;
+
+    Execution(Step<T> step) {
+      this.step = step;
+    }
+
+    @SuppressWarnings("EffectivelyPrivate") // A subclass implements an interface with it.
+    public void runStep() {
+      try {
+        CompletableFuture<T> response = step.runStep(context);
+        if (response == null) {
+          resumeExecution();
+        } else {
+          Futures.forward(response, result);
+        }
+      } catch (BlockMissException miss) {
+        Futures.handleOutcome(miss.awaitBlocks(), _ -> resumeExecution(), this::handleFailedLoad);
+      } catch (RuntimeException | Error failure) {
+        result.completeExceptionally(failure);
+      }
+    }
+
+    void resumeExecution() {
+      runStep();
+    }
+
+    private void handleFailedLoad(Throwable failure) {
+      // A compaction may have replaced the file, and the collector deleted it.
+      if (StoreException.getCode(failure) == ErrorCode.NOT_FOUND
+          && failedLoadCount++ < MAX_FAILED_LOADS) {
+        context = createContext();
+        resumeExecution();
+      } else {
+        result.completeExceptionally(describeFailedLoad(failure));
+      }
+    }
+  }
+
+  private final class ScheduledExecution<T> extends Execution<T>
+      implements RequestScheduler.Request {
+    private final long tableId;
+    private final IntSupplier sizeBytes;
+    private final Function<Refusal, T> createRejection;
+
+    ScheduledExecution(
+        long tableId, IntSupplier sizeBytes, Function<Refusal, T> createRejection, Step<T> step) {
+      super(step);
+      this.tableId = tableId;
+      this.sizeBytes = sizeBytes;
+      this.createRejection = createRejection;
+    }
+
+    @Override
+    public long getTableId() {
+      return tableId;
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return sizeBytes.getAsInt();
+    }
+
+    @Override
+    public void reject(String cause) {
+      result.complete(createRejection.apply(Refusals.createOverloaded(cause)));
+    }
+
+    @Override
+    void resumeExecution() {
+      scheduler.resumeRequest(this);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.FilterExpression;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The work that one request has moved off the event loop. Its next attempt finds the results here.
+ */
+final class BackgroundResults {
+  /** The packed cells of one row before and after a filter. */
+  record FilteredRow(byte[] input, CompletableFuture<ByteWriter> output) {}
+
+  final Map<FilterExpression, CompletableFuture<FilterProgram>> compilations = new HashMap<>();
+  final Map<ByteBuffer, FilteredRow> filteredRowsByKey = new HashMap<>();
+
+  /**
+   * Returns the result or throws the failure of {@code work}, or throws {@link BlockMissException}
+   * until it has one.
+   */
+  static <T> T getOrDefer(CompletableFuture<T> work) {
+    if (!work.isDone()) {
+      throw new BlockMissException(Futures.awaitEnd(work));
+    }
+    if (work.isCompletedExceptionally() && work.exceptionNow() instanceof StoreException failure) {
+      throw failure;
+    }
+    return work.join();
+  }
+}
