@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,14 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostNodeTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  @TempDir private Path directory;
   private TestCluster cluster;
   private LocalCluster processes;
-
-  @BeforeEach
-  void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new TestCluster(directory, "--region-servers 1 --file-servers 3 --gateway");
-    processes = LocalCluster.open(directory);
-  }
 
   @AfterEach
   void stopCluster() {
@@ -42,23 +37,14 @@ class LostNodeTest {
   @ParameterizedTest
   @ValueSource(strings = {"file-server", "coordinator"})
   void servesAgainAfterAwaitedNodeIsDeclaredLost(String role) throws IOException {
+    startCluster("--gateway");
     String lostName = role + "-1";
     Set<String> processNames = cluster.getProcesses().keySet();
     await().atMost(TIMEOUT).until(() -> listNamesInState("live"), processNames::equals);
-    cluster.execute("table create vehicles --family status").expectSuccess();
     cluster.execute("node declare-lost --yes " + lostName).expectError(1, lostName, "is running");
     cluster.execute("node declare-lost --yes absent").expectError(1, "unknown node 'absent'");
 
-    // The third replica misses the last writes, so it cannot show that the second one has them.
-    processes.signalProcess(role + "-3", Signal.KILL);
-    await().atMost(TIMEOUT).until(() -> getDownSeconds(role + "-3") >= 3);
-    cluster.execute("put vehicles van-7 status:depot=north").expectSuccess();
-    processes.stop();
-    for (String name : processNames) {
-      if (!name.equals(lostName)) {
-        processes.startProcess(name);
-      }
-    }
+    restartWithoutFirstProcess(role);
 
     String remedy = "regionstore node declare-lost " + lostName;
     await()
@@ -84,6 +70,46 @@ class LostNodeTest {
     await().atMost(TIMEOUT).untilAsserted(() -> cluster.execute("check").expectSuccess());
     await().atMost(TIMEOUT).until(() -> listNamesInState("live").size() == processNames.size() - 1);
     assertThat(cluster.queryField("node list", "name")).doesNotContain(lostName);
+  }
+
+  @Test
+  void administratorEndsWaitWithTlsAlthoughNoServerCanReadRights() throws IOException {
+    startCluster("--secure");
+    restartWithoutFirstProcess("coordinator");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cluster.execute("check").output().contains("declare-lost coordinator-1"));
+    cluster.execute("node declare-lost --yes coordinator-1").expectSuccess();
+    assertThat(cluster.execute("get vehicles van-7 --timeout 2m").expectSuccess())
+        .contains("north");
+  }
+
+  private void startCluster(String options) throws IOException {
+    cluster = new TestCluster(directory, "--region-servers 1 --file-servers 3", options);
+    processes = LocalCluster.open(directory);
+    processes.findAdminCredential().ifPresent(cluster::setCredential);
+  }
+
+  private void restartWithoutFirstProcess(String role) throws IOException {
+    cluster.execute("table create vehicles --family status").expectSuccess();
+    // The third replica misses the last writes, so it cannot show that the second one has them.
+    processes.signalProcess(role + "-3", Signal.KILL);
+    await().atMost(TIMEOUT).until(() -> getDownSeconds(role + "-3") >= 3);
+    cluster.execute("put vehicles van-7 status:depot=north").expectSuccess();
+    processes.stop();
+    for (String name : cluster.getProcesses().keySet()) {
+      if (!name.equals(role + "-1")) {
+        processes.startProcess(name);
+      }
+    }
+    int runningCount = cluster.getProcesses().size() - 1;
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.queryField("node list", "state"))
+                    .filteredOn(state -> state.matches("live|unready"))
+                    .hasSize(runningCount));
   }
 
   private Set<String> listNamesInState(String state) {

@@ -19,6 +19,7 @@ final class TestCluster {
 
   private final Path directory;
   private final String seeds;
+  private String credentialOption = "";
 
   /**
    * Starts a cluster in {@code directory}, with further {@code options} of {@code cluster start}.
@@ -41,12 +42,17 @@ final class TestCluster {
     return seeds;
   }
 
+  void setCredential(Path credentialDirectory) {
+    credentialOption = " --credential " + credentialDirectory;
+  }
+
   CommandResult executeClusterCommand(String commandLine) {
     return CommandResult.execute("cluster " + commandLine, "--directory", directory.toString());
   }
 
   CommandResult execute(String commandLine, String... extraArguments) {
-    return CommandResult.execute(commandLine + " --seeds " + seeds, extraArguments);
+    return CommandResult.execute(
+        commandLine + " --seeds " + seeds + credentialOption, extraArguments);
   }
 
   List<JsonNode> executeForJson(String commandLine) {
