@@ -72,15 +72,11 @@ public final class Coordinator implements Service {
   }
 
   /** Returns the absent members without which this one does not vote. Call it on the event loop. */
-  public List<String> getAwaitedMemberNames() {
+  @Override
+  public List<String> getAwaitedNodeNames() {
     return guard.state() == Future.State.SUCCESS
         ? guard.resultNow().getAwaitedMemberNames()
         : List.of();
-  }
-
-  @Override
-  public List<String> getAwaitedNodeNames() {
-    return getAwaitedMemberNames();
   }
 
   @Override

@@ -163,7 +163,7 @@ final class TestEnsemble implements AutoCloseable {
   void waitUntilAwaiting(int index, String... expectedNames) {
     Member member = membersByIndex.get(index);
     Supplier<CompletableFuture<List<String>>> query =
-        () -> CompletableFuture.completedFuture(member.coordinator().getAwaitedMemberNames());
+        () -> CompletableFuture.completedFuture(member.coordinator().getAwaitedNodeNames());
     await()
         .atMost(TIMEOUT)
         .until(
