@@ -119,4 +119,14 @@ waited anyway. The test now keeps that one running.
 The test with one wiped member passed without the comparison, because an empty disk also waits for
 every peer. The test with two was added for that reason.
 
+Each scenario below ran once on a local cluster of 12 processes, on a busy machine. Times include the start of JVMs, also those of the commands.
+Every run ended with the expected row count.
+
+| scenario | result |
+| --- | --- |
+| Pause C, copy B's directory, flush, split and compact for 8 s, kill all, restore the copy, and start all but A | B and C still waited after 60 s. 6.9 s after A's start, a count of the table had succeeded, and B had retired its data |
+| The same without the rollback, and A is declared lost after 60 s | A count had succeeded 8.2 s after the command's start |
+| Pause A, and after the pin kill and restart B and C | Pinned after 62 s. A quorum 4.5 s after the restart. A rejoined when it was resumed |
+| Move A to a new address | B and C were each ready 1.4 s after their start, or sooner. No command failed. The slowest `put` took 1.0 s against 0.5 s for the fastest, and the slowest flush 2.7 s |
+
 Three new processes formed an ensemble in 2.2 s and, on a loaded machine, 3.2 s, JVM start included.
