@@ -33,6 +33,7 @@ public final class HistoryChecker {
   private static final int MIN_SPLITS_FOR_P99 = 300;
   private static final int MAX_REPORTED_VIOLATIONS = 100;
   private static final String UNREACHABLE_FILE_TEXT = "has no intact replica";
+  private static final String AVAILABILITY_PREFIX = "AVAILABLE: ";
 
   private final Set<String> violations = new LinkedHashSet<>();
   private final Map<Integer, List<RowOperation>> operationsByKey = new TreeMap<>();
@@ -40,8 +41,8 @@ public final class HistoryChecker {
   private final NavigableMap<Long, List<String>> newBoundaries = new TreeMap<>();
   private final Set<String> knownBoundaries = new HashSet<>();
 
-  // From the latest check. A file whose servers are down returns with them; a lost one never does.
-  private final List<String> unreachableFiles = new ArrayList<>();
+  // From the latest check. A file or quorum returns with its servers; a lost one never does.
+  private final List<String> outageViolations = new ArrayList<>();
 
   private HistoryChecker() {}
 
@@ -49,7 +50,7 @@ public final class HistoryChecker {
   public static Verdict checkHistory(List<Event> events) {
     var checker = new HistoryChecker();
     events.forEach(checker::checkEvent);
-    checker.unreachableFiles.forEach(checker::addViolation);
+    checker.outageViolations.forEach(checker::addViolation);
     checker.operationsByKey.values().stream()
         .map(RowLinearizer::findViolation)
         .flatMap(Optional::stream)
@@ -68,10 +69,11 @@ public final class HistoryChecker {
         }
       }
       case Event.ClusterCheck check -> {
-        unreachableFiles.clear();
+        outageViolations.clear();
         for (String violation : check.violations()) {
-          if (violation.contains(UNREACHABLE_FILE_TEXT)) {
-            unreachableFiles.add(violation);
+          if (violation.contains(UNREACHABLE_FILE_TEXT)
+              || violation.startsWith(AVAILABILITY_PREFIX)) {
+            outageViolations.add(violation);
           } else {
             addViolation(violation);
           }

@@ -159,6 +159,14 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void rejectsMissingQuorumOnlyIfItNeverReturns() {
+    Event outage = new Event.ClusterCheck(createInterval(2, 3), List.of("AVAILABLE: no quorum"));
+    Event healthy = new Event.ClusterCheck(createInterval(4, 5), List.of());
+    assertThat(findInvariants(FIRST_PUT, outage, healthy)).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, outage)).containsExactly("AVAILABLE");
+  }
+
+  @Test
   void measuresSplitsAndRejectsSlowOnes() {
     var events = new ArrayList<Event>();
     var bounds = new ArrayList<>(List.of(""));
