@@ -70,8 +70,12 @@ record Liveness(
         .toList();
   }
 
+  /** A ready coordinator is in a quorum, even if this process cannot reach the other members. */
   boolean hasCoordinatorMajority() {
-    return responsiveCoordinatorCount > unresponsiveCoordinators.size();
+    return responsiveCoordinatorCount > unresponsiveCoordinators.size()
+        || heartbeatsByName.values().stream()
+            .map(NodeHeartbeat::getIdentity)
+            .anyMatch(node -> node.getRole() == NodeRole.COORDINATOR && isReady(node.getName()));
   }
 
   /** Returns the nodes that any running node waits for, without their addresses, by name. */

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -73,6 +74,7 @@ class NodeServicesTest {
   private final Map<String, SimulatedDisk> disksByName = new HashMap<>();
   private final Map<String, Master> mastersByName = new HashMap<>();
   private AsyncAdmin admin;
+  private boolean hasQuorum = true;
 
   @BeforeEach
   void startCluster() {
@@ -197,7 +199,7 @@ class NodeServicesTest {
   @Test
   void reportsDeadNodesWithoutQuorum() {
     Stream.of("coordinator-1", "coordinator-2", "file-server-4").forEach(this::killNode);
-    simulation.getCoordination().setAvailable(false);
+    removeQuorum();
     runForSeconds(5);
     assertThat(await(admin.listNodes()))
         .filteredOn(node -> node.state().equals("down"))
@@ -210,9 +212,17 @@ class NodeServicesTest {
   }
 
   @Test
+  void checkPassesIfOnlyReachableCoordinatorIsInQuorum() {
+    Stream.of("coordinator-1", "coordinator-2")
+        .forEach(name -> simulation.getNetwork().isolate(processesByName.get(name).getAddress()));
+    runForSeconds(5);
+    assertThat(await(admin.checkCluster()).violations()).isEmpty();
+  }
+
+  @Test
   void reportsUnknownStateWithoutAnyCoordinator() {
     COORDINATORS.forEach(this::killNode);
-    simulation.getCoordination().setAvailable(false);
+    removeQuorum();
     assertThat(await(admin.listNodes()))
         .hasSizeGreaterThanOrEqualTo(COORDINATORS.size())
         .allMatch(
@@ -289,6 +299,11 @@ class NodeServicesTest {
             : NodeServices.listCoordinatorRpcAddresses(SETTINGS));
   }
 
+  private void removeQuorum() {
+    hasQuorum = false;
+    simulation.getCoordination().setAvailable(false);
+  }
+
   private void killNode(String nodeName) {
     mastersByName.remove(nodeName);
     processesByName.remove(nodeName).kill();
@@ -326,7 +341,12 @@ class NodeServicesTest {
   }
 
   /** Stands for a role that cannot run in a simulation. */
-  private static final class IdleService implements Service {
+  private final class IdleService implements Service {
+    @Override
+    public Optional<String> findUnreadyReason() {
+      return hasQuorum ? Optional.empty() : Optional.of("it is in no quorum");
+    }
+
     @Override
     public CompletableFuture<Void> start() {
       return Futures.completedVoid();
