@@ -32,10 +32,6 @@ final class MutationResolver {
   /** The year 2286 in milliseconds. */
   private static final long MAX_MISSCALED_TIMESTAMP = 10_000_000_000_000L;
 
-  // More mutations or bytes in one row are announced as a long step.
-  private static final int LONG_STEP_MUTATION_COUNT = 10_000;
-  private static final int LONG_STEP_BYTES = 8 << 20;
-
   private static final int MAX_REWRITTEN_COLUMN_COUNT = 10_000;
 
   private final HostContext host;
@@ -86,7 +82,8 @@ final class MutationResolver {
         }
       }
     }
-    if (mutationCount > LONG_STEP_MUTATION_COUNT || entry.getLength() > LONG_STEP_BYTES) {
+    if (mutationCount > ReadContext.LONG_STEP_MUTATION_COUNT
+        || entry.getLength() > ReadContext.LONG_STEP_BYTES) {
       context.announceLongStep();
     }
     if (mutationCount > Limits.MAX_ELEMENT_COUNT) {

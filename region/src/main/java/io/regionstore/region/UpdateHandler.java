@@ -86,6 +86,9 @@ final class UpdateHandler {
               .getStore()
               .findReceipt(key, request.getClientId(), request.getOperationTimeNanos(), context);
       if (result == null) {
+        if (request.getReadModifyWrite().getRulesCount() > ReadContext.LONG_STEP_MUTATION_COUNT) {
+          context.announceLongStep();
+        }
         result = applyUpdate(request, key, region, routes.getSchema(), context);
       }
       return applier.respondWhenDurable(

@@ -58,6 +58,9 @@ final class FilterEvaluator {
           ErrorCode.UNAVAILABLE, "the row changed while its condition was evaluated");
     }
     ByteWriter output = BackgroundResults.getOrDefer(filtered.output());
+    if (output.getLength() > ReadContext.LONG_STEP_BYTES) {
+      context.announceLongStep();
+    }
     cells.truncate(0);
     cells.writeBytes(output.getArray(), 0, output.getLength());
   }

@@ -115,6 +115,9 @@ final class FilterRow {
       sizeBytes += cell.qualifierLength() + cell.valueLength();
     }
     Limits.checkLength("filtered row", sizeBytes, Limits.MAX_ROW_READ_BYTES);
+    if (sizeBytes > maxStepCount * Long.BYTES) {
+      throw new StepLimitException();
+    }
     output.reserve((int) sizeBytes + RESERVED_BYTES_PER_CELL * cells.size());
     for (Cell cell : cells) {
       if (!cell.label().isEmpty()) {

@@ -5,6 +5,12 @@ package io.regionstore.storage;
  * progress however small the cache is. It is cheap to create and needs no release.
  */
 public interface ReadContext {
+  /** Work on more bytes of one row is a long step. */
+  int LONG_STEP_BYTES = 8 << 20;
+
+  /** Applying more mutations or rules to one row is a long step. */
+  int LONG_STEP_MUTATION_COUNT = 10_000;
+
   /** Returns the highest LSN among the memtable entries that were consulted, or 0. */
   long getNewestLsn();
 

@@ -27,7 +27,7 @@ final class RowReader {
 
   private static final int MAX_PREFETCHED_ROW_COUNT = 1_000;
   private static final int LARGE_ROW_BYTES = 1 << 20;
-  private static final int MIN_PACED_BYTES = 8 << 20;
+  private static final int MIN_PACED_BYTES = ReadContext.LONG_STEP_BYTES;
 
   private final long pageBytes;
   private final LargeRowPacer pacer;

@@ -201,6 +201,18 @@ class CostlyRequestTest {
   }
 
   @Test
+  void survivesALongStepOnALargeFilterOutput() {
+    script.put("k", "x".repeat(5 << 20));
+    script.await(
+        script.table.get(
+            KEY,
+            Selection.NEWEST.withFilter(
+                RowFilter.interleave(RowFilter.PASS_ALL, RowFilter.PASS_ALL))));
+
+    assertThat(findOwnerAfterPause(Duration.ofSeconds(4))).isEqualTo(owner);
+  }
+
+  @Test
   void restoresTheFailureTimeoutAfterLargeRows() {
     script.put("k", "x".repeat(9 << 20));
     script.simulation.runFor(Duration.ofSeconds(11));
