@@ -13,6 +13,7 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.runtime.Futures;
+import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ class BoundedReplayTest {
                 "region.flush-size", "64MiB",
                 "region.log-max-size", "64MiB",
                 "region.automatic-compaction", "false",
-                "log.segment-size", "64MiB",
+                "log.segment-size", "16KiB",
                 "storage.block-cache-size", "16MiB",
                 "storage.max-file-size", "1GiB"));
     RegionStoreClient client = script.createClient();
@@ -106,10 +107,13 @@ class BoundedReplayTest {
   void deletesFilesOfFailedReplay() {
     runUntilSpilled(1);
 
-    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
-    fileServers.forEach(server -> server.getProcess().kill());
-    script.simulation.runFor(Duration.ofMillis(300));
-    fileServers.forEach(Node::start);
+    NetworkRule lostReads =
+        script
+            .simulation
+            .getNetwork()
+            .dropMessages(message -> message.method().name().matches("Read.*Range"));
+    script.simulation.runFor(Duration.ofMinutes(1));
+    lostReads.remove();
 
     assertEveryWriteAppliedOnce();
     new GarbageInspector(script.cluster).awaitGarbageDrained();
