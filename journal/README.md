@@ -27,6 +27,8 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [request-scheduling](request-scheduling.md) | The time budget of the event loop, and requests that took servers down |
 | [shared-memtable](shared-memtable.md) | One memtable per server and table, flushed into one packed file |
 | [flush-and-replay](flush-and-replay.md) | Flushes under saturation, the replay after a crash, and splits by load |
+| [bounded-replay](bounded-replay.md) | A replay that spills to files instead of exhausting the heap |
+| [many-regions-and-tables](many-regions-and-tables.md) | Bounded work for 50,000 regions, and flushes that tables share |
 | [background-pacing](background-pacing.md) | Pacing flushes and compactions, a cache that grows, and what limits the main job |
 | [compaction-pacing](compaction-pacing.md) | A pace that follows the backlog, and the three causes of slow seconds |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
