@@ -113,6 +113,20 @@ public interface AsyncTable {
   /** Collects all rows of a short scan in memory. */
   CompletableFuture<List<Row>> scanToList(Scan scan);
 
+  /**
+   * Collects the rows of many short scans in memory, as one list per scan in the order of {@code
+   * scans}. Each scan has its own range, direction and limit, and ranges may overlap. Scans with
+   * equal selections share one request per server. The call fails as soon as one scan does.
+   */
+  CompletableFuture<List<List<Row>>> scanAll(List<Scan> scans);
+
+  /**
+   * As {@link #scanAll}, but reads only the first page of each scan, which bounds the memory.
+   *
+   * @param maxPageBytes the size at which a page ends, unless the server's bound is lower
+   */
+  CompletableFuture<List<ScanPage>> readFirstPages(List<Scan> scans, int maxPageBytes);
+
   /** Counts the rows of {@code scan} without transferring their cells. */
   CompletableFuture<Long> countRows(Scan scan);
 

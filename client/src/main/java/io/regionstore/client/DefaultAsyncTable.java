@@ -120,12 +120,29 @@ final class DefaultAsyncTable implements AsyncTable {
   }
 
   @Override
+  public CompletableFuture<List<List<Row>>> scanAll(List<Scan> scans) {
+    return submitScans(scans, copies -> MultiScan.readAllRows(router, copies));
+  }
+
+  @Override
+  public CompletableFuture<List<ScanPage>> readFirstPages(List<Scan> scans, int maxPageBytes) {
+    return submitScans(scans, copies -> MultiScan.readFirstPages(router, copies, maxPageBytes));
+  }
+
+  @Override
   public CompletableFuture<Long> countRows(Scan scan) {
     var rowCount = new AtomicLong();
     return consumePages(
             scan.withSelection(scan.selection.withKeysOnly()),
             page -> rowCount.addAndGet(page.size()))
         .thenApply(unused -> rowCount.get());
+  }
+
+  private <T> CompletableFuture<T> submitScans(
+      List<Scan> scans, Function<List<Scan>, CompletableFuture<T>> action) {
+    List<Scan> copies = List.copyOf(scans);
+    return context.submit(
+        (long) copies.size() * ClientContext.OPERATION_OVERHEAD_BYTES, () -> action.apply(copies));
   }
 
   /** Submits {@code action}, whose argument tells whether the returned future is cancelled. */

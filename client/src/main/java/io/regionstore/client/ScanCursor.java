@@ -2,6 +2,7 @@ package io.regionstore.client;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ScanRequest;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ScanCursor {
   private final TableRouter router;
   private final Scan scan;
+  private final @Nullable MultiScan multiScan;
   private KeyRange remainingRange;
   private long remainingRowCount;
   private CompletableFuture<Void> latestRead = Futures.completedVoid();
@@ -31,7 +33,13 @@ final class ScanCursor {
   private @Nullable Schema pageSchema;
 
   ScanCursor(TableRouter router, Scan scan) {
+    this(router, scan, null);
+  }
+
+  /** Sends its page reads through {@code multiScan}, or without one as requests of their own. */
+  ScanCursor(TableRouter router, Scan scan, @Nullable MultiScan multiScan) {
     this.router = router;
+    this.multiScan = multiScan;
     this.scan = scan;
     this.remainingRange = scan.range;
     this.remainingRowCount = scan.maxRowCount;
@@ -111,7 +119,8 @@ final class ScanCursor {
     return rows;
   }
 
-  private final class PageRead extends Operation {
+  /** The read of the cursor's next page. */
+  final class PageRead extends Operation {
     private final Predicate<List<Row>> consumer;
     private final CompletableFuture<Void> result;
 
@@ -134,15 +143,16 @@ final class ScanCursor {
 
     @Override
     void sendAttempt(Schema schema, Address owner) {
+      CellSelection selection = schema.encodeSelection(scan.selection);
+      if (multiScan != null) {
+        multiScan.addRead(schema, owner, selection, this);
+        return;
+      }
       ScanRequest request =
-          ScanRequest.newBuilder()
+          encodeRange()
               .setTableId(schema.getTableId())
               .setSchemaVersion(schema.getVersion())
-              .setStartKey(remainingRange.start())
-              .setEndKey(remainingRange.end())
-              .setIsReverse(isReverse)
-              .setMaxRowCount(getMaxPageRowCount())
-              .setSelection(schema.encodeSelection(scan.selection))
+              .setSelection(selection)
               .build();
       router.calls.sendCall(
           owner,
@@ -161,12 +171,30 @@ final class ScanCursor {
       if (response.hasRefusal()) {
         router.retryPolicy.handleRefusal(call, response.getRefusal());
       } else if (call.holds(this)) {
-        List<Row> rows = decodeRows(schema, BackingArray.getOrCopy(response.getRows()));
-        router.finish(this);
-        pageSchema = schema;
-        advance(rows.size(), response.getResumeKey());
-        continueRead(consumer.test(rows), consumer, result);
+        acceptPage(schema, response);
       }
+    }
+
+    /** Returns a request without the table and the selection. */
+    ScanRequest.Builder encodeRange() {
+      return ScanRequest.newBuilder()
+          .setStartKey(remainingRange.start())
+          .setEndKey(remainingRange.end())
+          .setIsReverse(isReverse)
+          .setMaxRowCount(getMaxPageRowCount());
+    }
+
+    int getRangeBytes() {
+      return remainingRange.start().size() + remainingRange.end().size();
+    }
+
+    /** Finishes this read, and starts the next one if the consumer needs it. */
+    void acceptPage(Schema schema, ScanResponse response) {
+      List<Row> rows = decodeRows(schema, BackingArray.getOrCopy(response.getRows()));
+      router.finish(this);
+      pageSchema = schema;
+      advance(rows.size(), response.getResumeKey());
+      continueRead(consumer.test(rows), consumer, result);
     }
   }
 }

@@ -121,6 +121,10 @@ public final class Table {
     return caller.awaitRead(() -> table.scanToList(scan));
   }
 
+  public List<List<Row>> scanAll(List<Scan> scans) {
+    return caller.awaitRead(() -> table.scanAll(scans));
+  }
+
   public long countRows(Scan scan) {
     return caller.awaitRead(() -> table.countRows(scan));
   }

@@ -73,9 +73,7 @@ final class GatewayBenchmark {
         ProcessHandle.of(cluster.getProcessStatus("gateway-1").pid().orElseThrow()).orElseThrow();
     try (var client = RegionStoreClient.connect(cluster.formatSeeds());
         BigtableDataClient google = GoogleClients.createDataClient()) {
-      List<byte[]> splitKeys =
-          IntStream.range(1, 10).mapToObj(digit -> new byte[] {(byte) ('0' + digit)}).toList();
-      client.getAdmin().createTable(TableDefinition.create(TABLE_NAME).withFamily("f"), splitKeys);
+      createSplitTable(client, TABLE_NAME);
       new GatewayBenchmark(
               client.getTable(TABLE_NAME),
               google,
@@ -85,6 +83,13 @@ final class GatewayBenchmark {
           .runWorkloads();
       client.getAdmin().dropTable(TABLE_NAME);
     }
+  }
+
+  /** Creates a table with one region per leading digit. */
+  static void createSplitTable(RegionStoreClient client, String tableName) {
+    List<byte[]> splitKeys =
+        IntStream.range(1, 10).mapToObj(digit -> new byte[] {(byte) ('0' + digit)}).toList();
+    client.getAdmin().createTable(TableDefinition.create(tableName).withFamily("f"), splitKeys);
   }
 
   private void runWorkloads() {
@@ -201,7 +206,7 @@ final class GatewayBenchmark {
     return drawPrefix() + ThreadLocalRandom.current().nextInt(READINGS_PER_VEHICLE);
   }
 
-  private static Duration getCpuTime(ProcessHandle process) {
+  static Duration getCpuTime(ProcessHandle process) {
     return process.info().totalCpuDuration().orElseThrow();
   }
 }

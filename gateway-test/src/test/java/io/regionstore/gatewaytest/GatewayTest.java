@@ -10,6 +10,7 @@ import com.google.bigtable.v2.PingAndWarmRequest;
 import com.google.bigtable.v2.PingAndWarmResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -179,6 +180,30 @@ class GatewayTest {
   }
 
   @Test
+  void readsManyShortAndLongRangesInOrder() {
+    Table table = createTable("ranges");
+    List<String> keys = writeRows(table, 4_000, 2_000);
+    client.getAdmin().splitRegion("ranges", keys.get(1).getBytes(StandardCharsets.UTF_8));
+    ReadRowsRequest.Builder request = createRequest(table);
+    var expectedKeys = new ArrayList<String>();
+    for (int rangeIndex = 0, start = 0; rangeIndex < 70; rangeIndex++) {
+      int end = start + List.of(2, 200, 1, 10).get(rangeIndex % 4);
+      request
+          .getRowsBuilder()
+          .addRowRangesBuilder()
+          .setStartKeyClosed(ByteString.copyFromUtf8(keys.get(start)))
+          .setEndKeyOpen(ByteString.copyFromUtf8(keys.get(end)));
+      expectedKeys.addAll(keys.subList(start, end));
+      start = end + 1;
+    }
+
+    assertThat(readKeys(request)).isEqualTo(expectedKeys);
+    assertThat(readKeys(request.setReversed(true))).isEqualTo(expectedKeys.reversed());
+    assertThat(readKeys(request.setRowsLimit(300)))
+        .isEqualTo(expectedKeys.reversed().subList(0, 300));
+  }
+
+  @Test
   void reportsProgressOfFilteredScanOnlyOnRequest() {
     Table table = createTable("progress");
     List<String> keys = writeRows(table, 10_000, 1);
@@ -314,6 +339,14 @@ class GatewayTest {
     }
     filter.setPassAllFilter(true);
     return collectResponses(createStub().readRows(request.build()));
+  }
+
+  private static List<String> readKeys(ReadRowsRequest.Builder request) {
+    return collectResponses(createStub().readRows(request.build())).stream()
+        .flatMap(response -> response.getChunksList().stream())
+        .map(chunk -> chunk.getRowKey().toStringUtf8())
+        .filter(key -> !key.isEmpty())
+        .toList();
   }
 
   private static Table createTable(String name) {

@@ -13,8 +13,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
-/** Divides a row set into scans and batches of gets, in the order of the response. */
+/**
+ * Divides a row set into scans, batches of scans and batches of gets, in the order of the response.
+ */
 final class ReadPlan {
   private static final int MAX_KEYS_PER_GET = 32;
 
@@ -22,6 +25,7 @@ final class ReadPlan {
   private final boolean isReverse;
   private final Selection selection;
   private final Deque<KeyRange> remainingRanges;
+  private final boolean batchesRanges;
 
   ReadPlan(AsyncTable table, ReadRowsRequest request) {
     this.table = table;
@@ -33,6 +37,7 @@ final class ReadPlan {
             : allCells;
     List<KeyRange> ranges = RowSets.convertToRanges(request.getRows());
     this.remainingRanges = new ArrayDeque<>(isReverse ? ranges.reversed() : ranges);
+    this.batchesRanges = ranges.size() > ReadRowsCall.MAX_OPEN_READER_COUNT;
   }
 
   String getTableName() {
@@ -43,8 +48,8 @@ final class ReadPlan {
     return !remainingRanges.isEmpty();
   }
 
-  /** Returns the reader of the next range, or of the next run of single keys. */
-  PageReader openNextReader(long maxRowCount) {
+  /** Returns the reader of the next ranges, or of the next run of single keys. */
+  PageReader openNextReader(long maxRowCount, IntSupplier prefetchReserver) {
     var keys = new ArrayList<byte[]>();
     while (keys.size() < MAX_KEYS_PER_GET
         && hasNextReader()
@@ -54,12 +59,21 @@ final class ReadPlan {
     if (!keys.isEmpty()) {
       return () -> table.getAll(keys, selection).thenApply(ReadPlan::createLastPage);
     }
-    KeyRange range = remainingRanges.removeFirst();
+    var scans = new ArrayList<Scan>();
+    do {
+      scans.add(createScan(remainingRanges.removeFirst(), maxRowCount));
+    } while (batchesRanges && scans.size() < RangeBatchReader.MAX_RANGE_COUNT && hasNextReader());
+    return scans.size() == 1
+        ? table.newPageReader(scans.getFirst())
+        : new RangeBatchReader(table, scans, isReverse, prefetchReserver);
+  }
+
+  private Scan createScan(KeyRange range, long maxRowCount) {
     Scan scan =
         Scan.forRange(range.start().toByteArray(), range.end().toByteArray())
             .withLimit(maxRowCount)
             .withSelection(selection);
-    return table.newPageReader(isReverse ? scan.withReverseOrder() : scan);
+    return isReverse ? scan.withReverseOrder() : scan;
   }
 
   private static ScanPage createLastPage(List<Optional<Row>> rows) {

@@ -26,7 +26,7 @@ final class ReadRowsCall {
   /**
    * The parts of a row set that are read concurrently. Each has one page in flight or in memory.
    */
-  private static final int MAX_OPEN_READER_COUNT = 8;
+  static final int MAX_OPEN_READER_COUNT = 8;
 
   private record PendingPage(PageReader reader, CompletableFuture<ScanPage> page) {
     PendingPage(PageReader reader) {
@@ -48,6 +48,7 @@ final class ReadRowsCall {
   private final Runnable permitWaiter = this::handleFirstPermit;
   private long remainingRowCount;
   private int permitCount;
+  private int prefetchPermitCount;
   private boolean isAwaitingPage;
   private boolean isClosed;
 
@@ -82,8 +83,9 @@ final class ReadRowsCall {
   private void closeCall() {
     isClosed = true;
     permits.removeWaiter(permitWaiter);
-    permits.releasePermits(permitCount);
+    permits.releasePermits(permitCount + prefetchPermitCount);
     permitCount = 0;
+    prefetchPermitCount = 0;
   }
 
   /** Runs until the call ends, or has to wait for a permit, a page or the caller. */
@@ -124,7 +126,8 @@ final class ReadRowsCall {
 
   private void takeNextPage() {
     while (remainingRowCount > 0 && plan.hasNextReader() && tryReserveReader()) {
-      pendingPages.addLast(new PendingPage(plan.openNextReader(remainingRowCount)));
+      pendingPages.addLast(
+          new PendingPage(plan.openNextReader(remainingRowCount, this::reservePrefetchPermits)));
     }
     if (remainingRowCount == 0 || pendingPages.isEmpty()) {
       closeCall();
@@ -144,6 +147,14 @@ final class ReadRowsCall {
       permitCount++;
     }
     return pendingPages.size() < permitCount;
+  }
+
+  /** Returns how many further pages the first reader may hold. No other reader calls it. */
+  private int reservePrefetchPermits() {
+    while (prefetchPermitCount < MAX_OPEN_READER_COUNT && permits.tryAcquireExtraPermit()) {
+      prefetchPermitCount++;
+    }
+    return prefetchPermitCount;
   }
 
   private void resumeCall() {

@@ -46,6 +46,8 @@ public final class Master implements Service {
     serveIfActive(DataMethods.LOCATE, ActiveMaster::locate);
     serveIfActive(DataMethods.GET, (master, request) -> master.metadataRegion.get(request));
     serveIfActive(DataMethods.SCAN, (master, request) -> master.metadataRegion.scan(request));
+    serveIfActive(
+        DataMethods.MULTI_SCAN, (master, request) -> master.metadataRegion.scanRanges(request));
 
     serveIfActive(ClusterMethods.REGISTER, (master, request) -> master.monitor.register(request));
     serveIfActive(ClusterMethods.COMMIT, ActiveMaster::commit);

@@ -14,6 +14,8 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.Refusal;
@@ -116,6 +118,10 @@ final class MetadataRegion implements MetadataStorage {
 
   CompletableFuture<ScanResponse> scan(ScanRequest request) {
     return convertFenceFailure(host.scan(request));
+  }
+
+  CompletableFuture<MultiScanResponse> scanRanges(MultiScanRequest request) {
+    return convertFenceFailure(host.scanRanges(request));
   }
 
   @Override

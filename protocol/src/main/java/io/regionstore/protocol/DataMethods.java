@@ -52,6 +52,14 @@ public final class DataMethods {
           SettledOperations::getDescriptor,
           Empty.parser());
 
+  public static final RpcMethod<MultiScanRequest, MultiScanResponse> MULTI_SCAN =
+      defineMethod(
+          8,
+          "MultiScan",
+          MultiScanRequest.parser(),
+          MultiScanRequest::getDescriptor,
+          MultiScanResponse.parser());
+
   private DataMethods() {}
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(

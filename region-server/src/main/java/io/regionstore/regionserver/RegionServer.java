@@ -99,6 +99,7 @@ public final class RegionServer implements Service {
     serveOnHost(DataMethods.SETTLE_OPERATIONS, RegionHost::settleOperations);
     serveOnHost(DataMethods.GET, RegionHost::get);
     serveOnHost(DataMethods.SCAN, RegionHost::scan);
+    serveOnHost(DataMethods.MULTI_SCAN, RegionHost::scanRanges);
     transport.serve(ClusterMethods.HEARTBEAT, this::answerHeartbeat);
     transport.serve(ClusterMethods.OPEN_REGIONS, request -> replyEmpty(openRegions(request)));
     transport.serve(

@@ -118,7 +118,7 @@ final class ReadHandler {
     return response.addAllRefusals(refusals.toList()).build();
   }
 
-  private ScanResponse readPage(ScanRequest request, ReadContext context) {
+  ScanResponse readPage(ScanRequest request, ReadContext context) {
     RequestRouter.Routes routes =
         router.getRoutes(request.getTableId(), request.getSchemaVersion());
     boolean isReverse = request.getIsReverse();
@@ -137,7 +137,7 @@ final class ReadHandler {
     return page;
   }
 
-  private <T extends MessageLite> CompletableFuture<T> holdResponse(
+  <T extends MessageLite> CompletableFuture<T> holdResponse(
       T response, CompletableFuture<Void> barrier, ReadContext context) {
     long sizeBytes = BYTES_PER_HELD_RESPONSE + response.getSerializedSize();
     heldBytes += sizeBytes;

@@ -14,6 +14,8 @@ import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.HandOverRequest;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionReport;
 import io.regionstore.protocol.ReleaseRegionRequest;
@@ -51,6 +53,7 @@ public final class RegionHost {
   private final RequestScheduler scheduler;
   private final LongStepAnnouncer announcer;
   private final ReadHandler readHandler;
+  private final MultiScanHandler multiScanHandler;
   private final WriteHandler writeHandler;
   private final UpdateHandler updateHandler;
   private final RegionOpener opener;
@@ -88,6 +91,7 @@ public final class RegionHost {
     var runner = new RequestRunner(engine, scheduler, announcer::announceLongStep);
     var presorter = new RequestPresorter(process.environment());
     readHandler = new ReadHandler(host, router, runner);
+    multiScanHandler = new MultiScanHandler(host, router, runner, readHandler);
     writeHandler = new WriteHandler(host, router, runner, admission, applier, presorter);
     updateHandler = new UpdateHandler(host, router, runner, admission, applier, presorter);
 
@@ -150,6 +154,10 @@ public final class RegionHost {
 
   public CompletableFuture<ScanResponse> scan(ScanRequest request) {
     return readHandler.scan(request);
+  }
+
+  public CompletableFuture<MultiScanResponse> scanRanges(MultiScanRequest request) {
+    return multiScanHandler.scanRanges(request);
   }
 
   /**

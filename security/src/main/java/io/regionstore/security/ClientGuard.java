@@ -9,6 +9,7 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.SplitRegionRequest;
@@ -45,6 +46,7 @@ final class ClientGuard implements CallGuard {
           requireVisible(DataMethods.LOCATE, LocateRequest::getTableName),
           requireById(DataMethods.GET, GetRequest::getTableId, Right.READ),
           requireById(DataMethods.SCAN, ScanRequest::getTableId, Right.READ),
+          requireById(DataMethods.MULTI_SCAN, MultiScanRequest::getTableId, Right.READ),
           requireById(DataMethods.WRITE, WriteRequest::tableId, Right.WRITE),
           requireById(DataMethods.SETTLE_OPERATIONS, SettledOperations::getTableId, Right.WRITE),
           // Its result reveals the row's content.

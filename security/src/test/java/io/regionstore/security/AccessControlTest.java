@@ -14,6 +14,7 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.WriteRequest;
@@ -148,6 +149,9 @@ class AccessControlTest {
     grantRight("first", Right.WRITE);
     assertThat(findDenial(DataMethods.WRITE, write)).isNull();
     assertThat(findDenial(DataMethods.GET, createGet(1))).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(
+            findDenial(DataMethods.MULTI_SCAN, MultiScanRequest.newBuilder().setTableId(1).build()))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(findDenial(DataMethods.SCAN, ScanRequest.newBuilder().setTableId(1).build()))
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(findDenial(DataMethods.UPDATE, update)).isEqualTo(ErrorCode.PERMISSION_DENIED);

@@ -93,7 +93,11 @@ final class RowReader {
               filter.retention().schema().getSeriesPrefixLength(),
               maxRowCount,
               context);
-      if (!fillPage(rows, sources.loader(), maxRowCount, filter, context)) {
+      long maxPageBytes =
+          request.getMaxPageBytes() > 0
+              ? Math.min(request.getMaxPageBytes(), pageBytes)
+              : pageBytes;
+      if (!fillPage(rows, sources.loader(), maxRowCount, maxPageBytes, filter, context)) {
         resumeKey = isReverse ? lastKey.toByteArray() : lastKey.createSuccessor();
       }
     }
@@ -116,6 +120,7 @@ final class RowReader {
       MergingCursor rows,
       BlockLoader loader,
       int maxRowCount,
+      long maxPageBytes,
       CellFilter filter,
       RequestContext context) {
     int rowCount = 0;
@@ -139,7 +144,7 @@ final class RowReader {
       } else {
         int previousPageLength = page.getLength();
         int copiedCount =
-            copyPlainRows(rows, filter, maxRowCount - rowCount, pageBytes - costBytes);
+            copyPlainRows(rows, filter, maxRowCount - rowCount, maxPageBytes - costBytes);
         long examinationCostBytes;
         if (copiedCount > 0) {
           rowCount += copiedCount;
@@ -156,7 +161,7 @@ final class RowReader {
                 + Math.max(page.getLength() - previousPageLength, examinationCostBytes);
       }
       lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());
-    } while (rowCount < maxRowCount && costBytes < pageBytes);
+    } while (rowCount < maxRowCount && costBytes < maxPageBytes);
     return false;
   }
 

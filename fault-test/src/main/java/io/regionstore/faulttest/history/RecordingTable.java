@@ -2,6 +2,7 @@ package io.regionstore.faulttest.history;
 
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.OutcomeUnknownException;
+import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.faulttest.history.Event.Interval;
@@ -22,6 +23,18 @@ import org.jspecify.annotations.Nullable;
 final class RecordingTable {
   private static final int MAX_SCAN_KEYS = 60;
   private static final int MAX_BATCH_ROWS = 20;
+  private static final int MAX_SCANS_PER_CALL = 4;
+
+  private record ScanQuery(int startKey, int endKey, boolean isReverse, int limit, int pageSize) {
+    Scan createScan() {
+      Scan scan =
+          Scan.forRange(RowFormat.encodeKey(startKey), RowFormat.encodeKey(endKey))
+              .withLimit(limit)
+              .withPageSize(pageSize)
+              .withSelection(RowFormat.ALL_VERSIONS);
+      return isReverse ? scan.withReverseOrder() : scan;
+    }
+  }
 
   private final AsyncTable table;
   private final RandomGenerator random;
@@ -37,12 +50,13 @@ final class RecordingTable {
 
   CompletableFuture<Void> runRandomOperation() {
     int key = keys.chooseKey(random);
-    return switch (random.nextInt(20)) {
-      case 0, 1 -> scanRandomRange(key);
+    return switch (random.nextInt(21)) {
+      case 0, 1 -> runScan(chooseScan(key));
       case 2 -> putBatch(chooseKeys(() -> keys.chooseKey(random)));
       case 3, 4 -> putBatch(chooseKeys(() -> random.nextInt(keys.getKeyCount())));
       case 5 -> readRows(chooseKeys(() -> keys.chooseKey(random)));
       case 6, 7, 8, 9, 10 -> readRows(List.of(key));
+      case 11 -> runMultiScan(chooseKeys(() -> keys.chooseKey(random)));
       default -> writeRow(key);
     };
   }
@@ -83,29 +97,43 @@ final class RecordingTable {
 
   CompletableFuture<Void> scanRange(
       int startKey, int endKey, boolean isReverse, int limit, int pageSize) {
+    return runScan(new ScanQuery(startKey, endKey, isReverse, limit, pageSize));
+  }
+
+  private CompletableFuture<Void> runScan(ScanQuery query) {
     long startNanos = history.getNanos();
-    Scan scan =
-        Scan.forRange(RowFormat.encodeKey(startKey), RowFormat.encodeKey(endKey))
-            .withLimit(limit)
-            .withPageSize(pageSize)
-            .withSelection(RowFormat.ALL_VERSIONS);
     return table
-        .scanToList(isReverse ? scan.withReverseOrder() : scan)
+        .scanToList(query.createScan())
+        .thenAccept(rows -> recordScan(startNanos, query, rows));
+  }
+
+  private CompletableFuture<Void> runMultiScan(List<Integer> rowKeys) {
+    List<ScanQuery> queries =
+        rowKeys.stream().limit(MAX_SCANS_PER_CALL).map(this::chooseScan).toList();
+    long startNanos = history.getNanos();
+    return table
+        .scanAll(queries.stream().map(ScanQuery::createScan).toList())
         .thenAccept(
-            rows -> {
-              Interval time = history.measureSince(startNanos);
-              List<ScannedRow> scannedRows =
-                  rows.stream()
-                      .map(
-                          row -> new ScannedRow(RowFormat.decodeKey(row), RowFormat.decodeRow(row)))
-                      .toList();
-              history.add(
-                  new Event.RangeScan(time, startKey, endKey, isReverse, limit, scannedRows));
+            results -> {
+              for (int index = 0; index < queries.size(); index++) {
+                recordScan(startNanos, queries.get(index), results.get(index));
+              }
             });
   }
 
-  private CompletableFuture<Void> scanRandomRange(int key) {
-    return scanRange(
+  private void recordScan(long startNanos, ScanQuery query, List<Row> rows) {
+    Interval time = history.measureSince(startNanos);
+    List<ScannedRow> scannedRows =
+        rows.stream()
+            .map(row -> new ScannedRow(RowFormat.decodeKey(row), RowFormat.decodeRow(row)))
+            .toList();
+    history.add(
+        new Event.RangeScan(
+            time, query.startKey, query.endKey, query.isReverse, query.limit, scannedRows));
+  }
+
+  private ScanQuery chooseScan(int key) {
+    return new ScanQuery(
         Math.max(0, key - random.nextInt(MAX_SCAN_KEYS / 2)),
         Math.min(keys.getKeyCount(), key + 1 + random.nextInt(MAX_SCAN_KEYS / 2)),
         random.nextBoolean(),

@@ -1,0 +1,117 @@
+package io.regionstore.region;
+
+import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.MultiScanResponse;
+import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.ReadContext;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves one page of each of many scans, under the rules of {@link ReadHandler}.
+ *
+ * <p>A response covers a prefix of the scans, which ends at a bound on time, bytes or block loads.
+ * The client requests the rest again. See journal/multi-range-scans.md.
+ */
+final class MultiScanHandler {
+  private static final int RESPONSE_TARGET_BYTES = 1 << 20;
+  private static final int MAX_PAGE_COUNT = 1_000;
+
+  /** Bounds the blocks that one attempt loads, which the request retains until its response. */
+  private static final int MAX_BLOCKED_PAGE_COUNT = 32;
+
+  private final HostContext host;
+  private final RequestRouter router;
+  private final RequestRunner runner;
+  private final ReadHandler readHandler;
+
+  MultiScanHandler(
+      HostContext host, RequestRouter router, RequestRunner runner, ReadHandler readHandler) {
+    this.host = host;
+    this.router = router;
+    this.runner = runner;
+    this.readHandler = readHandler;
+  }
+
+  CompletableFuture<MultiScanResponse> scanRanges(MultiScanRequest request) {
+    return runner.runScheduled(
+        request.getTableId(),
+        request::getSerializedSize,
+        rejection -> MultiScanResponse.newBuilder().addRefusals(rejection).build(),
+        new ReadStep(request, host.log().awaitReadBarrier()));
+  }
+
+  private final class ReadStep implements RequestRunner.Step<MultiScanResponse> {
+    private final MultiScanRequest request;
+    private final CompletableFuture<Void> barrier;
+
+    /** Never grows, so that an attempt after a block miss starts no loads for further scans. */
+    private int maxPageCount;
+
+    ReadStep(MultiScanRequest request, CompletableFuture<Void> barrier) {
+      this.request = request;
+      this.barrier = barrier;
+      this.maxPageCount = Math.min(request.getScansCount(), MAX_PAGE_COUNT);
+    }
+
+    @Override
+    public CompletableFuture<MultiScanResponse> runStep(ReadContext context) {
+      MultiScanResponse response = readPages(context);
+      int rejectedCount =
+          response.getRefusalsList().stream().mapToInt(Refusal::getRowIndexesCount).sum();
+      return rejectedCount == response.getPagesCount()
+          ? router.refuseRequest(response, response.getRefusalsList())
+          : readHandler.holdResponse(response, barrier, context);
+    }
+
+    private MultiScanResponse readPages(ReadContext context) {
+      MultiScanResponse.Builder response = MultiScanResponse.newBuilder();
+      var rejections = new Refusals();
+      var loads = new ArrayList<CompletableFuture<Void>>();
+      long costBytes = 0;
+      for (int index = 0; index < maxPageCount; index++) {
+        try {
+          ScanResponse page = readPage(index, context);
+          if (page.hasRefusal()) {
+            rejections.add(index, page.getRefusal());
+            page = ScanResponse.getDefaultInstance();
+          }
+          response.addPages(page);
+          costBytes += page.getSerializedSize();
+        } catch (BlockMissException miss) {
+          loads.add(miss.awaitBlocks());
+        }
+        costBytes += context.takeFilterCostBytes();
+        if (costBytes >= RESPONSE_TARGET_BYTES
+            || loads.size() >= MAX_BLOCKED_PAGE_COUNT
+            || runner.isStepBudgetSpent()) {
+          maxPageCount = index + 1;
+        }
+      }
+      if (!loads.isEmpty()) {
+        throw new BlockMissException(Futures.awaitAll(loads));
+      }
+      return response.addAllRefusals(rejections.toList()).build();
+    }
+
+    private ScanResponse readPage(int index, ReadContext context) {
+      // The caller's right has been checked only for the table of the enclosing request.
+      ScanRequest scan =
+          request.getScans(index).toBuilder()
+              .setTableId(request.getTableId())
+              .setSchemaVersion(request.getSchemaVersion())
+              .setSelection(request.getSelection())
+              .build();
+      try {
+        return readHandler.readPage(scan, context);
+      } catch (StoreException failure) {
+        return ScanResponse.newBuilder().setRefusal(Refusals.createFromFailure(failure)).build();
+      }
+    }
+  }
+}
