@@ -54,6 +54,8 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |
 | [test-runner](test-runner.md) | Parallel test jobs, cheaper schedules, and the causes of flaky runs |
 | [recovery-time](recovery-time.md) | Where a recovery's time went, held refusals, warming a new JVM, and false detections |
+| [multi-range-scans](multi-range-scans.md) | Many ranges with one request per server, in the client and the gateway |
+| [shaded-client](shaded-client.md) | One client jar that works beside HBase's |
 | [fault-testing](fault-testing.md) | Fault injection and history checks on real processes |
 | [failure-catalog](failure-catalog.md) | Public bugs of other stores, and the test that would find each here |
 | [separate-machines](separate-machines.md) | Real power losses and partitions, two soaks, what slowed recovery, and the check of the final code |
