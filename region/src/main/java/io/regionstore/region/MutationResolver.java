@@ -33,10 +33,12 @@ final class MutationResolver {
   private static final long MAX_MISSCALED_TIMESTAMP = 10_000_000_000_000L;
 
   private static final int MAX_REWRITTEN_COLUMN_COUNT = 10_000;
+  private static final int MAX_CHEAP_ENTRY_BYTES = 4 << 10;
 
   private final HostContext host;
   private final MutationCursor mutations = new MutationCursor();
   private final RowEntryCursor copy = new RowEntryCursor();
+  private boolean wasEntryCostly;
 
   MutationResolver(HostContext host) {
     this.host = host;
@@ -51,6 +53,7 @@ final class MutationResolver {
       ByteWriter output) {
     Limits.checkKeyLength(entry.getKeyLength());
     Limits.checkLength("row mutation", entry.getMutationsLength(), Limits.MAX_MUTATION_BYTES);
+    wasEntryCostly = entry.getLength() > MAX_CHEAP_ENTRY_BYTES;
     int entryOffset = output.getLength();
     output.writeBytes(entry.getArray(), entry.getOffset(), entry.getLength());
     mutations.reset(
@@ -91,6 +94,7 @@ final class MutationResolver {
       MutationSorter.checkSorted(copy, mutationCount);
     }
     if (partlyDeletedColumns != null) {
+      wasEntryCostly = true;
       seekEntry(output, entryOffset);
       replaceMutations(output, rewriteColumns(partlyDeletedColumns, region, schema, context));
     }
@@ -99,6 +103,7 @@ final class MutationResolver {
       replaceMutations(output, prependGeneration(schema.getRetiredRulesCount()));
     }
     if (region.getStore().mayExceedRowLimit(output.getLength() - entryOffset)) {
+      wasEntryCostly = true;
       seekEntry(output, entryOffset);
       ByteWriter wholeRow =
           region
@@ -108,6 +113,11 @@ final class MutationResolver {
         replaceMutations(output, wholeRow);
       }
     }
+  }
+
+  /** Returns whether the last entry was large, or needed a read of its row. */
+  boolean wasEntryCostly() {
+    return wasEntryCostly;
   }
 
   /** Positions {@link #copy} on the last entry of {@code output}. */

@@ -22,7 +22,7 @@ import java.util.PriorityQueue;
  * <p>Confined to the event loop. See journal/request-scheduling.md.
  */
 final class RequestScheduler {
-  static final Duration TURN_BUDGET = Duration.ofMillis(2);
+  static final Duration TURN_BUDGET = Duration.ofMillis(4);
 
   /** Longer than an ordinary batch takes, since a sliced get costs its client a round trip. */
   static final Duration STEP_BUDGET = Duration.ofMillis(10);
@@ -62,6 +62,10 @@ final class RequestScheduler {
 
   private static final class TableQueue {
     final ArrayDeque<QueuedStep> steps = new ArrayDeque<>();
+
+    /** These run first: they hold the blocks or results that they waited for. */
+    final ArrayDeque<QueuedStep> unblockedSteps = new ArrayDeque<>();
+
     long sizeBytes;
 
     /** The scheduler's virtual time when this queue was created, plus the time of its steps. */
@@ -164,7 +168,8 @@ final class RequestScheduler {
       readyQueues.add(queue);
     }
     long sizeBytes = OVERHEAD_BYTES_PER_STEP + request.getSizeBytes();
-    queue.steps.add(new QueuedStep(request, isFirst, sizeBytes, loop.getMonotonicNanos()));
+    var step = new QueuedStep(request, isFirst, sizeBytes, loop.getMonotonicNanos());
+    (isFirst || isStepRunning ? queue.steps : queue.unblockedSteps).add(step);
     queue.sizeBytes += sizeBytes;
     queuedBytes += sizeBytes;
     queuedStepCount++;
@@ -192,7 +197,8 @@ final class RequestScheduler {
   }
 
   private void runNextStep(TableQueue queue) {
-    QueuedStep step = queue.steps.remove();
+    QueuedStep step =
+        (queue.unblockedSteps.isEmpty() ? queue.steps : queue.unblockedSteps).remove();
     queue.sizeBytes -= step.sizeBytes;
     queuedBytes -= step.sizeBytes;
     virtualNanos = queue.virtualNanos;
@@ -218,7 +224,7 @@ final class RequestScheduler {
   }
 
   private void releaseQueue(long tableId, TableQueue queue) {
-    if (queue.steps.isEmpty()) {
+    if (queue.steps.isEmpty() && queue.unblockedSteps.isEmpty()) {
       queuesByTableId.remove(tableId);
     } else {
       queue.virtualNanos = Math.max(queue.virtualNanos, virtualNanos);

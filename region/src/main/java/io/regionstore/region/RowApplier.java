@@ -56,6 +56,10 @@ final class RowApplier {
     }
   }
 
+  boolean wasEntryCostly() {
+    return resolver.wasEntryCostly();
+  }
+
   int getBatchBytes() {
     return logEntry.getLength();
   }

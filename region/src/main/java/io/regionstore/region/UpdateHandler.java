@@ -23,12 +23,16 @@ import java.util.concurrent.CompletableFuture;
  * request.
  */
 final class UpdateHandler {
+  /** Bounds the results that wait for the log. Those of duplicates add nothing to its backlog. */
+  private static final long MAX_HELD_BYTES = 16 << 20;
+
   private final HostContext host;
   private final RequestRouter router;
   private final RequestRunner runner;
   private final WriteAdmission admission;
   private final RowApplier applier;
   private final RequestPresorter presorter;
+  private long heldBytes;
 
   UpdateHandler(
       HostContext host,
@@ -72,7 +76,10 @@ final class UpdateHandler {
       response.setRefusal(routes.createRefusal(key, false));
       return router.refuseRequest(response.build(), List.of(response.getRefusal()));
     }
-    Refusal refusal = admission.checkHost();
+    Refusal refusal =
+        heldBytes > MAX_HELD_BYTES
+            ? Refusals.createOverloaded("too many results are waiting for the log")
+            : admission.checkHost();
     if (refusal == null) {
       refusal =
           admission.checkRegion(region, request.getClientId(), request.getOperationTimeNanos());
@@ -91,8 +98,11 @@ final class UpdateHandler {
         }
         result = applyUpdate(request, key, region, routes.getSchema(), context);
       }
-      return applier.respondWhenDurable(
-          response.setResult(UnsafeByteOperations.unsafeWrap(result)).build());
+      int resultBytes = result.length;
+      heldBytes += resultBytes;
+      return applier
+          .respondWhenDurable(response.setResult(UnsafeByteOperations.unsafeWrap(result)).build())
+          .whenComplete((_, _) -> heldBytes -= resultBytes);
     } catch (StoreException exception) {
       return applier.respondAsRead(
           response.setRefusal(Refusals.createFromFailure(exception)).build());

@@ -190,6 +190,13 @@ final class WriteHandler {
           : applier.respondWhenDurable(response);
     }
 
+    /** Reads the clock only once for a group of cheap rows. */
+    private boolean shouldYieldAfter(int rowCount) {
+      return rowCount > 0
+          && (rowCount % PREFETCH_ROW_COUNT == 0 || applier.wasEntryCostly())
+          && shouldYield.getAsBoolean();
+    }
+
     private void resetPass() {
       loadsByKey.clear();
       refusals = new Refusals();
@@ -204,9 +211,7 @@ final class WriteHandler {
       lookahead.reset(request.entries(), nextOffset, request.length() - nextOffset);
       Memtable memtable =
           hostRefusal == null ? host.regions().findActiveMemtable(request.tableId()) : null;
-      for (int rowCount = 0;
-          entry.advance() && (rowCount == 0 || !shouldYield.getAsBoolean());
-          rowCount++) {
+      for (int rowCount = 0; entry.advance() && !shouldYieldAfter(rowCount); rowCount++) {
         if (rowCount % PREFETCH_ROW_COUNT == 0 && memtable != null) {
           memtable.prefetchKeys(lookahead, PREFETCH_ROW_COUNT);
         }

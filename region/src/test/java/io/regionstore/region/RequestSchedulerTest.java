@@ -98,6 +98,16 @@ class RequestSchedulerTest {
   }
 
   @Test
+  void resumesARequestBeforeStartingOthers() {
+    startRequests("a", 1, 2, RequestScheduler.TURN_BUDGET, 0);
+    scheduler.resumeRequest(new FakeRequest("resumed0", 1, HALF_TURN, 0));
+    scheduler.resumeRequest(new FakeRequest("resumed1", 1, HALF_TURN, 0));
+    loop.runAllTimers();
+
+    assertThat(executedNames).containsExactly("a0", "resumed0", "resumed1", "a1");
+  }
+
+  @Test
   void rejectsAnExpiredRequestUnlessItHasStarted() {
     startRequests("a", 1, 2, RequestScheduler.TURN_BUDGET, 0);
     scheduler.resumeRequest(new FakeRequest("resumed", 1, HALF_TURN, 0));

@@ -1,11 +1,11 @@
 package io.regionstore.storage;
 
-import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FilterExpression;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * The work that one request has moved off the event loop. Its next attempt finds the results here.
  */
 final class BackgroundResults {
-  /** The packed cells of one row before and after a filter. */
-  record FilteredRow(byte[] input, CompletableFuture<ByteWriter> output) {}
+  /** {@code output} is not encoded yet, because its encoding can be far larger than the row. */
+  record FilteredRow(FilterRow input, CompletableFuture<List<FilterRow.Cell>> output) {}
 
   final Map<FilterExpression, CompletableFuture<FilterProgram>> compilations = new HashMap<>();
   final Map<ByteBuffer, FilteredRow> filteredRowsByKey = new HashMap<>();

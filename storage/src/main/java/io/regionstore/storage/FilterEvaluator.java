@@ -7,6 +7,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /** Applies filters to rows: on the event loop if that is cheap, and otherwise in the background. */
 final class FilterEvaluator {
@@ -42,7 +43,7 @@ final class FilterEvaluator {
     if (filtered == null) {
       var row = new FilterRow(key, input, retention, MAX_INLINE_STEP_COUNT);
       try {
-        program.filterRow(row, cells);
+        row.encodeCells(program.filterRow(row), cells, context);
         return;
       } catch (FilterRow.StepLimitException _) {
         filtered = filterInBackground(program, key.toByteArray(), input, retention, context);
@@ -53,16 +54,11 @@ final class FilterEvaluator {
     // This cost ends the page or the multi-get, so a request has one row in the queue at most.
     context.addFilterCostBytes(MAX_STEP_COUNT);
     // A read may return the row as its earlier attempt saw it, since that was after its arrival.
-    if (context.requiresCurrentRows() && !Arrays.equals(filtered.input(), input)) {
+    if (context.requiresCurrentRows() && !Arrays.equals(filtered.input().array, input)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "the row changed while its condition was evaluated");
     }
-    ByteWriter output = BackgroundResults.getOrDefer(filtered.output());
-    if (output.getLength() > ReadContext.LONG_STEP_BYTES) {
-      context.announceLongStep();
-    }
-    cells.truncate(0);
-    cells.writeBytes(output.getArray(), 0, output.getLength());
+    filtered.input().encodeCells(BackgroundResults.getOrDefer(filtered.output()), cells, context);
   }
 
   private BackgroundResults.FilteredRow filterInBackground(
@@ -74,15 +70,14 @@ final class FilterEvaluator {
     var row = new FilterRow(Slice.wrap(key), input, retention, MAX_STEP_COUNT);
     var filtered =
         new BackgroundResults.FilteredRow(
-            input, queue.submitComputation(input.length, () -> computeOutput(program, row)));
+            row, queue.submitComputation(input.length, () -> computeOutput(program, row)));
     context.getBackgroundResults().filteredRowsByKey.put(ByteBuffer.wrap(key), filtered);
     return filtered;
   }
 
-  private static ByteWriter computeOutput(FilterProgram program, FilterRow row) {
-    var output = new ByteWriter(0);
+  private static List<FilterRow.Cell> computeOutput(FilterProgram program, FilterRow row) {
     try {
-      program.filterRow(row, output);
+      return program.filterRow(row);
     } catch (FilterRow.StepLimitException exceeded) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
@@ -90,6 +85,5 @@ final class FilterEvaluator {
               .formatted(MAX_STEP_COUNT, ByteText.format(row.key.toByteArray())),
           exceeded);
     }
-    return output;
   }
 }

@@ -1,7 +1,6 @@
 package io.regionstore.storage;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ColumnSelector;
 import io.regionstore.protocol.FamilySchema;
@@ -49,15 +48,14 @@ final class FilterProgram {
     return narrowed.build();
   }
 
-  /** Replaces the content of {@code output} with the packed cells that remain of {@code row}. */
-  void filterRow(FilterRow row, ByteWriter output) {
+  /** Returns the cells that remain of {@code row}. */
+  List<FilterRow.Cell> filterRow(FilterRow row) {
     List<FilterRow.Cell> cells = root.filterCells(row, row.decodeCells());
     if (!row.sunkCells.isEmpty()) {
       row.sunkCells.addAll(cells);
       cells = FilterRow.sortCells(row.sunkCells);
     }
-    output.truncate(0);
-    row.encodeCells(cells, output);
+    return cells;
   }
 
   /**

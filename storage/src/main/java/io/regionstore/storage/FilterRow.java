@@ -109,16 +109,19 @@ final class FilterRow {
     return cells;
   }
 
-  void encodeCells(List<Cell> cells, ByteWriter output) {
+  /** Replaces the content of {@code output} with {@code cells}. */
+  void encodeCells(List<Cell> cells, ByteWriter output, ReadContext context) {
     long sizeBytes = 0;
     for (Cell cell : cells) {
       sizeBytes += cell.qualifierLength() + cell.valueLength();
     }
     Limits.checkLength("filtered row", sizeBytes, Limits.MAX_ROW_READ_BYTES);
-    if (sizeBytes > maxStepCount * Long.BYTES) {
-      throw new StepLimitException();
+    int reservedBytes = (int) sizeBytes + RESERVED_BYTES_PER_CELL * cells.size();
+    if (reservedBytes > ReadContext.LONG_STEP_BYTES) {
+      context.announceLongStep();
     }
-    output.reserve((int) sizeBytes + RESERVED_BYTES_PER_CELL * cells.size());
+    output.truncate(0);
+    output.reserve(reservedBytes);
     for (Cell cell : cells) {
       if (!cell.label().isEmpty()) {
         byte[] label = cell.label().getBytes(StandardCharsets.UTF_8);
