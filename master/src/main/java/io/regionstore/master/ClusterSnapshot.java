@@ -36,6 +36,7 @@ public record ClusterSnapshot(
       String name,
       String address,
       boolean isDraining,
+      Duration logStall,
       Map<Long, RegionLoad> regionsById) {}
 
   /** A split, and how long ago it finished. {@code age} is zero while it runs. */

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /**
  * The master role. It is a standby, or holds a term and is the active master of that term; {@link
@@ -102,6 +103,12 @@ public final class Master implements Service {
     return Optional.of(election.getClusterInfo().getMasterAddress())
         .filter(address -> !address.isEmpty())
         .map(Address::parse);
+  }
+
+  /** Passes the servers' reports of every later term to {@code listener}. Call it before start. */
+  public void setActivityListener(Consumer<ServerActivity> listener) {
+    election.setActivationListener(
+        master -> master.snapshotCollector.setActivityListener(listener));
   }
 
   /** Returns the state of the cluster for monitoring, or nothing unless this master is active. */

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,6 +77,7 @@ final class MasterElection {
   private long lastWatchedNanos;
   private long lastResignationNanos;
   private long lastRegistryReadNanos;
+  private Consumer<ActiveMaster> activationListener = _ -> {};
 
   MasterElection(ProcessContext context) {
     this.context = context;
@@ -100,6 +102,10 @@ final class MasterElection {
       case Active(var master) -> master.term.end("the process is stopping");
       case Standby _, Claiming _, Stopped _ -> {}
     }
+  }
+
+  void setActivationListener(Consumer<ActiveMaster> listener) {
+    activationListener = listener;
   }
 
   @Nullable ActiveMaster findActiveMaster() {
@@ -203,6 +209,7 @@ final class MasterElection {
                 master -> {
                   LOGGER.info(
                       "{} is the active master of term {}", context.name(), term.getNumber());
+                  activationListener.accept(master);
                   changeRole(new Active(master));
                 }),
         "the activation");

@@ -6,10 +6,8 @@ import io.regionstore.protocol.RegionState;
 import io.regionstore.region.RecordTransitions;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a server last reported of a region, with its operation count turned into a smoothed rate.
- */
-public record RegionLoad(RegionReport report, double operationsPerSecond) {
+/** What a server last reported of a region, with its counts turned into smoothed rates. */
+public record RegionLoad(RegionReport report, double operationsPerSecond, double rowsPerSecond) {
   long getRegionId() {
     return report.getRegionId();
   }

@@ -31,13 +31,19 @@ record ServerLoad(
     RegionLoad previous = regionsById.get(report.getRegionId());
     if (previous == null) {
       // The time over which the count accumulated is unknown until the next report.
-      return new RegionLoad(report, 0);
+      return new RegionLoad(report, 0, 0);
     }
     long operationCount = report.getOperationCount() - previous.report().getOperationCount();
-    double rate = Math.max(0, operationCount) / Math.max(elapsedSeconds, 0.001);
-    double previousRate = previous.operationsPerSecond();
-    double weight = SMOOTHING_FACTOR * Math.min(1, elapsedSeconds);
+    long rowCount = report.getRowCount() - previous.report().getRowCount();
     return new RegionLoad(
-        report, previousRate == 0 ? rate : previousRate + weight * (rate - previousRate));
+        report,
+        smoothRate(previous.operationsPerSecond(), operationCount, elapsedSeconds),
+        smoothRate(previous.rowsPerSecond(), rowCount, elapsedSeconds));
+  }
+
+  private static double smoothRate(double previousRate, long count, double elapsedSeconds) {
+    double rate = Math.max(0, count) / Math.max(elapsedSeconds, 0.001);
+    double weight = SMOOTHING_FACTOR * Math.min(1, elapsedSeconds);
+    return previousRate == 0 ? rate : previousRate + weight * (rate - previousRate);
   }
 }

@@ -324,7 +324,8 @@ final class ServerMonitor {
       session.hasAnswered = true;
       lastJoinNanos = nowNanos;
     }
-    detector.recordResponse(session.getId(), Duration.ofMillis(response.getLogStallMillis()));
+    session.logStall = Duration.ofMillis(response.getLogStallMillis());
+    detector.recordResponse(session.getId(), session.logStall);
     clockVoters.recordHeartbeat(session.record, response, sendNanos);
     if (response.getSilenceGraceMillis() > 0) {
       detector.excuseSilence(session.getId(), Duration.ofMillis(response.getSilenceGraceMillis()));
@@ -348,6 +349,7 @@ final class ServerMonitor {
               response.getRegionsList(), (nowNanos - session.lastReportNanos) / 1e9);
       session.lastReportNanos = nowNanos;
       session.splits = response.getSplitsList();
+      session.requests = response.getRequests();
       reportListeners.forEach(listener -> listener.accept(session));
     }
     if (request.hasMapUpdate()) {

@@ -1,8 +1,10 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.PendingFutures;
+import java.time.Duration;
 import java.util.List;
 
 /** What this term knows of one live region server. Only {@link ServerMonitor} changes it. */
@@ -23,6 +25,8 @@ final class ServerSession {
   boolean isMapUpdateInFlight;
   ServerLoad load;
   List<SplitReport> splits = List.of();
+  RequestReport requests = RequestReport.getDefaultInstance();
+  Duration logStall = Duration.ZERO;
   long lastReportNanos;
   long nextReportNanos;
 

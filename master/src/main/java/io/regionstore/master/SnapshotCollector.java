@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Keeps the history of splits, and takes snapshots for monitoring. It changes no metadata. */
 final class SnapshotCollector {
@@ -36,6 +37,7 @@ final class SnapshotCollector {
   private Optional<FileHealthReport> fileHealth = Optional.empty();
   private CompletableFuture<Void> survey = Futures.completedVoid();
   private long nextSurveyNanos;
+  private Consumer<ServerActivity> activityListener = _ -> {};
 
   SnapshotCollector(
       MasterTerm term,
@@ -51,7 +53,11 @@ final class SnapshotCollector {
     this.fileService = fileService;
     this.repairer = repairer;
     nextSurveyNanos = term.getNowNanos();
-    monitor.addReportListener(this::recordFinishedSplits);
+    monitor.addReportListener(this::recordReport);
+  }
+
+  void setActivityListener(Consumer<ServerActivity> listener) {
+    activityListener = listener;
   }
 
   CompletableFuture<ClusterSnapshot> takeSnapshot() {
@@ -98,6 +104,7 @@ final class SnapshotCollector {
                         server.record.getName(),
                         server.record.getAddress(),
                         server.isDraining,
+                        server.logStall,
                         server.load.regionsById()))
             .toList(),
         listSplits(),
@@ -128,7 +135,8 @@ final class SnapshotCollector {
     return splits;
   }
 
-  private void recordFinishedSplits(ServerSession server) {
+  private void recordReport(ServerSession server) {
+    int knownSplitCount = finishedSplits.size();
     for (SplitReport report : server.splits) {
       if (isFinished(report)) {
         finishedSplits.putIfAbsent(
@@ -136,6 +144,12 @@ final class SnapshotCollector {
             new FinishedSplit(server.record.getName(), report, term.getNowNanos()));
       }
     }
+    activityListener.accept(
+        new ServerActivity(
+            term.getNumber(),
+            server.record.getName(),
+            server.requests,
+            finishedSplits.size() - knownSplitCount));
     while (finishedSplits.size() > MAX_FINISHED_SPLIT_COUNT) {
       finishedSplits.pollFirstEntry();
     }

@@ -87,7 +87,7 @@ class BalancePlannerTest {
                 .build();
         regionsByServerIndex
             .get(serverId)
-            .put(lastRegionId, new RegionLoad(report, operationsPerSecond));
+            .put(lastRegionId, new RegionLoad(report, operationsPerSecond, operationsPerSecond));
       }
     }
 

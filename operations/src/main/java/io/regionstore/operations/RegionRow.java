@@ -59,7 +59,7 @@ record RegionRow(RegionRecord record, String serverName, RegionState state, Tota
             state == RegionState.UNASSIGNED || state == RegionState.OPENING ? 1 : 0,
             state == RegionState.SPLITTING ? 1 : 0,
             load == null ? sumSizes(record.getFilesList()) : load.report().getSizeBytes(),
-            load == null ? 0 : load.operationsPerSecond(),
+            load == null ? 0 : load.rowsPerSecond(),
             record.getFilesCount(),
             references.size(),
             sumSizes(references)));

@@ -37,7 +37,7 @@ final class Snapshots {
             .mapToObj(
                 id ->
                     new ClusterSnapshot.Server(
-                        id, "server-" + id, "127.0.0.1:1", false, new HashMap<>()))
+                        id, "server-" + id, "127.0.0.1:1", false, Duration.ZERO, new HashMap<>()))
             .toList();
     var regions = new ArrayList<RegionRecord>();
     for (int index = 0; index < regionCount; index++) {
@@ -59,7 +59,10 @@ final class Snapshots {
                 .setState(RegionState.ONLINE)
                 .setSizeBytes(5L << 30)
                 .build();
-        servers.get(ownerId).regionsById().put((long) index, new RegionLoad(report, index / 100.0));
+        servers
+            .get(ownerId)
+            .regionsById()
+            .put((long) index, new RegionLoad(report, 0, index / 100.0));
       }
     }
     return new ClusterSnapshot(

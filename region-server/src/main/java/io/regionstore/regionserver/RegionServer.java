@@ -20,6 +20,7 @@ import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.OpenRegionsRequest;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegisterRequest;
+import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.RegionHost;
 import io.regionstore.rpc.RpcMethod;
@@ -252,6 +253,10 @@ public final class RegionServer implements Service {
         .setSilenceGraceMillis((int) graceMillis)
         .setIsDraining(isDraining)
         .setIsNewProcess(getNowNanos() - startNanos < NEW_PROCESS_TIME.toNanos())
+        .setRequests(
+            request.getIsReportRequested()
+                ? incarnation.host.takeRequestReport()
+                : RequestReport.getDefaultInstance())
         .addAllSplits(request.getIsReportRequested() ? incarnation.host.reportSplits() : List.of())
         .addAllRegions(
             request.getIsReportRequested() ? incarnation.host.reportRegions() : List.of())

@@ -21,7 +21,8 @@ record HostContext(
     StorageEngine engine,
     ClusterView cluster,
     RegionIndex regions,
-    TimestampSource timestamps) {
+    TimestampSource timestamps,
+    RequestStatistics statistics) {
 
   /** Returns the host's incarnation id. */
   long getServerId() {

@@ -1,10 +1,12 @@
 package io.regionstore.region;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.SlowRequest;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.BlockMissException;
@@ -39,8 +41,12 @@ final class MultiScanHandler {
   }
 
   CompletableFuture<MultiScanResponse> scanRanges(MultiScanRequest request) {
+    ByteString firstKey =
+        request.getScansCount() == 0
+            ? ByteString.EMPTY
+            : ReadHandler.getFirstBound(request.getScans(0));
     return runner.runScheduled(
-        request.getTableId(),
+        host.statistics().startTrace(SlowRequest.Kind.MULTI_SCAN, request.getTableId(), firstKey),
         request::getSerializedSize,
         rejection -> MultiScanResponse.newBuilder().addRefusals(rejection).build(),
         new ReadStep(request, host.log().awaitReadBarrier()));

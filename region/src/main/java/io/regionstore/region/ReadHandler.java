@@ -8,6 +8,7 @@ import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.SlowRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -45,8 +46,9 @@ final class ReadHandler {
 
   CompletableFuture<GetResponse> get(GetRequest request) {
     CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
+    ByteString firstKey = request.getKeysCount() == 0 ? ByteString.EMPTY : request.getKeys(0);
     return runner.runScheduled(
-        request.getTableId(),
+        host.statistics().startTrace(SlowRequest.Kind.GET, request.getTableId(), firstKey),
         request::getSerializedSize,
         rejection -> GetResponse.newBuilder().addRefusals(rejection).build(),
         context -> {
@@ -60,7 +62,8 @@ final class ReadHandler {
   CompletableFuture<ScanResponse> scan(ScanRequest request) {
     CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
     return runner.runScheduled(
-        request.getTableId(),
+        host.statistics()
+            .startTrace(SlowRequest.Kind.SCAN, request.getTableId(), getFirstBound(request)),
         request::getSerializedSize,
         rejection -> ScanResponse.newBuilder().setRefusal(rejection).build(),
         context -> {
@@ -96,6 +99,7 @@ final class ReadHandler {
                       .readRow(
                           key, request.getSelection(), routes.getSchema(), nowMicros, context));
           region.getLoad().recordOperation(key, 0, key.length);
+          host.statistics().recordRowRead(request.getTableId(), key);
         } catch (BlockMissException miss) {
           loads.add(miss.awaitBlocks());
         } catch (StoreException exception) {
@@ -122,7 +126,7 @@ final class ReadHandler {
     RequestRouter.Routes routes =
         router.getRoutes(request.getTableId(), request.getSchemaVersion());
     boolean isReverse = request.getIsReverse();
-    byte[] firstBound = (isReverse ? request.getEndKey() : request.getStartKey()).toByteArray();
+    byte[] firstBound = getFirstBound(request).toByteArray();
     Region region = routes.findServingRegion(firstBound, isReverse);
     if (region == null || isOverloaded()) {
       Refusal refusal =
@@ -133,8 +137,14 @@ final class ReadHandler {
         region
             .getStore()
             .scanPage(request, routes.getSchema(), host.cluster().getClusterTimeMicros(), context);
-    region.getLoad().recordOperation(firstBound, 0, firstBound.length);
+    region
+        .getLoad()
+        .recordScanPage(firstBound, host.statistics().recordScanPage(request.getTableId(), page));
     return page;
+  }
+
+  static ByteString getFirstBound(ScanRequest request) {
+    return request.getIsReverse() ? request.getEndKey() : request.getStartKey();
   }
 
   <T extends MessageLite> CompletableFuture<T> holdResponse(

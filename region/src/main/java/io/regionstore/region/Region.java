@@ -358,6 +358,7 @@ final class Region {
         .setState(reportedState)
         .setSizeBytes(estimateSizeBytes())
         .setOperationCount(load.getOperationCount())
+        .setRowCount(load.getRowCount())
         .build();
   }
 

@@ -19,6 +19,7 @@ import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionReport;
 import io.regionstore.protocol.ReleaseRegionRequest;
+import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SettledOperations;
@@ -80,7 +81,8 @@ public final class RegionHost {
             engine,
             cluster,
             new RegionIndex(),
-            new TimestampSource(cluster));
+            new TimestampSource(cluster),
+            new RequestStatistics(process.environment().getEventLoop(), log.getLogId()));
 
     var heldRefusals = new HeldRefusals(process.environment().getEventLoop());
     var router = new RequestRouter(host, process.address(), heldRefusals);
@@ -88,7 +90,8 @@ public final class RegionHost {
     var applier = new RowApplier(host);
     scheduler = new RequestScheduler(process.environment().getEventLoop());
     announcer = new LongStepAnnouncer(process.environment().getEventLoop());
-    var runner = new RequestRunner(engine, scheduler, announcer::announceLongStep);
+    var runner =
+        new RequestRunner(engine, scheduler, host.statistics(), announcer::announceLongStep);
     var presorter = new RequestPresorter(process.environment());
     readHandler = new ReadHandler(host, router, runner);
     multiScanHandler = new MultiScanHandler(host, router, runner, readHandler);
@@ -245,6 +248,11 @@ public final class RegionHost {
    */
   public Duration reportGracePeriod() {
     return announcer.reportGracePeriod();
+  }
+
+  /** Returns the statistics of the requests since the previous call. */
+  public RequestReport takeRequestReport() {
+    return host.statistics().takeReport();
   }
 
   public List<SplitReport> reportSplits() {

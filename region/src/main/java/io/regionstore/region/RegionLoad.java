@@ -15,6 +15,8 @@ final class RegionLoad {
   private @Nullable RandomGenerator random;
   private long operationCount;
   private long countBeforeSampling;
+  private long scanPageCount;
+  private long scannedRowCount;
 
   void recordOperation(byte[] array, int keyOffset, int keyLength) {
     operationCount++;
@@ -29,6 +31,17 @@ final class RegionLoad {
     if (index < SAMPLE_SIZE) {
       sampledKeys.set((int) index, ByteString.copyFrom(array, keyOffset, keyLength));
     }
+  }
+
+  /** A page is one operation, whatever its {@code rowCount}. */
+  void recordScanPage(byte[] firstBound, int rowCount) {
+    recordOperation(firstBound, 0, firstBound.length);
+    scanPageCount++;
+    scannedRowCount += rowCount;
+  }
+
+  long getRowCount() {
+    return operationCount - scanPageCount + scannedRowCount;
   }
 
   long getOperationCount() {

@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import io.regionstore.protocol.Refusal;
+import io.regionstore.region.RequestTrace.Phase;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -31,20 +32,30 @@ final class RequestRunner {
 
   private final StorageEngine engine;
   private final RequestScheduler scheduler;
+  private final RequestStatistics statistics;
   private final Runnable longStepListener;
 
-  RequestRunner(StorageEngine engine, RequestScheduler scheduler, Runnable longStepListener) {
+  RequestRunner(
+      StorageEngine engine,
+      RequestScheduler scheduler,
+      RequestStatistics statistics,
+      Runnable longStepListener) {
     this.engine = engine;
     this.scheduler = scheduler;
+    this.statistics = statistics;
     this.longStepListener = longStepListener;
   }
 
   /** Runs a client's request. {@code createRejection} builds the response of an overload. */
   <T> CompletableFuture<T> runScheduled(
-      long tableId, IntSupplier sizeBytes, Function<Refusal, T> createRejection, Step<T> step) {
-    var execution = new ScheduledExecution<>(tableId, sizeBytes, createRejection, step);
+      RequestTrace trace,
+      IntSupplier sizeBytes,
+      Function<Refusal, T> createRejection,
+      Step<T> step) {
+    var execution = new ScheduledExecution<>(trace, sizeBytes, createRejection, step);
     scheduler.startRequest(execution);
-    return execution.result;
+    return execution.result.whenComplete(
+        (response, failure) -> statistics.finishTrace(trace, response, failure));
   }
 
   /** Runs a request of this process itself, ahead of all queued ones. */
@@ -84,21 +95,26 @@ final class RequestRunner {
       this.step = step;
     }
 
-    @SuppressWarnings("EffectivelyPrivate") // A subclass implements an interface with it.
-    public void runStep() {
+    void runStep() {
       try {
         CompletableFuture<T> response = step.runStep(context);
         if (response == null) {
+          endStep(Phase.QUEUE);
           resumeExecution();
         } else {
+          endStep(Phase.LOG);
           Futures.forward(response, result);
         }
       } catch (BlockMissException miss) {
+        endStep(Phase.STORAGE);
         Futures.handleOutcome(miss.awaitBlocks(), _ -> resumeExecution(), this::handleFailedLoad);
       } catch (RuntimeException | Error failure) {
         result.completeExceptionally(failure);
       }
     }
+
+    /** Called when a step has run, with what the request waits for next. */
+    void endStep(Phase nextPhase) {}
 
     void resumeExecution() {
       runStep();
@@ -118,21 +134,35 @@ final class RequestRunner {
 
   private final class ScheduledExecution<T> extends Execution<T>
       implements RequestScheduler.Request {
-    private final long tableId;
+    private final RequestTrace trace;
     private final IntSupplier sizeBytes;
     private final Function<Refusal, T> createRejection;
 
     ScheduledExecution(
-        long tableId, IntSupplier sizeBytes, Function<Refusal, T> createRejection, Step<T> step) {
+        RequestTrace trace,
+        IntSupplier sizeBytes,
+        Function<Refusal, T> createRejection,
+        Step<T> step) {
       super(step);
-      this.tableId = tableId;
+      this.trace = trace;
       this.sizeBytes = sizeBytes;
       this.createRejection = createRejection;
     }
 
     @Override
     public long getTableId() {
-      return tableId;
+      return trace.getTableId();
+    }
+
+    @Override
+    public void runStep() {
+      statistics.beginStep(trace);
+      super.runStep();
+    }
+
+    @Override
+    void endStep(Phase nextPhase) {
+      statistics.endStep(trace, nextPhase);
     }
 
     @Override

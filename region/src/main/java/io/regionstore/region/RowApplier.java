@@ -47,6 +47,7 @@ final class RowApplier {
     } finally {
       if (isApplied) {
         region.recordWrite(lsn, resolvedEntry);
+        host.statistics().recordRowWrite(schema.getTableId(), entry);
         region
             .getLoad()
             .recordOperation(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());

@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.UpdateResponse;
@@ -50,13 +51,17 @@ final class UpdateHandler {
   }
 
   CompletableFuture<UpdateResponse> update(UpdateRequest request) {
-    return presorter.sortUpdate(request).thenCompose(this::scheduleUpdate);
+    RequestTrace trace =
+        host.statistics()
+            .startTrace(SlowRequest.Kind.UPDATE, request.getTableId(), request.getKey());
+    return presorter.sortUpdate(request).thenCompose(sorted -> scheduleUpdate(sorted, trace));
   }
 
-  private CompletableFuture<UpdateResponse> scheduleUpdate(UpdateRequest request) {
+  private CompletableFuture<UpdateResponse> scheduleUpdate(
+      UpdateRequest request, RequestTrace trace) {
     byte[] key = request.getKey().toByteArray();
     return runner.runScheduled(
-        request.getTableId(),
+        trace,
         request::getSerializedSize,
         rejection -> createResponse().setRefusal(rejection).build(),
         context -> attemptUpdate(request, key, context));

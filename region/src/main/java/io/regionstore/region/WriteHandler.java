@@ -2,10 +2,12 @@ package io.regionstore.region;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.SettledOperations;
+import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.runtime.Futures;
@@ -70,11 +72,14 @@ final class WriteHandler {
               Refusals.createOverloaded("too many writes are waiting for blocks or for the log")));
     }
     boolean needsSort = inspectEntries(request);
+    RequestTrace trace =
+        host.statistics()
+            .startTrace(SlowRequest.Kind.WRITE, request.tableId(), copyFirstKey(request));
     int length = request.length();
     heldBytes += length;
     return (needsSort
-            ? presorter.sortWrite(request).thenCompose(this::scheduleWrite)
-            : scheduleWrite(request))
+            ? presorter.sortWrite(request).thenCompose(sorted -> scheduleWrite(sorted, trace))
+            : scheduleWrite(request, trace))
         .whenComplete((_, _) -> heldBytes -= length);
   }
 
@@ -91,9 +96,16 @@ final class WriteHandler {
     }
   }
 
-  private CompletableFuture<WriteResponse> scheduleWrite(WriteRequest request) {
+  private ByteString copyFirstKey(WriteRequest request) {
+    entry.reset(request.entries(), 0, request.length());
+    return entry.advance()
+        ? ByteString.copyFrom(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength())
+        : ByteString.EMPTY;
+  }
+
+  private CompletableFuture<WriteResponse> scheduleWrite(WriteRequest request, RequestTrace trace) {
     return runner.runScheduled(
-        request.tableId(),
+        trace,
         request::length,
         this::createRejection,
         new Batch(request, runner::isStepBudgetSpent));

@@ -18,6 +18,11 @@ public interface CallGuard {
         }
       };
 
+  /** Returns the name of an authenticated client, or an empty string. */
+  default String getClientName() {
+    return "";
+  }
+
   /** Throws a {@code StoreException} to refuse a call before its request is decoded. */
   void checkMethod(int methodId);
 

@@ -6,10 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.NetUtil;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class ServerConnection extends Connection {
   private final RpcServer server;
   private final @Nullable ServerTls tls;
   private int runningCallCount;
+  private @Nullable String callerDescription;
 
   /** Null on a TLS port until the peer has been authenticated. */
   private @Nullable CallGuard guard;
@@ -154,12 +157,27 @@ final class ServerConnection extends Connection {
     }
     runningCallCount++;
     try {
+      CurrentCaller.setDescription(describeCaller());
       requireNonNull(guard)
           .invokeHandler(method, request, endpoint.handler())
           .whenComplete((response, failure) -> finishCall(method, callId, response, failure));
     } catch (RuntimeException | Error failure) {
       finishCall(method, callId, null, failure);
+    } finally {
+      CurrentCaller.setDescription("");
     }
+  }
+
+  private String describeCaller() {
+    if (callerDescription == null) {
+      String clientName = requireNonNull(guard).getClientName();
+      String address =
+          channel.remoteAddress() instanceof InetSocketAddress peer
+              ? NetUtil.toSocketAddressString(peer)
+              : "";
+      callerDescription = clientName.isEmpty() ? address : clientName + "@" + address;
+    }
+    return callerDescription;
   }
 
   private <R> void finishCall(

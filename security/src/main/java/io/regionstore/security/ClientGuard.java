@@ -1,5 +1,6 @@
 package io.regionstore.security;
 
+import io.regionstore.security.Right;
 import static io.regionstore.security.ClientRights.ALL_TABLES;
 import static java.util.Objects.requireNonNull;
 
@@ -89,6 +90,11 @@ final class ClientGuard implements CallGuard {
 
   static boolean hasRule(int methodId) {
     return RULES_BY_METHOD_ID.containsKey(methodId);
+  }
+
+  @Override
+  public String getClientName() {
+    return client.name();
   }
 
   @Override
