@@ -1,6 +1,5 @@
 package io.regionstore.security;
 
-import io.regionstore.security.Right;
 import static io.regionstore.security.ClientRights.ALL_TABLES;
 import static java.util.Objects.requireNonNull;
 
