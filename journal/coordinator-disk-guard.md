@@ -84,6 +84,10 @@ was rolled back after all, B and C reuse epochs and zxids that A holds with othe
 generation to the next multiple of 2^32. That is durable and spreads as any generation does, it makes every disk of A old, and it lapses
 when A has retired its data and passes that generation. Until then no member leads or follows A.
 
+An independent review found that a rollback could still revive a declaration. With no pin stored yet, a returning A informed only B if C could
+store no generation. A and B could then commit. After a rollback of B, both B and C counted A as lost, and would serve without it. A renewed disk now
+starts ZooKeeper only when a majority that excludes it has stored the renewal. It needs that quorum anyway, to copy the data.
+
 If B's disk is known to be old and A is declared lost, B would wait forever for a quorum of A and C. That is two faults, and C's log is the best
 that remains, so B votes with an empty log and logs an error. An empty replacement alone does not have this effect.
 

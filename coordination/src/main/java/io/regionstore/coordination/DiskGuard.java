@@ -65,6 +65,9 @@ final class DiskGuard {
   /** Whether the last step could not proceed without a further peer. */
   private boolean isAwaitingPeers;
 
+  /** Whether the disk has been renewed, and ZooKeeper has not started since. */
+  private boolean isRenewalPending;
+
   /** Also read by ZooKeeper's thread. It takes a member index. */
   private volatile IntPredicate isApprovedLeader = _ -> false;
 
@@ -220,6 +223,7 @@ final class DiskGuard {
       return awaitPeers(
           "a quorum of other coordinators, because this disk is empty, old or corrupt");
     }
+    isRenewalPending = true;
     return retirement
         .thenCompose(_ -> generations.renewDisk())
         .thenRun(() -> enterPhase(Phase.PUBLISHING));
@@ -230,9 +234,13 @@ final class DiskGuard {
         < Math.max(ensemble.getQuorumPeerCount(), peers.listCurrentStatuses().size())) {
       return awaitPeers("the other coordinators to store this disk's generation");
     }
+    if (isRenewalPending && !evidence.isRenewalPublished()) {
+      return awaitPeers("a majority of other coordinators to store that this disk was renewed");
+    }
     if (pin.findOwnExcludedGeneration().isPresent()) {
       return awaitPeers("the coordinators that served without this one to admit it");
     }
+    isRenewalPending = false;
     isApprovedLeader = _ -> false;
     return DiskTasks.supplyOnDisk(
             environment,

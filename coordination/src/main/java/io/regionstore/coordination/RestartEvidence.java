@@ -35,6 +35,15 @@ record RestartEvidence(
     return pin.findConfirmedPosition().isPresent() || (hasTimedOut && !peers.needsAbsentPeer());
   }
 
+  /**
+   * Returns whether a majority that excludes this member has stored its renewed generation, which
+   * revokes a declaration. With fewer, one rollback could restore the declaration on a majority.
+   */
+  boolean isRenewalPublished() {
+    return peers.countInformedPeers() + generations.listLostPeers().size()
+        > ensemble.getQuorumPeerCount();
+  }
+
   /** Returns the members whose logs have every committed transaction that this one acknowledged. */
   Set<Integer> findApprovedLeaders(boolean hasTimedOut) {
     IntPredicate isWitness =

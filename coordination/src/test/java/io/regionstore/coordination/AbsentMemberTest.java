@@ -91,6 +91,28 @@ class AbsentMemberTest extends EnsembleFixture {
     ensemble.runUnguardedMember(1, () -> assertNotServing(1));
   }
 
+  /** Otherwise a rollback of member 2 would restore the declaration, and end a later wait. */
+  @Test
+  void admitsALostMemberOnlyAfterBothPeersHaveStoredItsReturn() throws IOException {
+    // With a timeout there is no pin, which would exclude member 1 as well.
+    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
+    formEnsemble();
+    ensemble.stopMembers(1);
+    declareLost("member-1");
+    createRecord("/record");
+    long lostGeneration = ensemble.readGenerations(0).getKnownGenerations(1);
+
+    ensemble.runWithFailingGenerationWrites(
+        0,
+        () -> {
+          ensemble.startMembers(1);
+          ensemble.waitUntilStored(2, record -> record.getKnownGenerations(1) > lostGeneration);
+          assertNotServing(1);
+        });
+    ensemble.waitUntilAllServe();
+    assertThat(ensemble.hasRecord(1, "/record")).isTrue();
+  }
+
   @Test
   void waitsAgainForALostMemberThatHasRejoined() throws IOException {
     restartWithoutMemberOne();

@@ -148,6 +148,17 @@ final class TestEnsemble implements AutoCloseable {
     Files.write(getGenerationPath(index), currentGenerations);
   }
 
+  /** Runs {@code action} while the member's ZooKeeper works, but it can store no generation. */
+  void runWithFailingGenerationWrites(int index, Runnable action) throws IOException {
+    Path temporaryPath = getDirectory(index).resolve(GenerationFile.FILE_NAME + ".tmp");
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(() -> Files.createDirectories(temporaryPath.resolve("entry")));
+    action.run();
+    Files.delete(temporaryPath.resolve("entry"));
+  }
+
   GenerationRecord readGenerations(int index) throws IOException {
     return GenerationFile.readRecord(getGenerationPath(index)).orElseThrow();
   }
