@@ -36,8 +36,17 @@ A change to a retention rule stores its time permanently. A time that is behind 
 ## What cannot be decided
 
 After a restart, hosts that report a much later time than the stored one may be wrong, or the cluster may have been down that long.
-Without a majority, the master assumes the earlier time. Timestamps that it assigns meanwhile are behind by the downtime, and
-their cells expire that much earlier. Rejecting those writes would have made one wrong clock beside one dead host an outage.
+Without a majority, the master assumes the earlier time. Timestamps that are assigned meanwhile are behind by the downtime, and
+their cells expire that much earlier.
+
+| option | verdict |
+| --- | --- |
+| Assign them | The first choice, for availability. If the downtime exceeds the age limit, an acknowledged write expires as soon as the majority returns |
+| Assign the latest responding clock's time | Timestamps never decrease, so one wrong clock would shift them for 200 days |
+| Assign none until the time is confirmed | Safe, but a skew of 2 s beside a dead host would stop the writes to every table |
+| Assign none that may be behind by over 1% of an age limit of the table | Chosen |
+
+The cost: after a restart, a clock that is far ahead beside a dead host stops those writes until either is repaired, as does the absence of most hosts.
 
 ## Tests
 

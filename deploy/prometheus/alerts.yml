@@ -58,6 +58,12 @@ groups:
         annotations:
           summary: "The cluster waits for {{ $labels.node }}"
           description: "Start it. If its disk is lost, start it with an empty data directory, or run 'regionstore node declare-lost {{ $labels.node }}'"
+      - alert: RegionstoreClusterTimeUnconfirmed
+        expr: regionstore_cluster_time_confirmed == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No majority of the known hosts confirms cluster time"
       - alert: RegionstoreProcessDown
         expr: up{job="regionstore"} == 0 or regionstore_ready == 0
         for: 2m

@@ -25,6 +25,7 @@ final class ActiveMaster {
   final MetadataRegion metadataRegion;
   final ServerMonitor monitor;
   final ClockVoters clockVoters;
+  final ClusterClock clock;
   final TableAdmin tableAdmin;
   final RegionAdmin regionAdmin;
   final StatusReporter statusReporter;
@@ -32,7 +33,6 @@ final class ActiveMaster {
   final SnapshotCollector snapshotCollector;
   private final MetadataStore store;
   private final MapPublisher publisher;
-  private final ClusterClock clock;
 
   /** Starts every component. None acts on the metadata before all have subscribed to it. */
   private ActiveMaster(

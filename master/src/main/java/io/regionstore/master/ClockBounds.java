@@ -33,6 +33,13 @@ record ClockBounds(long minOffsetMicros, long maxOffsetMicros) {
     return minOffsetMicros != UNBOUNDED.minOffsetMicros;
   }
 
+  /** Returns how far {@code offsetMicros} can be behind, or {@code Long.MAX_VALUE} if unbounded. */
+  long computeMaxLagMicros(long offsetMicros) {
+    return maxOffsetMicros == UNBOUNDED.maxOffsetMicros
+        ? Long.MAX_VALUE
+        : maxOffsetMicros - offsetMicros;
+  }
+
   /** Returns the offset within these bounds that is nearest to {@code offsetMicros}. */
   long clampOffset(long offsetMicros) {
     return Math.clamp(offsetMicros, minOffsetMicros, maxOffsetMicros);

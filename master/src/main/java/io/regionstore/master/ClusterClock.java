@@ -43,6 +43,7 @@ final class ClusterClock {
   private final CompletableFuture<Void> availability = new CompletableFuture<>();
   private State state = State.UNKNOWN;
   private long offsetMicros;
+  private long maxLagMicros = Long.MAX_VALUE;
 
   ClusterClock(MasterTerm term, MetadataStore store, ClockVoters voters) {
     this.term = term;
@@ -70,6 +71,16 @@ final class ClusterClock {
 
   boolean isConfirmed() {
     return state == State.CONFIRMED;
+  }
+
+  /** Returns whether the time is confirmed, and a majority of the known hosts still responds. */
+  boolean hasMajority() {
+    return isConfirmed() && voters.computeMedianBounds().hasMinimum();
+  }
+
+  /** Returns how far the median clock can be ahead, or 0 if {@link #isConfirmed}. */
+  long getMaxLagMicros() {
+    return isConfirmed() ? 0 : maxLagMicros;
   }
 
   /** Returns the cluster time, or throws {@code UNAVAILABLE} unless {@link #isAvailable}. */
@@ -123,7 +134,8 @@ final class ClusterClock {
     }
     offsetMicros = median.clampOffset(offsetMicros);
     storeTimeIfDue();
-    if (median.maxOffsetMicros() <= offsetMicros + MAX_CONFIRMED_LAG_MICROS) {
+    maxLagMicros = median.computeMaxLagMicros(offsetMicros);
+    if (maxLagMicros <= MAX_CONFIRMED_LAG_MICROS) {
       state = State.CONFIRMED;
       availability.complete(null);
     }
@@ -139,7 +151,7 @@ final class ClusterClock {
   }
 
   private void logMissingMajority() {
-    if (!isConfirmed() || !voters.computeMedianBounds().hasMinimum()) {
+    if (!hasMajority()) {
       LOGGER.warn(
           "Cluster time {}: {}",
           isAvailable() ? "advances by the monotonic clock" : "is unknown",

@@ -14,6 +14,7 @@ import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
 import java.util.List;
 import java.util.Optional;
@@ -137,6 +138,17 @@ public final class Master implements Service {
   public List<NodeIdentity> listClockVoters() {
     ActiveMaster master = election.findActiveMaster();
     return master == null ? List.of() : master.clockVoters.listIdentities();
+  }
+
+  @Override
+  public void reportMetrics(MetricSink sink) {
+    ActiveMaster master = election.findActiveMaster();
+    if (master != null) {
+      sink.addGauge(
+          "cluster.time.confirmed",
+          "1 while a majority of the known hosts confirms cluster time",
+          master.clock.hasMajority() ? 1 : 0);
+    }
   }
 
   private <Q, R> void serveIfActive(

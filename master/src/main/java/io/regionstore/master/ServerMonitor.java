@@ -278,6 +278,7 @@ final class ServerMonitor {
             .setMasterTerm(term.getNumber())
             .setClusterTimeMicros(canSendTime(session) ? clock.getTimeMicros() : 0)
             .setIsClusterTimeLowerBound(!clock.isConfirmed())
+            .setMaxClusterTimeLagMicros(clock.getMaxLagMicros())
             .setIsReportRequested(isReportRequested);
     Duration timeout = heartbeatTimeout;
     if (canSendMapUpdate(session)) {

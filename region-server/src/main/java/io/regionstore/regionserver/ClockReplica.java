@@ -17,6 +17,7 @@ final class ClockReplica {
   private long offsetMicros = NO_OFFSET;
   private long windowMaxOffsetMicros = NO_OFFSET;
   private long windowStartMicros;
+  private long maxLagMicros = Long.MAX_VALUE;
 
   ClockReplica(LongSupplier monotonicNanos) {
     this.monotonicNanos = monotonicNanos;
@@ -27,6 +28,11 @@ final class ClockReplica {
     return offsetMicros == NO_OFFSET ? 0 : getMonotonicMicros() + offsetMicros;
   }
 
+  /** Returns how far {@link #getTimeMicros} can be behind. It stays 0 once a time was confirmed. */
+  long getMaxLagMicros() {
+    return maxLagMicros;
+  }
+
   void applyHeartbeat(HeartbeatRequest heartbeat) {
     if (heartbeat.getClusterTimeMicros() == 0) {
       return;
@@ -34,6 +40,7 @@ final class ClockReplica {
     long nowMicros = getMonotonicMicros();
     long receivedOffsetMicros = heartbeat.getClusterTimeMicros() - nowMicros;
     offsetMicros = Math.max(offsetMicros, receivedOffsetMicros);
+    maxLagMicros = Math.min(maxLagMicros, heartbeat.getMaxClusterTimeLagMicros());
     if (heartbeat.getIsClusterTimeLowerBound()) {
       return;
     }

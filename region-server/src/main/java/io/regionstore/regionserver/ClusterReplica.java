@@ -131,4 +131,9 @@ final class ClusterReplica implements ClusterView {
   public long getClusterTimeMicros() {
     return clock.getTimeMicros();
   }
+
+  @Override
+  public long getMaxTimeLagMicros() {
+    return clock.getMaxLagMicros();
+  }
 }

@@ -16,4 +16,9 @@ public interface ClusterView {
   @Nullable RegionLocation findLocation(long tableId, ByteString key, boolean isReverse);
 
   long getClusterTimeMicros();
+
+  /** Returns how far {@link #getClusterTimeMicros} can be behind, or 0 if it is confirmed. */
+  default long getMaxTimeLagMicros() {
+    return 0;
+  }
 }

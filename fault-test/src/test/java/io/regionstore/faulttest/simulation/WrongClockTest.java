@@ -5,13 +5,16 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.Retention;
+import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,24 +45,74 @@ class WrongClockTest {
     minority.forEach(node -> node.setClockOffset(Duration.ofDays(offsetDays)));
     otherRegionServers.forEach(node -> node.getProcess().pause());
 
-    assertTableServesAndKeepsRows();
+    assertTableServesAndKeepsRows(() -> script.put("during", "value"));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {200, -200})
-  void keepsRowsWhenWrongHostsStartFirstAfterPowerLoss(int offsetDays) {
+  @Test
+  void keepsRowsWhenHostsThatAreBehindStartFirstAfterPowerLoss() {
+    restartWithMinorityFirst(Duration.ofDays(-200));
+
+    assertTableServesAndKeepsRows(() -> script.put("during", "value"));
+  }
+
+  /** The responses are the same as after a downtime of 200 days with stopped file server clocks. */
+  @Test
+  void keepsRowsWhenHostsThatAreAheadStartFirstAfterPowerLoss() {
+    long timestampMicros =
+        script
+            .await(script.table.get("before"))
+            .orElseThrow()
+            .getCells()
+            .getFirst()
+            .timestampMicros();
+    restartWithMinorityFirst(Duration.ofDays(200));
+
+    assertTableServesAndKeepsRows(
+        () -> {
+          assertNoTimestampIsAssigned();
+          script.await(
+              script.table.mutate(
+                  RowMutation.create("during").setCell(FAMILY, "q", timestampMicros, "value")));
+        });
+  }
+
+  @Test
+  void rejectsWriteThatWouldExpireWhenTimeIsConfirmed() {
     script.cluster.getNodes().forEach(Node::losePower);
-    minority.forEach(node -> node.setClockOffset(Duration.ofDays(offsetDays)));
+    // The downtime is 101 days, during which the minority's clocks have stopped.
+    script.cluster.getNodes().stream()
+        .filter(node -> !minority.contains(node))
+        .forEach(node -> node.setClockOffset(Duration.ofDays(101)));
+    minority.forEach(Node::start);
+    script.cluster.getNodes(Role.FILE_SERVER).forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    assertNoTimestampIsAssigned();
+
+    otherRegionServers.forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(script.scanKeys(Scan.ALL)).isEmpty();
+    script.put("after", "value");
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("after");
+  }
+
+  private void restartWithMinorityFirst(Duration clockOffset) {
+    script.cluster.getNodes().forEach(Node::losePower);
+    minority.forEach(node -> node.setClockOffset(clockOffset));
     minority.forEach(Node::start);
     script.simulation.runFor(Duration.ofSeconds(10));
     script.cluster.getNodes(Role.FILE_SERVER).forEach(Node::start);
-
-    assertTableServesAndKeepsRows();
   }
 
-  private void assertTableServesAndKeepsRows() {
+  private void assertNoTimestampIsAssigned() {
+    CompletableFuture<Void> write = script.table.put("rejected", FAMILY, "q", "value");
+    assertThat(script.simulation.awaitFailure(write, Duration.ofMinutes(3)))
+        .hasMessageContaining("until the hosts confirm cluster time");
+  }
+
+  private void assertTableServesAndKeepsRows(Runnable writeRow) {
     script.simulation.runFor(Duration.ofSeconds(30));
-    script.put("during", "value");
+    writeRow.run();
     script.await(script.admin.compactTable(TABLE));
     assertThat(script.scanKeys(Scan.ALL)).containsExactly("before", "during");
 
