@@ -101,7 +101,7 @@ class MonitoringTest {
           for (String name : List.of("master-1", "master-2")) {
             new ObjectMapper()
                 .readTree(fetchPage(name, "/console.json"))
-                .path("splits")
+                .at("/splits/items")
                 .forEach(splits::add);
           }
           splits.sort(Comparator.comparing(split -> split.at("/key/text").asText()));

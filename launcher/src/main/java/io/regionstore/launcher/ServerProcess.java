@@ -11,6 +11,7 @@ import io.regionstore.gateway.GatewaySettings;
 import io.regionstore.master.Master;
 import io.regionstore.operations.MeteredTransport;
 import io.regionstore.operations.Monitoring;
+import io.regionstore.operations.history.ClusterHistory;
 import io.regionstore.operations.node.NodeServices;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.regionserver.RegionServer;
@@ -86,8 +87,10 @@ public final class ServerProcess {
     Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
 
     EventLoop loop = environment.getEventLoop();
+    var history = new ClusterHistory(environment::getWallClockMicros);
     Service service =
-        createService(configuration, runtime, environment, transport, hooks, accessControl);
+        createService(
+            configuration, runtime, environment, transport, hooks, accessControl, history);
     if (service instanceof RegionServer regionServer) {
       accessControl.ifPresent(control -> control.setTableNameFinder(regionServer::findTableName));
     }
@@ -103,7 +106,7 @@ public final class ServerProcess {
     loop.execute(() -> startNodeHeartbeats(configuration, loop, transport, service));
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
-    serveMonitoring(configuration, loop, transport, service, accessControl);
+    serveMonitoring(configuration, loop, transport, service, accessControl, history);
     settings.get(ServerSettings.EVENT_LOOP_CPU).ifPresent(cpu -> LoopPinner.start(loop, cpu));
     startup.join();
     LOGGER.info(
@@ -134,7 +137,8 @@ public final class ServerProcess {
       Environment environment,
       Transport transport,
       ProcessHooks hooks,
-      Optional<AccessControl> accessControl)
+      Optional<AccessControl> accessControl,
+      ClusterHistory history)
       throws IOException {
     Settings settings = configuration.settings();
     Supplier<ProcessContext> contextFactory =
@@ -149,8 +153,8 @@ public final class ServerProcess {
                     ZooKeeperStore.connect(
                         environment, settings.get(CoordinatorSettings.COORDINATORS))));
     return switch (configuration.role()) {
-      case MASTER -> createSeedService(contextFactory.get(), Master::new);
-      case REGION_SERVER -> createSeedService(contextFactory.get(), RegionServer::new);
+      case MASTER -> createSeedService(contextFactory.get(), Master::new, history);
+      case REGION_SERVER -> createSeedService(contextFactory.get(), RegionServer::new, history);
       case FILE_SERVER ->
           new FileServer(
               contextFactory.get(), hooks.wrapDisk(LocalDisk.open(configuration.dataDirectory())));
@@ -170,12 +174,14 @@ public final class ServerProcess {
 
   /** Creates a role that clients use as a seed, and that therefore handles the node commands. */
   private static Service createSeedService(
-      ProcessContext context, Function<ProcessContext, Service> serviceFactory) {
+      ProcessContext context,
+      Function<ProcessContext, Service> serviceFactory,
+      ClusterHistory history) {
     Service service = serviceFactory.apply(context);
     context
         .environment()
         .getEventLoop()
-        .execute(() -> NodeServices.serveAdminMethods(context, service));
+        .execute(() -> NodeServices.serveAdminMethods(context, service, history));
     return service;
   }
 
@@ -203,17 +209,20 @@ public final class ServerProcess {
       EventLoop loop,
       MeteredTransport transport,
       Service service,
-      Optional<AccessControl> accessControl) {
+      Optional<AccessControl> accessControl,
+      ClusterHistory history) {
     Role role = configuration.role();
     Monitoring.serve(
         role.getHttpAddress(configuration.address()),
         new Monitoring.Target(
             configuration.name(),
             role.toString(),
+            configuration.address(),
             Optional.of(configuration.dataDirectory()).filter(_ -> role.hasDataDirectory()),
             loop,
             transport,
-            service),
+            service,
+            history),
         accessControl.orElse(null));
   }
 

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 final class ClusterReport {
   private final ClusterSnapshot snapshot;
   private final Map<String, List<RegionRow>> rowsByTableName = new TreeMap<>();
+  private final Map<Long, String> tableNamesById = new HashMap<>();
   private final Map<Long, Totals> totalsByServerId = new HashMap<>();
 
   ClusterReport(ClusterSnapshot snapshot) {
@@ -28,6 +29,7 @@ final class ClusterReport {
               .map(record -> RegionRow.join(record, serversById.get(record.getOwnerId())))
               .toList();
       rowsByTableName.put(table.schema().getName(), rows);
+      tableNamesById.put(table.schema().getTableId(), table.schema().getName());
       rows.forEach(
           row -> totalsByServerId.merge(row.record().getOwnerId(), row.totals(), Totals::add));
     }
@@ -36,6 +38,12 @@ final class ClusterReport {
   /** Returns each table's regions in key order, with the tables sorted by name. */
   Map<String, List<RegionRow>> getRowsByTableName() {
     return rowsByTableName;
+  }
+
+  /** Returns a placeholder for a table that was dropped, and for any table on a standby. */
+  String getTableName(long tableId) {
+    String name = tableNamesById.get(tableId);
+    return name != null ? name : "(table " + tableId + ")";
   }
 
   Totals getServerTotals(long serverId) {
@@ -96,7 +104,7 @@ final class ClusterReport {
     sink.addGauge(
         "table.operation.rate",
         "Rows read or written a second, smoothed",
-        totals.operationsPerSecond(),
+        totals.rowsPerSecond(),
         labels);
     sink.addGauge("table.files", "Files and references", totals.fileCount(), labels);
     sink.addGauge(

@@ -35,8 +35,12 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpEndpoint implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpEndpoint.class);
+
+  /** The console probes the health route of other masters, to find the next one. */
   private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+      "default-src 'self'; connect-src 'self' *:*/health/live;"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
   private static final Pattern LITERAL_HOST =
       Pattern.compile("localhost|[0-9.]+|\\[[0-9a-f:.]+\\]");
 

@@ -7,6 +7,7 @@ import io.regionstore.master.Master;
 import io.regionstore.operations.HttpEndpoint.Response;
 import io.regionstore.operations.HttpEndpoint.Route;
 import io.regionstore.operations.HttpEndpoint.Sensitivity;
+import io.regionstore.operations.history.ClusterHistory;
 import io.regionstore.operations.node.NodeWaits;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
@@ -39,15 +40,18 @@ public final class Monitoring {
   /**
    * The process that is monitored.
    *
+   * @param address where the process serves RPC
    * @param dataDirectory empty if the role stores nothing on its local disk
    */
   public record Target(
       String name,
       String role,
+      Address address,
       Optional<Path> dataDirectory,
       EventLoop loop,
       MeteredTransport transport,
-      Service service) {}
+      Service service,
+      ClusterHistory history) {}
 
   private final Target target;
 
@@ -75,12 +79,9 @@ public final class Monitoring {
     routes.add(new Route("/health/ready", Sensitivity.HEALTH, _ -> checkReadiness()));
     routes.add(new Route("/metrics", Sensitivity.METRICS, _ -> scrapeMetrics()));
     if (target.service() instanceof Master master) {
-      routes.addAll(
-          new Console(
-                  target.name(),
-                  () -> awaitOnLoop(master::takeSnapshot),
-                  () -> readOnLoop(master::findActiveMasterAddress))
-              .createRoutes());
+      var source = new ConsoleSource(target, master);
+      Duration timeout = LOOP_TIMEOUT.plus(ConsoleSource.CALL_TIMEOUT);
+      routes.addAll(new Console(() -> awaitOnLoop(source::fetchState, timeout)).createRoutes());
     }
     return routes;
   }
@@ -105,7 +106,7 @@ public final class Monitoring {
           (double) directory.getTotalSpace());
     }
     if (target.service() instanceof Master master) {
-      Optional<ClusterSnapshot> snapshot = awaitOnLoop(master::takeSnapshot);
+      Optional<ClusterSnapshot> snapshot = awaitOnLoop(master::takeSnapshot, LOOP_TIMEOUT);
       scrape.addGauge("master.active", "1 on the active master", snapshot.isPresent() ? 1 : 0);
       snapshot.ifPresent(cluster -> new ClusterReport(cluster).reportMetrics(scrape));
     }
@@ -129,17 +130,16 @@ public final class Monitoring {
   }
 
   private <T> T readOnLoop(Supplier<T> query) {
-    return awaitOnLoop(() -> completedFuture(query.get()));
+    return awaitOnLoop(() -> completedFuture(query.get()), LOOP_TIMEOUT);
   }
 
-  private <T> T awaitOnLoop(Supplier<CompletableFuture<T>> query) {
+  private <T> T awaitOnLoop(Supplier<CompletableFuture<T>> query, Duration timeout) {
     try {
-      return Futures.invokeOn(target.loop(), query)
-          .get(LOOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (TimeoutException timeout) {
+      return Futures.invokeOn(target.loop(), query).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException exception) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
-          "the event loop did not answer within %d s".formatted(LOOP_TIMEOUT.toSeconds()));
+          "the event loop did not answer within %d s".formatted(timeout.toSeconds()));
     } catch (ExecutionException | InterruptedException failure) {
       throw new IllegalStateException(failure);
     }

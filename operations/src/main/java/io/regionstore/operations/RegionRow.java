@@ -22,7 +22,7 @@ record RegionRow(RegionRecord record, String serverName, RegionState state, Tota
       int unservedCount,
       int splittingCount,
       long sizeBytes,
-      double operationsPerSecond,
+      double rowsPerSecond,
       int fileCount,
       int referenceCount,
       long referenceBytes) {
@@ -38,7 +38,7 @@ record RegionRow(RegionRecord record, String serverName, RegionState state, Tota
           unservedCount + other.unservedCount,
           splittingCount + other.splittingCount,
           sizeBytes + other.sizeBytes,
-          operationsPerSecond + other.operationsPerSecond,
+          rowsPerSecond + other.rowsPerSecond,
           fileCount + other.fileCount,
           referenceCount + other.referenceCount,
           referenceBytes + other.referenceBytes);

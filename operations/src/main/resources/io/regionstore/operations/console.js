@@ -1,227 +1,170 @@
-// Polls console.json and renders it. Keys and names enter the page only as text nodes.
-// The URL fragment holds the query, so every view has a link and the back button zooms out.
+// Polls console.json, renders it, and goes to another master if this one is down or a standby.
+
+import { renderCharts } from "./charts.js";
+import { createElement, createLink, createText, getElement, updateChildren, updateUnlessSelected } from "./dom.js";
+import { formatBytes, formatCount, formatEnum, formatLink, formatSeconds, formatTableLink, getQuery } from "./format.js";
+import { renderLists, renderTabs } from "./lists.js";
+import { renderMaps } from "./maps.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 8000;
-const STUCK_SPLIT_MILLIS = 30000;
-const HEALTHY_STATES = ["ONLINE", "SERVING", "COMMITTED"];
-const FAILED_STATES = ["UNASSIGNED", "UNREACHABLE", "FULL", "DISK_FAILED", "ABORTED"];
+const PROBE_TIMEOUT_MILLIS = 2000;
+const MAX_FRESH_AGE_MILLIS = 7000;
+const SEVERITIES = { HEALTHY: "good", DEGRADED: "warning", UNAVAILABLE: "bad" };
+const WINDOW_TABS = [["10", "10 min"], ["30", "30 min"], ["60", "1 hour"]];
 
-const getElement = (id) => document.getElementById(id);
-const getQuery = () => new URLSearchParams(location.hash.slice(1));
-const formatLink = (parameters) =>
-  "#" + new URLSearchParams({ order: getElement("order").value, ...parameters });
-const formatCount = (count) => Math.round(count).toLocaleString("en-US");
-const formatMillis = (millis) =>
-  millis < 1000 ? `${millis.toFixed(1)} ms` : `${(millis / 1000).toFixed(1)} s`;
-const formatAge = (seconds) =>
-  seconds < 120 ? `${seconds} s ago` : `${formatCount(seconds / 60)} min ago`;
-const formatStart = (key) => key.text || "(start)";
-const formatEnd = (key) => key.text || "(end)";
+let lastView;
+let lastViewMillis;
+let lastFailure;
+let requestCount = 0;
+let isPaused = false;
 
-function formatBytes(bytes) {
-  const exponent = Math.min(5, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
-  const unit = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"][exponent];
-  return `${(bytes / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${unit}`;
-}
-
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
-
-const createText = (className, text) => createElement("span", { className }, text);
-const createKey = (text) => createElement("bdi", { className: "key", title: text }, text);
-
-function createBadge(state) {
-  const severity = HEALTHY_STATES.includes(state) ? "good"
-    : FAILED_STATES.includes(state) ? "bad" : "warning";
-  return createText(`badge ${severity}`, state.toLowerCase().replaceAll("_", " "));
-}
-
-const defineColumn = (title, getCell) => ({ title, getCell, className: "" });
-const defineNumberColumn = (title, getCell) => ({ title, getCell, className: "number" });
-
-const REGION_COUNT_COLUMN = defineNumberColumn("Regions", (row) => formatCount(row.totals.regionCount));
-const SIZE_COLUMN = defineNumberColumn("Size", (row) => formatBytes(row.totals.sizeBytes));
-const LOAD_COLUMN = defineNumberColumn("Rows/s", (row) => formatCount(row.totals.operationsPerSecond));
-const DEBT_COLUMN = defineNumberColumn("Reference debt", (row) => formatBytes(row.totals.referenceBytes));
-
-const TABLE_COLUMNS = [
-  defineColumn("Name", (table) => createElement("a", { href: formatLink({ table: table.name }) }, table.name)),
-  REGION_COUNT_COLUMN, SIZE_COLUMN, LOAD_COLUMN, DEBT_COLUMN,
-];
-const SERVER_COLUMNS = [
-  defineColumn("Name", (server) => createElement("span", { title: server.address }, server.name)),
-  defineColumn("State", (server) => createBadge(server.draining ? "DRAINING" : "SERVING")),
-  REGION_COUNT_COLUMN, SIZE_COLUMN, LOAD_COLUMN,
-];
-const REGION_COLUMNS = [
-  defineColumn("Id", (region) => createKey(region.id)),
-  defineColumn("Start key", (region) => createKey(formatStart(region.start))),
-  defineColumn("End key", (region) => createKey(formatEnd(region.end))),
-  defineColumn("Server", (region) => region.server),
-  defineColumn("State", (region) => createBadge(region.state)),
-  SIZE_COLUMN, LOAD_COLUMN,
-  defineNumberColumn("Files", (region) => formatCount(region.totals.fileCount)),
-  defineNumberColumn("References", (region) => formatCount(region.totals.referenceCount)),
-  DEBT_COLUMN,
-];
-const SPLIT_COLUMNS = [
-  defineColumn("Step", (split) => createBadge(split.step)),
-  defineColumn("Table", (split) => split.table),
-  defineColumn("Split key", (split) => createKey(split.key.text)),
-  defineColumn("Lineage: ancestors › parent → daughters", createLineage),
-  defineColumn("Server", (split) => split.server),
-  defineNumberColumn("Stall", (split) => formatMillis(split.stallMillis)),
-  defineNumberColumn("Duration", (split) => formatMillis(split.durationMillis)),
-  defineNumberColumn("When", (split) => (split.ageSeconds ? formatAge(split.ageSeconds) : "now")),
-];
-const ifReachable = (format) => (server) => (server.state === "UNREACHABLE" ? "" : format(server));
-const FILE_SERVER_COLUMNS = [
-  defineColumn("Name", (server) => server.name),
-  defineColumn("State", (server) => createBadge(server.state)),
-  defineColumn("Address", (server) => server.address),
-  defineColumn("Failure domain", (server) => server.failureDomain),
-  defineNumberColumn("Replicas", ifReachable((server) => formatCount(server.replicaCount))),
-  defineNumberColumn("Free space", ifReachable((server) => formatBytes(server.freeBytes))),
-];
-
-function createLineage({ lineage, daughters }) {
-  return createElement("span", { className: "lineage" },
-    createText("muted", lineage.slice(0, -1).map((id) => `${id} › `).join("")),
-    lineage.at(-1), daughters.length ? ` → ${daughters.join(" + ")}` : "");
-}
-
-function renderTable(id, columns, rows, emptyMessage) {
-  const createRow = (tag, getCell) => createElement("tr", {},
-    ...columns.map((column) => createElement(tag, { className: column.className }, getCell(column))));
-  getElement(id).replaceChildren(rows.length === 0
-    ? createElement("p", { className: "muted" }, emptyMessage)
-    : createElement("table", {},
-      createElement("thead", {}, createRow("th", (column) => column.title)),
-      createElement("tbody", {}, ...rows.map((row) => createRow("td", (column) => column.getCell(row))))));
-}
+class InvalidQueryError extends Error {}
 
 function describeFileHealth(health) {
-  if (!health) return createText("warning", "no survey is available");
+  if (!health) return createText("warning", "replicas not checked");
   if (health.unavailableCount) return createText("bad", `${formatCount(health.unavailableCount)} unavailable`);
   return health.underReplicatedCount
     ? createText("warning", `${formatCount(health.underReplicatedCount)} under-replicated`)
-    : createText("good", "fully replicated");
+    : "fully replicated";
 }
 
-function renderSummary({ totals, servers, fileHealth, garbageCount, oldestSplitMillis }) {
+function renderSummary({ totals, processes, fileHealth, garbageCount }) {
+  const downCount = processes.filter((process) => process.state === "DOWN").length;
   const cards = [
+    ["Processes", formatCount(processes.length), downCount ? createText("bad", `${downCount} down`) : "none down"],
     ["Regions", formatCount(totals.regionCount), totals.unservedCount
       ? createText("bad", `${formatCount(totals.unservedCount)} not served`)
-      : createText("good", "all served")],
-    ["Rows a second", formatCount(totals.operationsPerSecond), `on ${servers.length} region servers`],
+      : `all assigned, ${formatCount(totals.splittingCount)} splitting`],
+    ["Rows a second", formatCount(totals.rowsPerSecond), "read or written"],
     ["Data", formatBytes(totals.sizeBytes), `${formatCount(garbageCount)} garbage files`],
-    ["Splitting", formatCount(totals.splittingCount), oldestSplitMillis > STUCK_SPLIT_MILLIS
-      ? createText("bad", `one is stuck for ${formatMillis(oldestSplitMillis)}`)
-      : createText("good", "none stuck")],
     ["Reference debt", formatBytes(totals.referenceBytes), `${formatCount(totals.referenceCount)} references`],
     ["Files", fileHealth ? formatCount(fileHealth.fileCount) : "?", describeFileHealth(fileHealth)],
   ];
-  getElement("summary").replaceChildren(...cards.map(([title, value, detail]) =>
+  updateUnlessSelected("summary", ...cards.map(([title, value, detail]) =>
     createElement("div", {},
       createElement("dt", {}, title),
-      createElement("dd", { className: "value" }, value),
-      createElement("dd", { className: "muted" }, detail))));
+      createElement("dd", { class: "value" }, value),
+      createElement("dd", { class: "muted" }, detail))));
 }
 
-const describeTotals = (totals) =>
-  `${formatCount(totals.regionCount)} region${totals.regionCount === 1 ? "" : "s"}, ` +
-  `${formatBytes(totals.sizeBytes)}, ${formatCount(totals.operationsPerSecond)} rows/s`;
-
-function renderMap(range) {
-  const map = getElement("map");
-  const groups = range?.groups ?? [];
-  map.parentElement.hidden = groups.length === 0;
-  if (groups.length === 0) return;
-  const getMean = ({ totals }, field) => totals[field] / totals.regionCount;
-  const getMaxMean = (field) => Math.max(1, ...groups.map((group) => getMean(group, field)));
-  const maxSize = getMaxMean("sizeBytes");
-  const maxLoad = getMaxMean("operationsPerSecond");
-  // The bars are reused, so that an update keeps the focus and does not interrupt a click.
-  while (map.children.length > groups.length) map.lastChild.remove();
-  while (map.children.length < groups.length) map.append(createElement("a", {}, createElement("i", {})));
-  groups.forEach((group, index) => {
-    const { start, end, totals } = group;
-    const bar = map.children[index];
-    bar.href = formatLink({ table: range.table, start: start.hex, end: end.hex });
-    bar.title = `${formatStart(start)} to ${formatEnd(end)}: ${describeTotals(totals)}`;
-    bar.className = totals.unservedCount ? "unserved" : totals.splittingCount ? "splitting" : "";
-    bar.style.setProperty("--size", `${100 * getMean(group, "sizeBytes") / maxSize}%`);
-    // Squared, so that the busiest regions stand out.
-    bar.style.setProperty("--load", `${100 * (getMean(group, "operationsPerSecond") / maxLoad) ** 2}%`);
-  });
-  const [start, end] = [groups[0].start, groups.at(-1).end];
-  getElement("map-title").textContent = `Key ranges of ${range.table}`;
-  getElement("map-start").textContent = formatStart(start);
-  getElement("map-end").textContent = formatEnd(end);
-  getElement("map-detail").textContent = `${describeTotals(range.totals)}. Select a bar to zoom in.`;
-  getElement("max-load").textContent = `${formatCount(maxLoad)} rows/s`;
-  Object.assign(getElement("zoom-out"), { hidden: !start.hex && !end.hex, href: formatLink({ table: range.table }) });
+/** An old verdict is never shown as current: stale data replaces it. */
+function renderVerdict() {
+  if (!lastView && !lastFailure) return;
+  const ageMillis = Date.now() - lastViewMillis;
+  const isStale = Boolean(lastFailure) || ageMillis > MAX_FRESH_AGE_MILLIS;
+  const title = isStale ? "out of date" : formatEnum(lastView.health.level);
+  const causes = !isStale ? lastView.health.causes : [
+    lastView && `the data below is ${formatSeconds(ageMillis / 1000)} old`,
+    isPaused && "updates are paused",
+    lastFailure && `the update failed (${lastFailure.message}). Looking for a master that responds`,
+  ].filter(Boolean).map((description) => ({ description }));
+  document.title = `regionstore: ${title}`;
+  document.body.classList.toggle("stale", isStale);
+  Object.assign(getElement("health"), { hidden: false, className: isStale ? "muted" : SEVERITIES[lastView.health.level] });
+  updateChildren("health", createElement("strong", {}, title), createElement("ul", {},
+    ...(causes.length ? causes : [{ description: "every process is live, and every region is served" }])
+      .map(({ level, description }) => createElement("li", { class: level }, description))));
 }
 
-function renderNotice(...children) {
-  getElement("notice").hidden = children.length === 0;
-  getElement("notice").replaceChildren(...children);
+function renderNotice(message) {
+  getElement("notice").hidden = !message;
+  updateChildren("notice", createElement("bdi", {}, message ?? ""), " ", createLink("#", "Show the overview"));
 }
 
-function renderStandby({ masterName, activeConsole }) {
-  getElement("master").textContent = `${masterName}, standby`;
-  renderNotice(`${masterName} is a standby, and waits for an active master.`);
-  if (activeConsole && activeConsole !== location.host) location.replace(`//${activeConsole}/${location.hash}`);
+function renderControls({ tables }) {
+  const query = getQuery();
+  renderTabs("windows", WINDOW_TABS, query.get("minutes") ?? "60", (minutes) => formatLink({ minutes }));
+  renderTabs("slow-orders", [["0", "Newest"], ["1", "Slowest"]], query.get("slowest") ?? "0",
+    (slowest) => formatLink({ slowest, slowPage: "" }));
+  renderTabs("orders", [["load", "Load"], ["size", "Size"], ["references", "Reference debt"]],
+    query.get("order") ?? "load", (order) => formatLink({ order }));
+  updateChildren("table", ...["", ...tables.map((table) => table.name)].map((name) =>
+    createElement("option", { value: name, "data-id": name }, name || "All tables")));
+  const tableName = query.get("table") ?? "";
+  if (getElement("table").value !== tableName) getElement("table").value = tableName;
 }
 
-function renderCluster(view) {
+function renderView(view) {
   const tableName = getQuery().get("table");
-  renderNotice(...(tableName && !view.range ? [`The table ${tableName} does not exist.`] : []));
-  getElement("master").textContent = `${view.masterName}, active in term ${view.term}`;
+  renderNotice(tableName && !view.range && !view.standby ? `The table ${tableName} does not exist.` : null);
+  document.querySelector("main").hidden = false;
+  document.body.classList.toggle("standby", view.standby);
+  updateChildren("master", `${view.masterName}, ${view.standby ? "standby" : `active in term ${view.term}`}`);
+  renderControls(view);
   renderSummary(view);
-  renderMap(view.range);
-  renderTable("tables", TABLE_COLUMNS, view.tables, "No tables. Create one with: regionstore table create");
-  renderTable("servers", SERVER_COLUMNS, view.servers, "No region server is alive.");
-  renderTable("splits", SPLIT_COLUMNS, view.splits, "No region has split since this master took over.");
-  renderTable("regions", REGION_COLUMNS, view.range?.regions ?? [], "No regions.");
-  renderTable("file-servers", FILE_SERVER_COLUMNS, view.fileServers, "No file server has registered.");
+  renderCharts(view.history);
+  renderMaps(view.range, view.history);
+  renderLists(view);
+}
+
+/** Opens the console of the first of these masters that responds. Its port follows the RPC port. */
+async function goToMaster(addresses) {
+  const probes = addresses.map(async (address) => {
+    const origin = `//${address.replace(/\d+$/, (port) => Number(port) + 1)}`;
+    await fetch(`${origin}/health/live`, { mode: "no-cors", signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS) });
+    return origin;
+  });
+  const origin = await Promise.any(probes).catch(() => null);
+  if (origin) location.replace(`${origin}/${location.hash}`);
 }
 
 async function fetchView() {
   const response = await fetch(`console.json?${getQuery()}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-  if (!response.ok) throw new Error((await response.text()).trim());
-  return response.json();
+  if (response.ok) return response.json();
+  const message = (await response.text()).trim();
+  throw response.status === 400 ? new InvalidQueryError(message) : new Error(message);
 }
 
 async function refreshPage() {
-  const requestedHash = location.hash;
-  try {
-    const view = await fetchView();
-    if (requestedHash !== location.hash) return;
-    getElement("order").value = getQuery().get("order") ?? "load";
-    document.querySelector("main").hidden = Boolean(view.standby);
-    (view.standby ? renderStandby : renderCluster)(view);
-  } catch (error) {
-    renderNotice(`The update failed, so this page is out of date: ${error.message}`);
+  const requestNumber = ++requestCount;
+  const { view, failure } = await fetchView().then((view) => ({ view }), (failure) => ({ failure }));
+  if (requestNumber !== requestCount) return;
+  if (failure instanceof InvalidQueryError) {
+    renderNotice(`This link has an ${failure.message}.`);
+    return;
   }
+  lastFailure = failure;
+  if (view) {
+    [lastView, lastViewMillis] = [view, Date.now()];
+    renderView(view);
+  }
+  renderVerdict();
 }
 
-let isPaused = false;
+/** Returns the addresses of the masters that may have a more current view than this one. */
+function listOtherMasters() {
+  if (!lastView) return [];
+  if (!lastFailure) return lastView.standby && lastView.activeMaster ? [lastView.activeMaster] : [];
+  return lastView.processes
+    .filter(({ role, name, address }) => role === "master" && name !== lastView.masterName && address)
+    .map((process) => process.address);
+}
+
+const searchInput = getElement("search-text");
+searchInput.value = getQuery().get("search") ?? "";
+searchInput.addEventListener("keydown", ({ key }) => {
+  if (key === "Enter") location.hash = formatLink({ search: searchInput.value, matchPage: "" });
+});
+getElement("table").addEventListener("change", ({ target }) => { location.hash = formatTableLink(target.value); });
 getElement("pause").addEventListener("click", ({ target }) => {
   isPaused = !isPaused;
   target.ariaPressed = isPaused;
   target.textContent = isPaused ? "Resume updates" : "Pause updates";
 });
-getElement("order").addEventListener("change", ({ target }) => {
-  location.hash = formatLink({ ...Object.fromEntries(getQuery()), order: target.value });
+addEventListener("hashchange", async ({ oldURL }) => {
+  const search = getQuery().get("search");
+  const isNewSearch = search !== new URLSearchParams(new URL(oldURL).hash.slice(1)).get("search");
+  if (isNewSearch) searchInput.value = search ?? "";
+  await refreshPage();
+  if (isNewSearch) scrollTo(0, 0);
 });
-addEventListener("hashchange", refreshPage);
+setInterval(renderVerdict, 1000);
 
 for (;;) {
-  if (!isPaused && !document.hidden) await refreshPage();
+  if (!isPaused && !document.hidden) {
+    await refreshPage();
+    await goToMaster(listOtherMasters());
+  }
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
 }

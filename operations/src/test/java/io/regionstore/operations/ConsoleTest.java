@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
-import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.protocol.SplitStep;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
@@ -17,12 +16,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -34,7 +35,7 @@ class ConsoleTest {
   private static ChromeDriver browser;
 
   private final List<HttpEndpoint> endpoints = new ArrayList<>();
-  private volatile ClusterSnapshot snapshot;
+  private final MockConsoleSource source = new MockConsoleSource();
 
   @BeforeAll
   static void startBrowser(@TempDir Path profileDirectory) {
@@ -79,10 +80,8 @@ class ConsoleTest {
 
   @Test
   void zoomsFrom40000RegionsToOne() throws IOException {
-    snapshot = Snapshots.createSnapshot(40_000, 600, "van-", List.of());
-    openConsole(serveActiveMaster());
+    openLargeCluster();
 
-    waitForText("#map-detail", "40,000 regions");
     assertThat(countElements("*")).isLessThan(7_000);
     browser.findElement(By.cssSelector("#map a:nth-child(3)")).click();
     waitForText("#map-detail", "200 regions");
@@ -95,10 +94,10 @@ class ConsoleTest {
 
   @Test
   void showsKeysAsText() throws IOException {
-    snapshot =
+    source.snapshot =
         Snapshots.createSnapshot(
             3, 1, MARKUP + "\0", List.of(Snapshots.createSplit(1, MARKUP, SplitStep.COMMITTED)));
-    openConsole(serveActiveMaster());
+    openConsole(serveConsole(source));
 
     waitForText("#regions", MARKUP + "\\x00000001");
     waitForText("#splits", MARKUP);
@@ -109,13 +108,13 @@ class ConsoleTest {
 
   @Test
   void followsSplitsWithStepStallAndLineage() throws IOException {
-    snapshot = Snapshots.createSnapshot(3, 1, "van-", List.of());
-    openConsole(serveActiveMaster());
+    source.snapshot = Snapshots.createSnapshot(3, 1, "van-", List.of());
+    openConsole(serveConsole(source));
     waitForText("#splits", "No region has split");
 
     // Above 2^53, where a JavaScript number would round the daughters' ids.
     long parentId = 1L << 53;
-    snapshot =
+    source.snapshot =
         Snapshots.createSnapshot(
             3,
             1,
@@ -133,48 +132,182 @@ class ConsoleTest {
 
   @Test
   void showsFaultsAndDebt() throws IOException {
-    snapshot = Snapshots.createSnapshot(4, 0, "van-", List.of());
-    openConsole(serveActiveMaster());
+    source.snapshot = Snapshots.createSnapshot(4, 0, "van-", List.of());
+    openConsole(serveConsole(source));
 
     waitForText("#summary", "4 not served", "3 under-replicated", "4.0 MiB", "4 references");
-    waitForText("#file-servers", "file-server-1", "unreachable");
+    waitForText("#health", "Unavailable", "no server serves: 4");
     assertThat(countElements("#map .unserved")).isEqualTo(4);
   }
 
   @Test
+  void listsDeadProcessesFirstAmong600Servers() throws IOException {
+    openLargeCluster();
+    waitForText("#health", "Healthy");
+    source.downNames = List.of("server-599", "file-server-4", "coordinator-1", "master-2");
+
+    waitForText("#health", "Degraded", "server-599", "file-server-4", "coordinator-1", "master-2");
+    waitForText("#processes", "server-599", "down for 5 min", "of 607");
+    waitForText("#roles", "region-server 599/600");
+  }
+
+  @Test
+  void showsHourOfRequestsWithEvents() throws IOException {
+    openLargeCluster();
+
+    waitForText("#throughput", "writes 80K");
+    waitForText("#latency", "writes 1.99 ms");
+    waitForText("#rejections", "writes 7");
+    waitForText("#events", "server-7 went down", "120 splits");
+    waitForText("#max-heat", "2,080 rows/s"); // 13 samples in the fullest of 40 bands.
+    waitForText("#hot-keys", "van-000777", "360,000");
+    assertThat(countElements("#latency :is(.FAILURE, .SPLIT_STORM)")).isEqualTo(2);
+    waitForText(
+        "#slow-requests", "dashboard@127.0.0.1:5", "van-000179", "storage 200 ms", "of 180");
+    browser.findElement(By.linkText("Slowest")).click();
+    waitForText("#slow-requests tbody tr", "van-000050", "16 s", "client 15.8 s");
+    browser.findElement(By.id("heat-canvas")).click();
+    waitForText("#map-detail", "1,000 regions");
+  }
+
+  @Test
+  void findsRegionByRowKeyAndById() throws IOException {
+    openLargeCluster();
+    WebElement input = browser.findElement(By.id("search-text"));
+
+    input.sendKeys("van-012345\\xff\n");
+    waitForText("#matches", "row key", "van-012345", "van-012346", "server-345");
+    input.clear();
+    input.sendKeys("777\n");
+    waitForText("#matches tbody tr", "region id", "van-000777");
+  }
+
+  @Test
+  void pagesThroughSplitsOfSelectedTable() throws IOException {
+    setSplitCount(25);
+    openConsole(serveConsole(source));
+    waitForText("#splits", "split-25", "10 of 25");
+
+    browser.findElement(By.cssSelector("#splits [rel=next]")).click();
+    waitForText("#splits", "split-15", "20 of 25");
+    browser.executeScript("location.hash = 'table=other'");
+    waitForText("#splits", "No region has split");
+  }
+
+  @Test
+  void keepsFocusAndSelectionAcrossUpdates() throws IOException {
+    setSplitCount(2);
+    openConsole(serveConsole(source));
+    waitForText("#splits", "split-2");
+    browser.executeScript("document.querySelector('#splits a').focus()");
+    setSplitCount(3);
+    waitForText("#splits", "split-3");
+    assertThat(browser.executeScript("return document.activeElement.innerText"))
+        .isEqualTo("split-2");
+
+    browser.executeScript("getSelection().selectAllChildren(document.activeElement)");
+    setSplitCount(25);
+    waitForText("#map-detail", "26 regions");
+    assertThat(browser.executeScript("return getSelection().toString()")).isEqualTo("split-2");
+    browser.executeScript("getSelection().empty()");
+    waitForText("#splits", "split-25");
+  }
+
+  @Test
+  void distinguishesKeysWithLongPrefixAndEscapesBidiOverride() throws IOException {
+    source.snapshot =
+        Snapshots.createSnapshot(
+            3,
+            1,
+            "tenant/".repeat(100),
+            List.of(
+                Snapshots.createSplit(
+                    1, "a" + Character.toString(0x202e) + "b", SplitStep.COMMITTED)));
+    openConsole(serveConsole(source));
+
+    waitForText("#splits", "a\\xe2\\x80\\xaeb");
+    waitForText("#regions", "/000001", "/000002");
+    assertThat(browser.findElements(By.cssSelector("#regions bdi")))
+        .isNotEmpty()
+        .allMatch(key -> key.getText().length() < 40);
+  }
+
+  @Test
+  void offersLinkBackFromMalformedFragment() throws IOException {
+    browser.get("http://" + serveConsole(source) + "/#start=%zz");
+    waitForText("#notice", "expected start to be pairs of hexadecimal digits");
+
+    browser.findElement(By.linkText("Show the overview")).click();
+    waitForText("#health", "Healthy");
+  }
+
+  @Test
   void standbyLeadsToActiveMaster() throws IOException {
-    snapshot = Snapshots.createSnapshot(1, 1, "van-", List.of());
-    Address active = serveActiveMaster();
+    Address active = serveOtherMaster();
+    source.isActive = false;
 
-    openConsole(
-        serveConsole(
-            new Console(
-                "master-2",
-                Optional::empty,
-                () -> Optional.of(new Address(active.host(), active.port() - 1)))));
+    openConsole(serveConsole(source));
 
-    waitForText("#master", "master-1, active");
+    waitForUrl("http://" + active + "/");
+    waitForText("#master", "active in term");
+  }
+
+  @Test
+  void movesToOtherMasterWhenThisOneStops() throws IOException {
+    Address next = serveOtherMaster();
+    browser.get("http://" + serveConsole(source) + "/#order=size");
+    waitForText("#health", "Healthy");
+
+    endpoints.removeLast().close();
+
+    waitForUrl("http://" + next + "/#order=size");
   }
 
   @Test
   void saysWhenPageIsOutOfDate() throws IOException {
-    snapshot = Snapshots.createSnapshot(1, 1, "van-", List.of());
-    openConsole(serveActiveMaster());
-    waitForText("#master", "master-1");
+    openConsole(serveConsole(source));
+    waitForText("#health", "Healthy");
 
     endpoints.removeLast().close();
 
-    waitForText("#notice", "out of date");
+    waitForText("#health", "Out of date", " s old");
+    assertThat(countElements(".stale main")).isOne();
   }
 
-  private Address serveActiveMaster() throws IOException {
-    return serveConsole(new Console("master-1", () -> Optional.of(snapshot), Optional::empty));
+  private void openLargeCluster() throws IOException {
+    source.snapshot = Snapshots.createSnapshot(40_000, 600, "van-", List.of());
+    source.intervals = Snapshots.createHistory(MockConsoleSource.NOW_MILLIS);
+    openConsole(serveConsole(source));
+    waitForText("#map-detail", "40,000 regions");
   }
 
-  private Address serveConsole(Console console) throws IOException {
+  private void setSplitCount(int splitCount) {
+    source.snapshot =
+        Snapshots.createSnapshot(
+            splitCount + 1,
+            1,
+            "van-",
+            IntStream.rangeClosed(1, splitCount)
+                .mapToObj(id -> Snapshots.createSplit(id, "split-" + id, SplitStep.COMMITTED))
+                .toList()
+                .reversed());
+  }
+
+  private Address serveOtherMaster() throws IOException {
+    Address console = serveConsole(new MockConsoleSource());
+    source.otherMaster = Optional.of(new Address(console.host(), console.port() - 1));
+    return console;
+  }
+
+  private Address serveConsole(MockConsoleSource consoleSource) throws IOException {
     Address address = LocalPorts.reserveAddress();
-    endpoints.add(new HttpEndpoint(address, console.createRoutes(), null));
+    endpoints.add(
+        new HttpEndpoint(address, new Console(consoleSource::createState).createRoutes(), null));
     return address;
+  }
+
+  private static void waitForUrl(String expectedUrl) {
+    await().atMost(Duration.ofMinutes(1)).until(browser::getCurrentUrl, expectedUrl::equals);
   }
 
   private static void openConsole(Address address) {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,11 +22,7 @@ class HttpEndpointTest {
   @BeforeEach
   void startEndpoint() throws IOException {
     address = LocalPorts.reserveAddress();
-    var console =
-        new Console(
-            "master-1",
-            () -> Optional.of(Snapshots.createSnapshot(2, 1, "van-", List.of())),
-            Optional::empty);
+    var console = new Console(new MockConsoleSource()::createState);
     endpoint = new HttpEndpoint(address, console.createRoutes(), null);
   }
 
@@ -45,6 +40,8 @@ class HttpEndpointTest {
     "POST /console.json,           localhost,    405, GET or HEAD",
     "GET /absent,                  localhost,    404, /console.json",
     "GET /console.json?start=xy,   localhost,    400, hexadecimal",
+    "GET /console.json?minutes=61, localhost,    400, from 1 to 60",
+    "GET /console.json?splitPage=-1, localhost,  400, splitPage",
     "GET /console.json?order=name, localhost,    400, order=load"
   })
   void answersRequest(String request, String host, int expectedStatus, String expectedText)

@@ -2,13 +2,18 @@ package io.regionstore.operations;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.fileservice.FileHealthReport;
-import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.master.RegionLoad;
+import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.HistoryInterval;
+import io.regionstore.protocol.HotKey;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionReport;
 import io.regionstore.protocol.RegionState;
+import io.regionstore.protocol.RequestTotals;
+import io.regionstore.protocol.SampledKey;
+import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.SplitInTransition;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.SplitStep;
@@ -28,7 +33,7 @@ final class Snapshots {
 
   /**
    * Returns one table whose regions each hold a reference of 1 MiB, and are dealt to the servers in
-   * turn.
+   * turn. Without servers, three files are also under-replicated.
    */
   static ClusterSnapshot createSnapshot(
       int regionCount, int serverCount, String keyPrefix, List<ClusterSnapshot.Split> splits) {
@@ -75,10 +80,8 @@ final class Snapshots {
         splits,
         Duration.ZERO,
         0,
-        List.of(
-            new FileServerSummary(
-                "file-server-1", "127.0.0.1:1", "", FileServerSummary.State.UNREACHABLE, 0, 0)),
-        Optional.of(new FileHealthReport(10, 3, List.of(), List.of())));
+        List.of(),
+        Optional.of(new FileHealthReport(10, serverCount == 0 ? 3 : 0, List.of(), List.of())));
   }
 
   /** Returns a split with a stall of 12.5 ms, whose daughters are numbered as in a binary heap. */
@@ -94,6 +97,57 @@ final class Snapshots {
         "server-0",
         SplitReport.newBuilder().setSplit(plan).setStep(step).setStallNanos(12_500_000).build(),
         Duration.ZERO);
+  }
+
+  /**
+   * Returns an hour of 80,000 writes a second on the keys van-000000 to van-039999. It has a hot
+   * key, a slow scan in each interval, a split storm and a failure.
+   */
+  static List<HistoryInterval> createHistory(long endMillis) {
+    var intervals = new ArrayList<HistoryInterval>();
+    for (int index = 0; index < 360; index++) {
+      long startMillis = endMillis - (360 - index) * 10_000L;
+      HistoryInterval.Builder interval =
+          HistoryInterval.newBuilder()
+              .setStartMillis(startMillis)
+              .setReportedMillis(10_000)
+              .setWrites(
+                  RequestTotals.newBuilder()
+                      .setRowCount(800_000)
+                      .setRejectionCount(70)
+                      .addAllLatencyCounts(List.of(0L, 0L, 0L, 0L, 100L)))
+              .setSplitCount(index / 3 == 50 ? 40 : 1)
+              .addHotKeys(
+                  HotKey.newBuilder()
+                      .setTableId(TABLE_ID)
+                      .setKey(createKey("van-", 777))
+                      .setReadCount(1_000))
+              .addSlowRequests(
+                  SlowRequest.newBuilder()
+                      .setNumber(index / 2)
+                      .setKind(SlowRequest.Kind.SCAN)
+                      .setClient("dashboard@127.0.0.1:5")
+                      .setTableId(TABLE_ID)
+                      .setFirstKey(createKey("van-", index / 2))
+                      .setDurationNanos(index == 101 ? 16_000_000_000L : 300_000_000)
+                      .setStorageNanos(200_000_000));
+      for (int keyIndex = 0; keyIndex < 40_000; keyIndex += 80) {
+        interval.addSampledKeys(
+            SampledKey.newBuilder()
+                .setTableId(TABLE_ID)
+                .setKey(createKey("van-", keyIndex))
+                .setRowCount(1_600));
+      }
+      if (index == 200) {
+        interval.addEvents(
+            ClusterEvent.newBuilder()
+                .setTimeMillis(startMillis)
+                .setDescription("server-7 went down")
+                .setIsFailure(true));
+      }
+      intervals.add(interval.build());
+    }
+    return intervals;
   }
 
   private static ByteString createKey(String prefix, int index) {

@@ -7,6 +7,7 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,13 +32,7 @@ public final class ByteText {
     var text = new StringBuilder();
     while (input.hasRemaining()) {
       CoderResult result = decoder.decode(input, decoded.clear(), true);
-      text.append(
-          AMBIGUOUS
-              .matcher(decoded.flip())
-              .replaceAll(
-                  match ->
-                      Matcher.quoteReplacement(
-                          escapeBytes(match.group().getBytes(StandardCharsets.UTF_8)))));
+      text.append(AMBIGUOUS.matcher(decoded.flip()).replaceAll(ByteText::escapeMatch));
       if (result.isError()) {
         text.append(escapeBytes(input.get()));
       }
@@ -59,6 +54,11 @@ public final class ByteText {
     }
     bytes.writeBytes(text.substring(position).getBytes(StandardCharsets.UTF_8));
     return bytes.toByteArray();
+  }
+
+  /** Returns the replacement, for {@link Matcher#replaceAll}, that escapes all of {@code match}. */
+  public static String escapeMatch(MatchResult match) {
+    return Matcher.quoteReplacement(escapeBytes(match.group().getBytes(StandardCharsets.UTF_8)));
   }
 
   private static boolean isPlainAscii(byte[] bytes) {

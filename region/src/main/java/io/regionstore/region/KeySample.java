@@ -18,11 +18,7 @@ import java.util.stream.Stream;
 public final class KeySample {
   private static final int OVERHEAD_BYTES_PER_KEY = 96;
 
-  private record Entry(SampledKey key, double priority) {
-    int getSizeBytes() {
-      return OVERHEAD_BYTES_PER_KEY + key.getKey().size();
-    }
-  }
+  private record Entry(SampledKey key, double priority) {}
 
   private static final class TableSample {
     final PriorityQueue<Entry> entries =
@@ -34,7 +30,7 @@ public final class KeySample {
     void trimToSize(int maxBytes) {
       while (sizeBytes > maxBytes && entries.size() > 1) {
         Entry evicted = entries.remove();
-        sizeBytes -= evicted.getSizeBytes();
+        sizeBytes -= getSizeBytes(evicted.key());
         maxEvictedPriority = evicted.priority();
       }
     }
@@ -60,7 +56,7 @@ public final class KeySample {
     var entry = new Entry(key, key.getRowCount() / (1 - random.nextDouble()));
     if (entry.priority() > sample.maxEvictedPriority) {
       sample.entries.add(entry);
-      sample.sizeBytes += entry.getSizeBytes();
+      sample.sizeBytes += getSizeBytes(key);
       sample.trimToSize(maxBytes / samplesByTableId.size());
     }
   }
@@ -72,10 +68,19 @@ public final class KeySample {
     samplesByTableId
         .values()
         .forEach(sample -> sample.trimToSize(maxBytes / samplesByTableId.size()));
-    return samplesByTableId.values().stream()
-        .flatMap(TableSample::streamKeys)
-        .sorted(Comparator.comparingDouble(SampledKey::getRowCount).reversed())
-        .limit(maxBytes / OVERHEAD_BYTES_PER_KEY)
-        .toList();
+    List<SampledKey> keys =
+        samplesByTableId.values().stream()
+            .flatMap(TableSample::streamKeys)
+            .sorted(Comparator.comparingDouble(SampledKey::getRowCount).reversed())
+            .toList();
+    int keyCount = 0;
+    for (int sizeBytes = 0; keyCount < keys.size() && sizeBytes < maxBytes; keyCount++) {
+      sizeBytes += getSizeBytes(keys.get(keyCount));
+    }
+    return keys.subList(0, keyCount);
+  }
+
+  private static int getSizeBytes(SampledKey key) {
+    return OVERHEAD_BYTES_PER_KEY + key.getKey().size();
   }
 }

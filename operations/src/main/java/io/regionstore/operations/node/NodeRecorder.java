@@ -2,6 +2,7 @@ package io.regionstore.operations.node;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.master.Master;
+import io.regionstore.operations.history.ClusterHistory;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.runtime.Futures;
@@ -26,11 +27,14 @@ final class NodeRecorder {
   private final ProcessContext context;
   private final NodeRegistry registry;
   private final Master master;
+  private final NodeEventDetector eventDetector;
 
-  NodeRecorder(ProcessContext context, NodeRegistry registry, Master master) {
+  NodeRecorder(
+      ProcessContext context, NodeRegistry registry, Master master, ClusterHistory history) {
     this.context = context;
     this.registry = registry;
     this.master = master;
+    eventDetector = new NodeEventDetector(context.environment().getEventLoop(), history);
   }
 
   void start() {
@@ -39,11 +43,18 @@ final class NodeRecorder {
         "recording the nodes",
         () -> HeartbeatSender.HEARTBEAT_INTERVAL,
         () -> true,
-        () ->
-            Futures.retry(
-                context.environment(),
-                Futures::isTransient,
-                () -> registry.updateRecords(this::refreshRecords)));
+        () -> Futures.retry(context.environment(), Futures::isTransient, this::updateRegistry));
+  }
+
+  private CompletableFuture<Void> updateRegistry() {
+    return registry
+        .updateRecords(this::refreshRecords)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                eventDetector.observeStoreFailure();
+              }
+            });
   }
 
   /** Reads the heartbeats after the records, so that no expired one undoes a declaration. */
@@ -56,6 +67,7 @@ final class NodeRecorder {
         .thenApply(
             newRecords -> {
               removeVotesOfLostNodes(newRecords);
+              eventDetector.observeRecords(newRecords);
               return newRecords;
             });
   }

@@ -6,6 +6,8 @@ import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.master.Master;
+import io.regionstore.operations.history.ClusterHistory;
+import io.regionstore.operations.history.HistoryService;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeIdentity;
@@ -44,8 +46,12 @@ public final class NodeServices {
     new HeartbeatTable().start(loop, transport);
   }
 
-  /** Makes a master or region server handle the operator's requests, whatever its own state. */
-  public static void serveAdminMethods(ProcessContext context, Service service) {
+  /**
+   * Makes a master or region server handle the operator's requests, whatever its own state. A
+   * master also fills {@code history}.
+   */
+  public static void serveAdminMethods(
+      ProcessContext context, Service service, ClusterHistory history) {
     Transport transport = context.transport();
     var registry = new NodeRegistry(context.coordinationStore());
     var coordinatorAdmin =
@@ -69,7 +75,8 @@ public final class NodeServices {
       transport.serve(
           NodeMethods.GET_CACHED_NODE_REGISTRY,
           _ -> completedFuture(NodeRegistry.encodeRecords(registry.getCachedRecords())));
-      new NodeRecorder(context, registry, master).start();
+      new NodeRecorder(context, registry, master, history).start();
+      new HistoryService(context, master, history).start();
     }
   }
 
