@@ -61,8 +61,9 @@ last row includes the last fix above and the turn budget of 4 ms (it was 2 ms). 
 | --- | --- | --- | --- | --- |
 | 2 ms turns, a clock read per row, 30 s | 39.8, 38.5, 39.5 | 41.3, 41.6, 41.4 | 37, 38, 43 | 30, 62, 40 |
 | 4 ms turns, a clock read per 32 rows, 20 s, beside the simulation | 45.6, 44.7, 47.3 | 45.1, 50.3, 49.2 | 41, 68, 88 | 492, 104, 83 |
+| The same without the simulation, in reverse order | 47.7, 45.9 | 49.2, 45.1 | 52, 131 | 95, 73 |
 
-The first version cost about 5%. The runs of the second are too noisy to show that it costs less.
+The first version cost about 5%. The second cost 3% on average, with pairs from -2% to +12%, so it needs a quiet machine.
 
 ## Open
 
