@@ -9,6 +9,7 @@ import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.BufferPoisoning;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -105,7 +106,7 @@ final class Connection {
           // Exposes a later use of the memory, which the real transport reuses.
           @Override
           protected void freeArray(byte[] array) {
-            Arrays.fill(array, (byte) 0xDB);
+            BufferPoisoning.poisonArray(array);
           }
         };
     try {

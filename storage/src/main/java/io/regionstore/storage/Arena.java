@@ -84,7 +84,7 @@ final class Arena {
 
   /** Frees an allocation of more than {@link #MAX_SHARED_ALLOCATION_BYTES}. */
   void freeDedicatedChunk(long address) {
-    sizeBytes -= getChunk(address).length;
+    sizeBytes -= ChunkPool.getFootprintBytes(getChunk(address).length);
     pool.releaseChunk(getChunk(address));
     chunks[getChunkIndex(address)] = Bytes.EMPTY;
   }
@@ -107,7 +107,7 @@ final class Arena {
       chunks = Arrays.copyOf(chunks, Math.max(4, 2 * chunkCount));
     }
     chunks[chunkCount] = pool.acquireChunk(length);
-    sizeBytes += length;
+    sizeBytes += ChunkPool.getFootprintBytes(length);
     return (long) chunkCount++ << Integer.SIZE;
   }
 

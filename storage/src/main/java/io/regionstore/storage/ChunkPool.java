@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import io.regionstore.runtime.BufferPoisoning;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,15 @@ import org.jspecify.annotations.Nullable;
  * the memory in use. It is thread-safe, because log replay fills memtables in the background.
  */
 final class ChunkPool {
+  /** An upper bound for any JVM. */
+  private static final int ARRAY_HEADER_BYTES = 64;
+
   /** With their array headers, chunks fill a collector's region without a remainder. */
-  static final int CHUNK_BYTES = (64 << 10) - 64;
+  static final int CHUNK_BYTES = (64 << 10) - ARRAY_HEADER_BYTES;
+
+  // G1 and Shenandoah choose a power of two in this range as the size of their heap regions.
+  private static final long MIN_HEAP_REGION_BYTES = 256 << 10;
+  private static final long MAX_HEAP_REGION_BYTES = 32 << 20;
 
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -21,20 +29,38 @@ final class ChunkPool {
   private long periodAcquireCount;
   private int periodMinFreeCount;
 
+  /**
+   * Returns the heap that a chunk of {@code length} bytes may occupy. A collector leaves the end of
+   * a heap region unused if the next array does not fit, and gives a large array whole regions.
+   */
+  static long getFootprintBytes(int length) {
+    if (length <= CHUNK_BYTES) {
+      return length;
+    }
+    long arrayBytes = (long) length + ARRAY_HEADER_BYTES;
+    if (arrayBytes <= MIN_HEAP_REGION_BYTES) {
+      return MIN_HEAP_REGION_BYTES / (MIN_HEAP_REGION_BYTES / arrayBytes);
+    }
+    long regionBytes = Math.min(Long.highestOneBit(arrayBytes), MAX_HEAP_REGION_BYTES);
+    return Math.ceilDiv(arrayBytes, regionBytes) * regionBytes;
+  }
+
   /** Returns a chunk of {@code length} bytes with arbitrary content. */
   byte[] acquireChunk(int length) {
-    usedBytes.addAndGet(length);
+    long footprintBytes = getFootprintBytes(length);
+    usedBytes.addAndGet(footprintBytes);
     if (length == CHUNK_BYTES) {
       byte[] chunk = pollFreeChunk();
       return chunk != null ? chunk : new byte[length];
     }
     // Free chunks make way for other sizes, so that the pool never outgrows the peak of its use.
-    dropFreeChunks(length / CHUNK_BYTES + 1);
+    dropFreeChunks((int) (footprintBytes / CHUNK_BYTES) + 1);
     return new byte[length];
   }
 
   synchronized void releaseChunk(byte[] chunk) {
-    usedBytes.addAndGet(-chunk.length);
+    usedBytes.addAndGet(-getFootprintBytes(chunk.length));
+    BufferPoisoning.poisonArray(chunk);
     if (chunk.length == CHUNK_BYTES) {
       freeChunks.push(chunk);
     }
