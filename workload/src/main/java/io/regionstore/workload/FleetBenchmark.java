@@ -1,6 +1,7 @@
 package io.regionstore.workload;
 
 import io.regionstore.workload.StoreDriver.Region;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,9 @@ import java.util.concurrent.Future;
 
 /** The main job: ingest a fleet's readings while dashboards read them and regions split. */
 public final class FleetBenchmark implements Benchmark {
+  /** A store lists region sizes from periodic reports, which can predate the last flush. */
+  private static final Duration SIZE_REPORT_DELAY = Duration.ofSeconds(2);
+
   /** The files of the table at one instant. A figure is NaN if the store did not report it. */
   private record StorageSample(List<Region> regions, double garbageFileCount) {
     void addFigures(Report report, String suffix) {
@@ -61,7 +65,7 @@ public final class FleetBenchmark implements Benchmark {
       BenchmarkRun run, FleetPlan plan, CheckedTable table, TableConnection probeConnection)
       throws InterruptedException {
     ExecutorService threads = run.getThreads();
-    long maxRegionSizeBytes = plan.getMaxRegionSizeBytes();
+    long maxRegionSizeBytes = chooseMaxRegionSize(plan, run.getReport());
     SplitMonitor monitor =
         new SplitMonitor(driver, options, table, probeConnection, threads, maxRegionSizeBytes);
     if (!options.disablesSplits) {
@@ -92,6 +96,19 @@ public final class FleetBenchmark implements Benchmark {
       run.getResult("file sampling", sample.getValue())
           .addFigures(run.getReport(), sample.getKey());
     }
+  }
+
+  /** Measures the preloaded table, so that the split rate does not depend on compression. */
+  private long chooseMaxRegionSize(FleetPlan plan, Report report) throws InterruptedException {
+    if (options.maxRegionSizeBytes > 0 || options.disablesSplits) {
+      return options.maxRegionSizeBytes;
+    }
+    Thread.sleep(SIZE_REPORT_DELAY.toMillis());
+    double storedRowBytes =
+        driver.listRegions(options.tableName).stream().mapToDouble(Region::sizeBytes).sum()
+            / plan.countPreloadedRows();
+    report.addDecimal("preloaded_bytes_per_row", storedRowBytes);
+    return plan.getMaxRegionSizeBytes(storedRowBytes);
   }
 
   private StorageSample sampleStorage(long timeNanos) {

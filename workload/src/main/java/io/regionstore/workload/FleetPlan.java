@@ -29,6 +29,10 @@ final class FleetPlan {
         : ROWS_PER_MINUTE;
   }
 
+  long countPreloadedRows() {
+    return IntStream.range(0, options.vehicleCount).mapToLong(this::getPreloadedRowCount).sum();
+  }
+
   /**
    * Returns the first vehicle of each initial region. Widths grow geometrically over a factor of
    * two, which is the stationary distribution of regions that halve at a size limit. Equal regions
@@ -48,19 +52,14 @@ final class FleetPlan {
    * limit, so every further ln 2 of it that is written causes one split. If that limit is so low
    * that the preloaded regions would split more than twice over at once, the rate does not allow
    * it, and the limit lies just above the largest of them.
+   *
+   * @param storedRowBytes the mean size of a preloaded row in the store's files
    */
-  long getMaxRegionSizeBytes() {
-    if (options.maxRegionSizeBytes > 0) {
-      return options.maxRegionSizeBytes;
-    }
-    double preloadedBytes =
-        TelemetryFormat.STORED_ROW_SIZE
-            * IntStream.range(0, options.vehicleCount)
-                .mapToDouble(this::getPreloadedRowCount)
-                .sum();
+  long getMaxRegionSizeBytes(double storedRowBytes) {
+    double preloadedBytes = storedRowBytes * countPreloadedRows();
     double largestRegionBytes =
         preloadedBytes * (1 - getVehicleFractionBefore(options.regionCount - 1));
-    double bytesPerSecond = (double) options.rowsPerSecond * TelemetryFormat.STORED_ROW_SIZE;
+    double bytesPerSecond = options.rowsPerSecond * storedRowBytes;
     double seconds = options.warmup.plus(options.duration).toMillis() / 1000.0;
     double steadyMeanBytes = bytesPerSecond / TARGET_SPLITS_PER_SECOND;
     // Large regions reach the steady state too late for a short run on a small preload.

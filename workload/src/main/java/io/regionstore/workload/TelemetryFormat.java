@@ -17,9 +17,6 @@ final class TelemetryFormat implements RowFormat {
   static final int PREFIX_LENGTH = Long.BYTES;
   static final int ROW_SIZE = 434;
 
-  /** The mean size of a row in a compressed file, for choosing a region size in advance. */
-  static final int STORED_ROW_SIZE = 155;
-
   private static final int KEY_LENGTH = 2 * Long.BYTES;
   private static final long FIRST_READING_MILLIS = 1_800_000_000_000L;
   private static final long READING_INTERVAL_MILLIS = 5000;

@@ -84,8 +84,7 @@ class FleetOperationsTest {
     Row row = format.createRow(0);
     assertThat(row.key().length + row.values().get(0).length).isEqualTo(434);
     assertThat(measureLz4Ratio(720)).isBetween(2.8, 3.1);
-    assertThat(434 / measureLz4Ratio(12))
-        .isCloseTo(TelemetryFormat.STORED_ROW_SIZE, withinPercentage(5));
+    assertThat(434 / measureLz4Ratio(12)).isCloseTo(155, withinPercentage(5));
   }
 
   /** Compresses sorted rows in blocks of 16 KiB. */
