@@ -25,6 +25,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.compression.Codec;
 import io.regionstore.security.AccessControl;
 import java.io.IOException;
 import java.time.Duration;
@@ -74,6 +75,9 @@ public final class ServerProcess {
     Settings settings = configuration.settings();
     LoggingConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
     checkHeapSize(configuration);
+    if (configuration.role().hostsRegions()) {
+      Codec.loadLibraries();
+    }
     NettyRuntime runtime =
         NettyRuntime.create(
             configuration.name(),

@@ -1,5 +1,6 @@
 package io.regionstore.log;
 
+import io.regionstore.runtime.compression.Codec;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,7 +34,7 @@ final class Batch {
   void finish() {
     if (!isFinished) {
       isFinished = true;
-      BatchHeader.writeHeader(getBytes(), getSizeBytes(), firstLsn, /* isCompressed= */ false);
+      BatchHeader.writeHeader(getBytes(), getSizeBytes(), firstLsn, Codec.NONE);
     }
   }
 

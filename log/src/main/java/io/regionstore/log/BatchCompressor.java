@@ -1,32 +1,30 @@
 package io.regionstore.log;
 
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Lz4Blocks;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.compression.AdaptiveCompressor;
+import io.regionstore.runtime.compression.AdaptiveCompressor.Payload;
+import io.regionstore.runtime.compression.Codec;
 import java.nio.ByteBuffer;
-import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
+import java.util.zip.DataFormatException;
 
 /** Converts batches to and from the compressed format of {@link BatchHeader}. Not thread-safe. */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here comes from ByteBuffer.wrap.
 final class BatchCompressor {
-  /** A smaller batch would save at most one disk page. */
-  private static final int MIN_PAYLOAD_BYTES = 8 << 10;
+  /** A smaller batch would save few bytes for the 4 µs that each call of zstd costs. */
+  private static final int MIN_PAYLOAD_BYTES = 2 << 10;
 
   /** A larger batch would occupy the event loop for several milliseconds. */
   private static final int MAX_PAYLOAD_BYTES = 2 << 20;
 
-  /** Takes 30% less of the event loop than 1, for batches that are 2% larger. */
-  private static final int LZ4_ACCELERATION = 4;
-
   private static final int BLOCK_OFFSET = BatchHeader.SIZE_BYTES + Integer.BYTES;
-  private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
+  private final AdaptiveCompressor compressor = new AdaptiveCompressor();
   private byte[] buffer = new byte[0];
 
   /**
-   * Returns the smaller encoding of {@code batch}, which is finished. It starts at index 0 of its
-   * array, and is valid until the next call.
+   * Returns the stored form of {@code batch}, which is finished. It starts at index 0 of its array,
+   * and is valid until the next call.
    */
   ByteBuffer compressBatch(ByteBuffer batch) {
     int payloadBytes = batch.limit() - BatchHeader.SIZE_BYTES;
@@ -34,43 +32,33 @@ final class BatchCompressor {
       return batch;
     }
 
-    reserveBuffer(BLOCK_OFFSET + Lz4Blocks.getMaxCompressedLength(payloadBytes));
-    int sizeBytes =
-        BLOCK_OFFSET
-            + Lz4Blocks.compress(
-                batch.array(),
-                BatchHeader.SIZE_BYTES,
-                payloadBytes,
-                buffer,
-                BLOCK_OFFSET,
-                LZ4_ACCELERATION);
-    if (sizeBytes >= batch.limit()) {
+    reserveBuffer(BLOCK_OFFSET + Codec.getMaxPayloadLength(payloadBytes));
+    Payload payload =
+        compressor.compress(
+            batch.array(), BatchHeader.SIZE_BYTES, payloadBytes, buffer, BLOCK_OFFSET);
+    if (payload.codec() == Codec.NONE) {
       return batch;
     }
+    int sizeBytes = BLOCK_OFFSET + payload.length();
     ByteBuffer compressed =
         ByteBuffer.wrap(buffer, 0, sizeBytes).putInt(BatchHeader.SIZE_BYTES, payloadBytes);
     long firstLsn = BatchHeader.decode(batch.array(), 0).firstLsn();
-    BatchHeader.writeHeader(buffer, sizeBytes, firstLsn, /* isCompressed= */ true);
+    BatchHeader.writeHeader(buffer, sizeBytes, firstLsn, payload.codec());
     return compressed;
   }
 
   /** Returns the entries in {@code payload}, valid until the next call, or throws CORRUPTED. */
-  ByteBuffer decompressPayload(ByteBuffer payload) {
+  ByteBuffer decompressPayload(Codec codec, ByteBuffer payload) {
     int entryBytes = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();
     if (entryBytes < 0 || entryBytes > BatchHeader.MAX_PAYLOAD_BYTES) {
       throw createCorruption("has invalid entryBytes=" + entryBytes);
     }
     reserveBuffer(entryBytes);
     try {
-      int actualBytes =
-          LZ4.safeDecompressor()
-              .decompress(
-                  payload.array(), payload.position(), payload.remaining(), buffer, 0, entryBytes);
-      if (actualBytes != entryBytes) {
-        throw createCorruption("has %d bytes, expected %d".formatted(actualBytes, entryBytes));
-      }
-    } catch (LZ4Exception exception) {
-      throw createCorruption("does not decompress: " + exception.getMessage());
+      codec.decompress(
+          payload.array(), payload.position(), payload.remaining(), buffer, entryBytes);
+    } catch (DataFormatException exception) {
+      throw createCorruption(String.valueOf(exception.getMessage()));
     }
     return ByteBuffer.wrap(buffer, 0, entryBytes);
   }

@@ -2,7 +2,9 @@ package io.regionstore.log;
 
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.compression.Codec;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -10,44 +12,49 @@ import java.util.zip.CRC32C;
  * the last may be incomplete. All integers are big-endian.
  *
  * <pre>
- * batch  = header (entry+ | entryBytes:int32 lz4Block)
+ * batch  = header (entry+ | entryBytes:int32 compressedEntries)
  * header = format:int32 payloadBytes:int32 firstLsn:int64 payloadChecksum:int32 checksum:int32
  * entry  = length:int32 byte[length]
  * </pre>
  *
- * {@code format} is "RSL" and a byte: 1 for plain entries, or 2 for entries in one LZ4 block.
- * {@code payloadChecksum} is the CRC32C of the stored bytes after the header. {@code checksum} is
- * that of the 20 bytes before it, so that a damaged length cannot make a batch look incomplete.
+ * {@code format} is "RSL" and a byte: 1 for plain entries, 2 for {@link Codec#LZ4}, or 3 for {@link
+ * Codec#ZSTD}. {@code payloadChecksum} is the CRC32C of the stored bytes after the header. {@code
+ * checksum} is that of the 20 bytes before it, so that a damaged length cannot make a batch look
+ * incomplete.
  */
-record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum, boolean isCompressed) {
+record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum, Codec codec) {
   static final int SIZE_BYTES = 24;
 
   /** Exceeds the largest entry, of 144 MiB, plus a full batch before it. */
   static final int MAX_PAYLOAD_BYTES = 160 << 20;
 
   private static final int PLAIN_FORMAT = 0x52534C01;
-  private static final int COMPRESSED_FORMAT = 0x52534C02;
+
+  /** The codecs of the consecutive formats that start at {@link #PLAIN_FORMAT}. */
+  private static final List<Codec> CODECS = List.of(Codec.NONE, Codec.LZ4, Codec.ZSTD);
+
   private static final int CHECKED_BYTES = 20;
 
   /** Decodes the header at {@code offset}, or throws {@code CORRUPTED}. */
   static BatchHeader decode(byte[] bytes, int offset) {
     ByteBuffer input = ByteBuffer.wrap(bytes, offset, SIZE_BYTES);
     int format = input.getInt();
-    var header =
-        new BatchHeader(
-            input.getInt(), input.getLong(), input.getInt(), format == COMPRESSED_FORMAT);
+    int payloadBytes = input.getInt();
+    long firstLsn = input.getLong();
+    int payloadChecksum = input.getInt();
     if (input.getInt() != computeChecksum(bytes, offset, CHECKED_BYTES)) {
       throw new StoreException(ErrorCode.CORRUPTED, "a log batch header fails its checksum");
     }
-    if ((format != PLAIN_FORMAT && !header.isCompressed)
-        || header.payloadBytes < 0
-        || header.payloadBytes > MAX_PAYLOAD_BYTES) {
+    if (format < PLAIN_FORMAT
+        || format >= PLAIN_FORMAT + CODECS.size()
+        || payloadBytes < 0
+        || payloadBytes > MAX_PAYLOAD_BYTES) {
       throw new StoreException(
           ErrorCode.CORRUPTED,
-          "unsupported log batch with format=%08x payloadBytes=%d"
-              .formatted(format, header.payloadBytes));
+          "unsupported log batch with format=%08x payloadBytes=%d".formatted(format, payloadBytes));
     }
-    return header;
+    return new BatchHeader(
+        payloadBytes, firstLsn, payloadChecksum, CODECS.get(format - PLAIN_FORMAT));
   }
 
   static int computeChecksum(byte[] bytes, int offset, int length) {
@@ -57,10 +64,10 @@ record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum, boolean
   }
 
   /** Writes the header of the batch in the first {@code sizeBytes} of {@code bytes}. */
-  static void writeHeader(byte[] bytes, int sizeBytes, long firstLsn, boolean isCompressed) {
+  static void writeHeader(byte[] bytes, int sizeBytes, long firstLsn, Codec codec) {
     int payloadBytes = sizeBytes - SIZE_BYTES;
     ByteBuffer.wrap(bytes)
-        .putInt(isCompressed ? COMPRESSED_FORMAT : PLAIN_FORMAT)
+        .putInt(PLAIN_FORMAT + CODECS.indexOf(codec))
         .putInt(payloadBytes)
         .putLong(firstLsn)
         .putInt(computeChecksum(bytes, SIZE_BYTES, payloadBytes))

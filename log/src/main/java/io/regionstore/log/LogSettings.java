@@ -25,7 +25,7 @@ public final class LogSettings {
       Setting.ofBoolean(
           "log.compression",
           "true",
-          "Compresses large group commits with LZ4. This saves network and disk bandwidth, and"
+          "Compresses group commits of 2 KiB to 2 MiB with zstd or LZ4. This saves network and disk bandwidth, and"
               + " costs time on the region server's event loop.");
 
   public static final List<Setting<?>> ALL =

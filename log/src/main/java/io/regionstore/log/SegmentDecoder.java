@@ -3,6 +3,7 @@ package io.regionstore.log;
 import io.regionstore.log.LogService.EntryConsumer;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.compression.Codec;
 import java.nio.ByteBuffer;
 
 /**
@@ -69,8 +70,8 @@ final class SegmentDecoder {
       throw createCorruption("fails its checksum");
     }
     ByteBuffer payload = ByteBuffer.wrap(bytes, payloadOffset, header.payloadBytes());
-    if (header.isCompressed()) {
-      payload = compressor.decompressPayload(payload);
+    if (header.codec() != Codec.NONE) {
+      payload = compressor.decompressPayload(header.codec(), payload);
     }
     while (payload.hasRemaining()) {
       int length = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.compression.Codec;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -117,10 +118,10 @@ class SegmentDecoderTest {
       int payloadBytes = random.nextInt(1, 100);
       byte[] bytes = new byte[BatchHeader.SIZE_BYTES + payloadBytes];
       random.nextBytes(bytes);
-      boolean isCompressed = seed % 2 == 0;
-      BatchHeader.writeHeader(bytes, bytes.length, 1, isCompressed);
+      Codec codec = List.of(Codec.values()).get(seed % Codec.values().length);
+      BatchHeader.writeHeader(bytes, bytes.length, 1, codec);
       assertThatThrownBy(() -> decodeInRandomChunks(bytes, random, new ArrayList<>()))
-          .hasMessageContaining(isCompressed ? "compressed log batch" : "invalid length");
+          .hasMessageContaining(codec != Codec.NONE ? "compressed log batch" : "invalid length");
     }
   }
 

@@ -1,12 +1,12 @@
 package io.regionstore.storage;
 
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Lz4Blocks;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.compression.AdaptiveCompressor;
+import io.regionstore.runtime.compression.AdaptiveCompressor.Payload;
+import io.regionstore.runtime.compression.Codec;
 import java.util.zip.CRC32C;
-import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.lz4.LZ4SafeDecompressor;
+import java.util.zip.DataFormatException;
 
 /**
  * The stored form of a block. Blocks delimit themselves, so a compaction reads no index.
@@ -15,8 +15,9 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  * block = checksum:4 kind:1 payloadLength:4 contentLength:4 payload
  * </pre>
  *
- * <p>The payload is the content in LZ4 block format if it is shorter, and otherwise the content.
- * The checksum is the CRC32C of the block's 8-byte file offset and all that follows the checksum.
+ * <p>A payload that is as long as the content is the content. A shorter one is in {@link
+ * Codec#ZSTD} if the highest bit of {@code kind} is set, and otherwise in {@link Codec#LZ4}. The
+ * checksum is the CRC32C of the block's 8-byte file offset and all that follows the checksum.
  */
 final class BlockCodec {
   static final int HEADER_BYTES = 13;
@@ -40,35 +41,41 @@ final class BlockCodec {
   private static final int PAYLOAD_LENGTH_OFFSET = 5;
   private static final int CONTENT_LENGTH_OFFSET = 9;
 
-  /** A quarter faster than 1, for blocks that are 1 to 2% larger. */
-  private static final int LZ4_ACCELERATION = 2;
-
-  private static final LZ4SafeDecompressor DECOMPRESSOR =
-      LZ4Factory.fastestInstance().safeDecompressor();
+  private static final int ZSTD_FLAG = 0x80;
 
   private BlockCodec() {}
 
   static int getMaxBlockLength(int contentLength) {
-    return HEADER_BYTES + Lz4Blocks.getMaxCompressedLength(contentLength);
+    return HEADER_BYTES + Codec.getMaxPayloadLength(contentLength);
   }
 
   /** Writes a block at {@code target[offset]}, and returns its length. */
   static int encodeBlock(
       byte kind, byte[] content, int contentLength, long fileOffset, byte[] target, int offset) {
-    int payloadOffset = offset + HEADER_BYTES;
-    int payloadLength =
-        kind == FILTER_KIND || kind == SKIP_KIND
-            ? contentLength
-            : Lz4Blocks.compress(
-                content, 0, contentLength, target, payloadOffset, LZ4_ACCELERATION);
-    if (payloadLength >= contentLength) {
-      payloadLength = contentLength;
-      System.arraycopy(content, 0, target, payloadOffset, contentLength);
+    return encodeBlock(
+        kind, new AdaptiveCompressor(), content, contentLength, fileOffset, target, offset);
+  }
+
+  /** Writes one of a sequence of similar blocks, which share {@code compressor}. */
+  static int encodeBlock(
+      byte kind,
+      AdaptiveCompressor compressor,
+      byte[] content,
+      int contentLength,
+      long fileOffset,
+      byte[] target,
+      int offset) {
+    Payload payload;
+    if (kind == FILTER_KIND || kind == SKIP_KIND) {
+      System.arraycopy(content, 0, target, offset + HEADER_BYTES, contentLength);
+      payload = new Payload(Codec.NONE, contentLength);
+    } else {
+      payload = compressor.compress(content, 0, contentLength, target, offset + HEADER_BYTES);
     }
-    target[offset + KIND_OFFSET] = kind;
-    Bytes.setInt(target, offset + PAYLOAD_LENGTH_OFFSET, payloadLength);
+    target[offset + KIND_OFFSET] = (byte) (payload.codec() == Codec.ZSTD ? kind | ZSTD_FLAG : kind);
+    Bytes.setInt(target, offset + PAYLOAD_LENGTH_OFFSET, payload.length());
     Bytes.setInt(target, offset + CONTENT_LENGTH_OFFSET, contentLength);
-    int length = HEADER_BYTES + payloadLength;
+    int length = HEADER_BYTES + payload.length();
     Bytes.setInt(target, offset, computeChecksum(target, offset, length, fileOffset));
     return length;
   }
@@ -80,7 +87,7 @@ final class BlockCodec {
   }
 
   static byte getKind(byte[] array, int offset) {
-    return array[offset + KIND_OFFSET];
+    return (byte) (array[offset + KIND_OFFSET] & ~ZSTD_FLAG);
   }
 
   /** Returns the content length of the block at {@code offset}, or throws {@code CORRUPTED}. */
@@ -99,21 +106,12 @@ final class BlockCodec {
   static void extractContent(byte[] array, int offset, long fileId, byte[] target) {
     int payloadLength = Bytes.getInt(array, offset + PAYLOAD_LENGTH_OFFSET);
     int contentLength = Bytes.getInt(array, offset + CONTENT_LENGTH_OFFSET);
-    if (payloadLength == contentLength) {
-      System.arraycopy(array, offset + HEADER_BYTES, target, 0, contentLength);
-      return;
-    }
+    boolean isZstd = (array[offset + KIND_OFFSET] & ZSTD_FLAG) != 0;
+    Codec codec = payloadLength == contentLength ? Codec.NONE : isZstd ? Codec.ZSTD : Codec.LZ4;
     try {
-      int actualLength =
-          DECOMPRESSOR.decompress(
-              array, offset + HEADER_BYTES, payloadLength, target, 0, contentLength);
-      if (actualLength != contentLength) {
-        throw createCorruptionException(
-            fileId, "a block has %d bytes, expected %d".formatted(actualLength, contentLength));
-      }
-    } catch (LZ4Exception exception) {
-      throw createCorruptionException(
-          fileId, "a block does not decompress: " + exception.getMessage());
+      codec.decompress(array, offset + HEADER_BYTES, payloadLength, target, contentLength);
+    } catch (DataFormatException exception) {
+      throw createCorruptionException(fileId, "a block " + exception.getMessage());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import io.regionstore.runtime.compression.AdaptiveCompressor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -20,13 +21,18 @@ final class FileBuffer {
 
   private final List<BlockHandle> pendingDataBlocks = new ArrayList<>();
 
-  BlockHandle writeBlock(byte kind, byte[] content, int contentLength) {
+  private BlockHandle writeMetadataBlock(byte kind, byte[] content) {
+    return writeBlock(kind, new AdaptiveCompressor(), content, content.length);
+  }
+
+  BlockHandle writeBlock(
+      byte kind, AdaptiveCompressor compressor, byte[] content, int contentLength) {
     reserve(BlockCodec.getMaxBlockLength(contentLength));
     var handle =
         new BlockHandle(
             fileSizeBytes,
             BlockCodec.encodeBlock(
-                kind, content, contentLength, fileSizeBytes, array, pendingLength));
+                kind, compressor, content, contentLength, fileSizeBytes, array, pendingLength));
     pendingLength += handle.length();
     fileSizeBytes += handle.length();
     if (kind == BlockCodec.DATA_KIND || kind == BlockCodec.VALUE_KIND) {
@@ -36,7 +42,7 @@ final class FileBuffer {
   }
 
   /** Writes a skip block and the value block of {@code value}, and returns the latter. */
-  BlockHandle writeValue(Slice value) {
+  BlockHandle writeValue(AdaptiveCompressor compressor, Slice value) {
     int skipIndex = pendingLength;
     long skipOffset = fileSizeBytes;
     reserve(BlockCodec.SKIP_BLOCK_BYTES);
@@ -45,6 +51,7 @@ final class FileBuffer {
     BlockHandle handle =
         writeBlock(
             BlockCodec.VALUE_KIND,
+            compressor,
             value.getOffset() == 0 ? value.getArray() : value.toByteArray(),
             value.getLength());
     byte[] length = new byte[Integer.BYTES];
@@ -63,19 +70,18 @@ final class FileBuffer {
 
   BlockHandle writeIndex(byte[] content) {
     metadataBlocks.put(fileSizeBytes, SortedBlock.decode(content));
-    return writeBlock(BlockCodec.INDEX_KIND, content, content.length);
+    return writeMetadataBlock(BlockCodec.INDEX_KIND, content);
   }
 
   BlockHandle writeFilter(BloomFilter filter) {
     metadataBlocks.put(fileSizeBytes, filter);
-    return writeBlock(BlockCodec.FILTER_KIND, filter.bits(), filter.bits().length);
+    return writeMetadataBlock(BlockCodec.FILTER_KIND, filter.bits());
   }
 
   void writeSummaryAndFooter(long startOffset, FileSummary summary) {
     metadataBlocks.put(BlockId.getSummaryOffset(startOffset), summary);
     byte[] content = summary.encode();
-    byte[] footer =
-        FileSummary.encodeFooter(writeBlock(BlockCodec.SUMMARY_KIND, content, content.length));
+    byte[] footer = FileSummary.encodeFooter(writeMetadataBlock(BlockCodec.SUMMARY_KIND, content));
     reserve(footer.length);
     System.arraycopy(footer, 0, array, pendingLength, footer.length);
     pendingLength += footer.length;

@@ -38,7 +38,10 @@ record FileSummary(
   static final int KEY_FILTER_HANDLE = 1;
   static final int SERIES_FILTER_HANDLE = 2;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Version 1 differs only in that it has no zstd blocks. */
+  private static final int MIN_FORMAT_VERSION = 1;
 
   /** "RGNSTORE" in ASCII. */
   private static final long MAGIC = 0x52474e53544f5245L;
@@ -85,10 +88,11 @@ record FileSummary(
     }
     int length = Bytes.getInt(tail, tail.length - FOOTER_BYTES);
     int version = Bytes.getInt(tail, tail.length - FOOTER_BYTES + Integer.BYTES);
-    if (version != FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw BlockCodec.createCorruptionException(
           file.getFileId(),
-          "its format version is %d, expected %d".formatted(version, FORMAT_VERSION));
+          "its format version is %d, expected %d to %d"
+              .formatted(version, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
     long offset = file.getStartOffset() + file.getFileSizeBytes() - FOOTER_BYTES - length;
     if (length < BlockCodec.HEADER_BYTES || offset < file.getStartOffset()) {

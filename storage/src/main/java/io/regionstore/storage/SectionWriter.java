@@ -1,6 +1,7 @@
 package io.regionstore.storage;
 
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.runtime.compression.AdaptiveCompressor;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,6 +10,8 @@ final class SectionWriter {
   private final FileBuffer buffer;
   private final int blockBytes;
   private final List<BloomFilter.Builder> filters;
+  private final AdaptiveCompressor blockCompressor = new AdaptiveCompressor();
+  private final AdaptiveCompressor valueCompressor = new AdaptiveCompressor();
   private final ByteWriter dataBlock = new ByteWriter(0);
   private final ByteWriter partitionIndex = new ByteWriter(0);
   private final ByteWriter sectionIndex = new ByteWriter(0);
@@ -33,7 +36,8 @@ final class SectionWriter {
   void addExternalEntry(Slice key, Slice value, boolean hasRowDelete) {
     appendEntry(
         key,
-        ExternalValue.encodePointer(buffer.writeValue(value), value.getLength(), hasRowDelete));
+        ExternalValue.encodePointer(
+            buffer.writeValue(valueCompressor, value), value.getLength(), hasRowDelete));
     finishFullBlock();
   }
 
@@ -76,7 +80,8 @@ final class SectionWriter {
 
   private void finishDataBlock() {
     BlockHandle handle =
-        buffer.writeBlock(BlockCodec.DATA_KIND, dataBlock.getArray(), dataBlock.getLength());
+        buffer.writeBlock(
+            BlockCodec.DATA_KIND, blockCompressor, dataBlock.getArray(), dataBlock.getLength());
     writeIndexEntry(partitionIndex, List.of(handle));
     dataBlock.truncate(0);
     blockCount++;

@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one store file, in format version 1. It does no I/O.
+ * Encodes one store file, in format version 2. It does no I/O.
  *
  * <pre>
  * file             = rowPartition* receiptPartition* summaryBlock footer

@@ -63,10 +63,11 @@ final class StoreFileTest {
     region.applyEntry(createEntry(0));
     region.flushMemtables();
     byte[] content = fixture.fileAccess.files.get(1L);
-    content[content.length - 9] = 2;
+    content[content.length - 9] = 3;
     fixture.restartEngine();
 
-    assertThatThrownBy(region::scanKeys).hasMessageContaining("format version is 2, expected 1");
+    assertThatThrownBy(region::scanKeys)
+        .hasMessageContaining("format version is 3, expected 1 to 2");
   }
 
   @Test
