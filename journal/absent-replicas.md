@@ -68,3 +68,22 @@ killed, and all but A were started. The times include the start of the JVMs and 
 | A killed 2 s before the second 5,000 rows | 10,000 rows after 17 s | No wait |
 
 These runs showed the warning, with its advice to declare a server lost, for a server that was merely starting. It now appears after 5 s.
+
+## Independent check
+
+A model that had not written the fix ran it on three virtual machines, with [an audited load](cluster-time.md#independent-check) and power losses that drop unsynced writes.
+For a rollback, it paused C and the coordinators, copied B's directory, wrote for 8 s, cut all power, restored the copy, and kept A away for 60 s.
+Each case ran once. Recovery counts from the action that ends the wait until every region has acknowledged a write.
+
+| case | commit | acknowledged so far | missing or wrong | recovery |
+| --- | --- | --- | --- | --- |
+| Rollback of a file server | 0.1.0 | 79,498 | 8,165 | |
+| The same | `d7c8009` | 52,383 | 0 | 3.0 s |
+| [Rollback of a coordinator](coordinator-disk-guard.md#independent-check) | `d7c8009` | 123,057 | 0 | 3.9 s |
+| No rollback. Machine A drops all packets, and its coordinator and file server are declared lost | `d7c8009` | 175,413 | 0 | 12.8 s, of which the two commands took 9.7 s |
+| A then returns with its old disks | `d7c8009` | 219,922 | 0 | No stall over 3 s |
+| Both of B's disks are rolled back, and machine A is absent | `688f9be` | 80,484 | 0 | 4.9 s |
+| No rollback. A returns with empty disks | `688f9be` | 121,304 | 0 | 4.5 s |
+
+In both single rollbacks, `check`, `node list`, the log and the waiting process's readiness named A. `check` took 7 s. Processes that only depend on a waiting one do not name A.
+A review of the final lengths and of repair found no loss: repair's timeout adds replicas, and unlists one only after three others have confirmed their copies.

@@ -64,3 +64,23 @@ Containers need that setting for the opposite reason.
 
 The added messages changed the simulation's timing, and `ScriptedRaceTest.moveWaitsForTheRollbackOfASplit` failed. It assumed that
 the move's retry precedes the split's retry, which was false for 9 of 40 seeds before the change too. It now enforces that order.
+
+## Independent check
+
+A model that had not written the fix ran it on five 4-core virtual machines without TLS, and stepped the machines' own clocks by +200 days. A sixth wrote 1,000 new rows/s
+to ten regions with `max-age=100d`, and recorded each acknowledgement. After each fault, a scan was compared with that record. The four faults ran once each, in sequence.
+
+| fault | commit | acknowledged so far | missing or wrong |
+| --- | --- | --- | --- |
+| The active master's clock is wrong, and the other region servers pause for 30 s | 0.1.0 | 72,668 | 13,476 |
+| The same | `bc606a1` | 68,084 | 0 |
+| Two wrong clocks, two paused machines, and a failover to a wrong one | `bc606a1` | 109,532 | 0 |
+| Both masters' machines are wrong, and partitioned from the other three | `bc606a1` | 143,473 | 0 |
+| A power loss of all, after which those two start first | `bc606a1` | 188,192 | 0 |
+| The first fault again, on a new cluster | `688f9be` | 51,542 | 0 |
+
+The check also reproduced the early expiry above: three machines, `max-age=60s`, 70 s of downtime, and then one machine absent and one clock 200 days behind.
+An acknowledged row was gone 23 s later, after the third machine's return. The checker wrote the 1% rule, with which that write is rejected.
+One case of `WrongClockTest` had required a server-assigned timestamp in such a state. It now requires the rejection, and writes its row with an explicit timestamp.
+
+The fault model had allowed any clock error, although a wrong majority expires cells. It now allows a minority, and so does the fault test's `clock-jump`.

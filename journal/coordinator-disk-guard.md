@@ -134,3 +134,10 @@ Every run ended with the expected row count.
 | Move A to a new address | B and C were each ready 1.4 s after their start, or sooner. No command failed. The slowest `put` took 1.0 s against 0.5 s for the fastest, and the slowest flush 2.7 s |
 
 Three new processes formed an ensemble in 2.2 s and, on a loaded machine, 3.2 s, JVM start included.
+
+## Independent check
+
+On three virtual machines, a model that had not written the fix paused C, copied B's directory, flushed and compacted under load for 20 s, cut all power, restored the copy,
+and kept A away for 60 s. With 0.1.0, regions named deleted files and the table was unreadable. Commit `d7c8009` waited, and lost nothing.
+[The file servers' entry](absent-replicas.md#independent-check) has the figures. Those runs did not aim at the pin or at five members, which were only reviewed.
+The revived declaration was found by that review. Its test shows the premature vote, and does not go on to the loss.
