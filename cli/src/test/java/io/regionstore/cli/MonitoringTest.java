@@ -94,16 +94,23 @@ class MonitoringTest {
   }
 
   @Test
+  void consoleListsEveryProcessAsHealthy() {
+    waitUntilAsserted(
+        () -> {
+          JsonNode view = fetchActiveConsole();
+          assertThat(view.at("/health/level").asText()).isEqualTo("HEALTHY");
+          assertThat(view.get("processes"))
+              .extracting(process -> process.get("name").asText())
+              .containsExactlyInAnyOrderElementsOf(processes.keySet());
+        });
+  }
+
+  @Test
   void consoleReportsLineageOfSplits() {
     waitUntilAsserted(
         () -> {
           var splits = new ArrayList<JsonNode>();
-          for (String name : List.of("master-1", "master-2")) {
-            new ObjectMapper()
-                .readTree(fetchPage(name, "/console.json"))
-                .at("/splits/items")
-                .forEach(splits::add);
-          }
+          fetchActiveConsole().at("/splits/items").forEach(splits::add);
           splits.sort(Comparator.comparing(split -> split.at("/key/text").asText()));
           assertThat(splits)
               .extracting(split -> split.get("step").asText())
@@ -155,5 +162,13 @@ class MonitoringTest {
 
   private static void waitUntilAsserted(ThrowingRunnable assertion) {
     await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(assertion);
+  }
+
+  private static JsonNode fetchActiveConsole() throws Exception {
+    var mapper = new ObjectMapper();
+    JsonNode view = mapper.readTree(fetchPage("master-1", "/console.json"));
+    return view.get("standby").asBoolean()
+        ? mapper.readTree(fetchPage("master-2", "/console.json"))
+        : view;
   }
 }

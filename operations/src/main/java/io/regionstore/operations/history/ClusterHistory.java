@@ -4,11 +4,9 @@ import io.regionstore.master.ServerActivity;
 import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.HistoryInterval;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -25,6 +23,7 @@ public final class ClusterHistory {
 
   private final LongSupplier wallClockMicros;
   private final TreeMap<Long, IntervalBuilder> buildersByStartMillis = new TreeMap<>();
+  private final TreeMap<Long, HistoryInterval> importsByStartMillis = new TreeMap<>();
   private final TreeMap<Long, HistoryInterval> intervalsByStartMillis = new TreeMap<>();
 
   public ClusterHistory(LongSupplier wallClockMicros) {
@@ -66,27 +65,12 @@ public final class ClusterHistory {
             .toList());
   }
 
-  List<HistoryInterval> listClosedIntervals(long minStartMillis, int maxCount) {
-    advanceTime();
-    return intervalsByStartMillis.tailMap(minStartMillis).values().stream()
-        .limit(maxCount)
-        .toList();
-  }
-
-  /**
-   * Stores another master's interval, unless this master's own has more. Returns false, and stores
-   * nothing, if the interval has not closed by this master's clock.
-   */
+  /** Adds another master's interval. Returns false, and adds nothing, if it is in the future. */
   boolean importInterval(HistoryInterval interval) {
-    if (interval.getStartMillis() >= getClosedUntilMillis(advanceTime())) {
+    if (interval.getStartMillis() > advanceTime()) {
       return false;
     }
-    intervalsByStartMillis.merge(
-        interval.getStartMillis(),
-        interval,
-        BinaryOperator.maxBy(
-            Comparator.comparingInt(HistoryInterval::getReportedMillis)
-                .thenComparingInt(HistoryInterval::getEventsCount)));
+    importsByStartMillis.put(interval.getStartMillis(), interval);
     return true;
   }
 
@@ -94,15 +78,22 @@ public final class ClusterHistory {
   private long advanceTime() {
     long nowMillis = wallClockMicros.getAsLong() / 1_000;
     long closedUntilMillis = getClosedUntilMillis(nowMillis);
-    Map<Long, IntervalBuilder> ended = buildersByStartMillis.headMap(closedUntilMillis);
-    ended.forEach(
-        (startMillis, builder) -> intervalsByStartMillis.put(startMillis, builder.buildInterval()));
-    ended.clear();
+    closeIntervals(
+        buildersByStartMillis.headMap(closedUntilMillis), IntervalBuilder::buildInterval);
+    closeIntervals(importsByStartMillis.headMap(closedUntilMillis), interval -> interval);
     intervalsByStartMillis.headMap(nowMillis - RETENTION.toMillis()).clear();
     // These two exist only after the clock has stepped back.
     intervalsByStartMillis.tailMap(closedUntilMillis).clear();
     buildersByStartMillis.tailMap(nowMillis, false).clear();
     return nowMillis;
+  }
+
+  private <T> void closeIntervals(Map<Long, T> ended, Function<T, HistoryInterval> toInterval) {
+    ended.forEach(
+        (startMillis, source) ->
+            intervalsByStartMillis.merge(
+                startMillis, toInterval.apply(source), IntervalBuilder::mergeIntervals));
+    ended.clear();
   }
 
   private IntervalBuilder getBuilder(long timeMillis) {

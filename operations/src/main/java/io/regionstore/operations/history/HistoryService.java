@@ -63,9 +63,14 @@ public final class HistoryService {
   }
 
   private HistoryResponse createResponse(HistoryRequest request) {
+    HistorySnapshot snapshot = history.takeSnapshot();
     return HistoryResponse.newBuilder()
+        .setClosedUntilMillis(snapshot.closedUntilMillis())
         .addAllIntervals(
-            history.listClosedIntervals(request.getMinStartMillis(), MAX_INTERVALS_PER_RESPONSE))
+            snapshot.intervals().stream()
+                .filter(interval -> interval.getStartMillis() >= request.getMinStartMillis())
+                .limit(MAX_INTERVALS_PER_RESPONSE)
+                .toList())
         .build();
   }
 
@@ -84,7 +89,8 @@ public final class HistoryService {
 
   private void importIntervals(HistoryResponse response) {
     for (HistoryInterval interval : response.getIntervalsList()) {
-      if (history.importInterval(interval)) {
+      if (history.importInterval(interval)
+          && interval.getStartMillis() < response.getClosedUntilMillis()) {
         nextStartMillis = interval.getStartMillis() + 1;
       }
     }

@@ -10,6 +10,7 @@ import io.regionstore.region.HotKeyCounter;
 import io.regionstore.region.KeySample;
 import io.regionstore.region.SlowestRequests;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
@@ -90,6 +91,29 @@ final class IntervalBuilder {
           events.getLast().toBuilder().setDescription("Further events: " + omittedEventCount));
     }
     return interval.build();
+  }
+
+  /**
+   * Combines two masters' versions of one interval: the counts of the one that spans more time, and
+   * the events and slow requests of both. A repeated merge changes nothing.
+   */
+  static HistoryInterval mergeIntervals(HistoryInterval first, HistoryInterval second) {
+    boolean isFirstLonger = first.getReportedMillis() > second.getReportedMillis();
+    HistoryInterval longer = isFirstLonger ? first : second;
+    var requests = new SlowestRequests();
+    var eventsByDescription = new LinkedHashMap<String, ClusterEvent>();
+    for (HistoryInterval version : List.of(isFirstLonger ? second : first, longer)) {
+      version.getSlowRequestsList().forEach(requests::addRequest);
+      version
+          .getEventsList()
+          .forEach(event -> eventsByDescription.put(event.getDescription(), event));
+    }
+    return longer.toBuilder()
+        .clearSlowRequests()
+        .addAllSlowRequests(requests.listRequests())
+        .clearEvents()
+        .addAllEvents(eventsByDescription.values().stream().limit(MAX_EVENT_COUNT + 1).toList())
+        .build();
   }
 
   private static void addShare(

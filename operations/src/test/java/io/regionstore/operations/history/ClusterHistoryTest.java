@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.master.ServerActivity;
+import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.HotKey;
 import io.regionstore.protocol.Limits;
@@ -105,6 +106,34 @@ class ClusterHistoryTest {
                 Collectors.toMap(SampledKey::getTableId, SampledKey::getRowCount, Double::sum));
     assertThat(rowCountsByTableId.get(0L)).isCloseTo(5e4, withinPercentage(20));
     assertThat(rowCountsByTableId.get(1L)).isCloseTo(5e8, withinPercentage(20));
+  }
+
+  @Test
+  void keepsSlowRequestsAndEventsOfBothMastersInIntervalOfFailover() {
+    HistoryInterval imported =
+        HistoryInterval.newBuilder()
+            .setStartMillis(nowMillis)
+            .setReportedMillis(7_000)
+            .addEvents(ClusterEvent.newBuilder().setDescription("before"))
+            .addSlowRequests(SlowRequest.newBuilder().setNumber(1))
+            .build();
+    nowMillis += 9_000;
+    history.importInterval(imported);
+    history.recordEvent("after", false);
+    recordReport(
+        "server",
+        RequestReport.newBuilder().addSlowRequests(SlowRequest.newBuilder().setNumber(2)));
+    nowMillis += 5_000;
+
+    HistoryInterval merged = history.takeSnapshot().intervals().getLast();
+    assertThat(merged.getSlowRequestsList())
+        .extracting(SlowRequest::getNumber)
+        .containsExactlyInAnyOrder(1L, 2L);
+    assertThat(merged.getEventsList())
+        .extracting(ClusterEvent::getDescription)
+        .containsExactlyInAnyOrder("before", "after");
+    history.importInterval(imported);
+    assertThat(history.takeSnapshot().intervals()).containsExactly(merged);
   }
 
   private void recordReport(String serverName, RequestReport.Builder report) {
