@@ -132,7 +132,7 @@ final class ArenaMemtable implements Memtable {
       key.set(entries.getArray(), entries.getKeyOffset(), entries.getKeyLength());
       keys.add(key);
     }
-    rows.prefetchPaths(keys);
+    rows.prefetchLeaves(keys);
   }
 
   @Override

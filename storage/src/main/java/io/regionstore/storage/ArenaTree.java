@@ -11,12 +11,10 @@ import java.util.List;
  * A B+-tree in an {@link Arena} that maps keys to addresses. Keys are never removed.
  *
  * <p>Each node records the weight of its subtree, which gives size estimates and quantiles in
- * logarithmic time. Only {@link #prepareUpdate} and {@link #commitUpdate} change any state, so
- * threads may share a tree that is no longer written.
+ * logarithmic time. Only {@link #prefetchLeaves}, {@link #prepareUpdate} and {@link #commitUpdate}
+ * change any state, so threads may share a tree that is no longer written.
  */
 final class ArenaTree {
-  private static final int MAX_HEIGHT = 10;
-
   /** The slots that the last leaf keeps when it splits, since ascending keys never return to it. */
   private static final int APPEND_SPLIT_INDEX = CAPACITY - 4;
 
@@ -27,10 +25,14 @@ final class ArenaTree {
   private long keyCount;
   private long appendedKeyCount;
 
-  /** The path of the prepared update. Level 0 is the leaf. */
-  private final long[] pathNodes = new long[MAX_HEIGHT];
+  // The position of the prepared update, as TreeNodes.searchNode returns it.
+  private long updateLeaf = NULL_ADDRESS;
+  private int updateIndex;
 
-  private final int[] pathIndexes = new int[MAX_HEIGHT];
+  /** The likely leaves of the next updates. Each is verified, so a stale one only costs time. */
+  private long[] leafHints = {};
+
+  private int nextHintIndex;
 
   ArenaTree(Arena arena) {
     this.arena = arena;
@@ -56,33 +58,37 @@ final class ArenaTree {
     return index < 0 ? NULL_ADDRESS : nodes.getValue(leaf, index);
   }
 
-  /** As {@link #findValue}, and remembers the position for {@link #commitUpdate}. */
+  /**
+   * As {@link #findValue}, and remembers the position for {@link #commitUpdate}. It first tries the
+   * next prefetched leaf, or else the leaf of the last update.
+   */
   long prepareUpdate(Slice key) {
     if (root == NULL_ADDRESS) {
       root = nodes.createNode(NULL_ADDRESS);
+      updateLeaf = root;
     }
-    long node = root;
-    for (int level = innerLevelCount; level > 0; level--) {
-      pathNodes[level] = node;
-      pathIndexes[level] = findChildIndex(node, key);
-      node = nodes.getValue(node, pathIndexes[level]);
+    if (nextHintIndex < leafHints.length) {
+      updateLeaf = leafHints[nextHintIndex++];
     }
-    pathNodes[0] = node;
-    pathIndexes[0] = nodes.searchNode(node, key);
-    return pathIndexes[0] < 0 ? NULL_ADDRESS : nodes.getValue(node, pathIndexes[0]);
+    updateIndex = nodes.searchNode(updateLeaf, key);
+    if (updateIndex < 0 && mayBelongToOtherLeaf(updateLeaf, ~updateIndex)) {
+      updateLeaf = findLeaf(key);
+      updateIndex = nodes.searchNode(updateLeaf, key);
+    }
+    return updateIndex < 0 ? NULL_ADDRESS : nodes.getValue(updateLeaf, updateIndex);
   }
 
   /** Sets the value of the key that was last passed to {@link #prepareUpdate}. */
   void commitUpdate(Slice key, long value, long addedWeight) {
-    for (int level = 0; level <= innerLevelCount; level++) {
-      nodes.addWeight(pathNodes[level], addedWeight);
+    long leaf = updateLeaf;
+    for (long node = leaf; node != NULL_ADDRESS; node = nodes.getParent(node)) {
+      nodes.addWeight(node, addedWeight);
     }
-    long leaf = pathNodes[0];
-    if (pathIndexes[0] >= 0) {
-      nodes.setValue(leaf, pathIndexes[0], value);
+    if (updateIndex >= 0) {
+      nodes.setValue(leaf, updateIndex, value);
       return;
     }
-    int index = ~pathIndexes[0];
+    int index = ~updateIndex;
     nodes.insertSlot(leaf, index, arena.allocateSlice(0, key), value);
     keyCount++;
     boolean isLastLeaf = nodes.getNextLeaf(leaf) == NULL_ADDRESS;
@@ -97,9 +103,10 @@ final class ArenaTree {
 
   /**
    * Touches the nodes on the paths to {@code keys}, one level at a time for all of them. The two
-   * lowest levels of a large tree are cold, and this overlaps their cache misses.
+   * lowest levels of a large tree are cold, and this overlaps their cache misses. The updates of
+   * {@code keys} that follow in the same order start at their leaves.
    */
-  void prefetchPaths(List<Slice> keys) {
+  void prefetchLeaves(List<Slice> keys) {
     if (innerLevelCount < 2) {
       return;
     }
@@ -114,6 +121,8 @@ final class ArenaTree {
         nodes.touchNodes(currentNodes);
       }
     }
+    leafHints = currentNodes;
+    nextHintIndex = 0;
   }
 
   long estimateWeight(KeyBounds bounds) {
@@ -174,6 +183,11 @@ final class ArenaTree {
     return new Position(leaf, findCeilingIndex(leaf, key) - (isReverse ? 0 : 1), bounds, isReverse);
   }
 
+  private boolean mayBelongToOtherLeaf(long leaf, int insertionIndex) {
+    return insertionIndex == 0
+        || (insertionIndex == nodes.getSlotCount(leaf) && nodes.getNextLeaf(leaf) != NULL_ADDRESS);
+  }
+
   private void splitLeaf(long leaf, int splitIndex) {
     long sibling = nodes.createNode(leaf);
     nodes.moveSlots(leaf, splitIndex, sibling);
@@ -184,36 +198,41 @@ final class ArenaTree {
       nodes.setValue(nextLeaf, LEFT_LINK_INDEX, sibling);
     }
     long movedWeight = nodes.getWeight(leaf) * (CAPACITY - splitIndex) / CAPACITY;
-    attachSibling(0, sibling, nodes.getKeyAddress(sibling, 0), movedWeight);
+    attachSibling(leaf, sibling, nodes.getKeyAddress(sibling, 0), movedWeight);
   }
 
-  private void splitInnerNode(int level) {
-    long node = pathNodes[level];
+  private void splitInnerNode(long node) {
     int separatorIndex = CAPACITY / 2;
     long sibling = nodes.createNode(nodes.getValue(node, separatorIndex));
     long separatorAddress = nodes.getKeyAddress(node, separatorIndex);
     nodes.moveSlots(node, separatorIndex + 1, sibling);
     nodes.setSlotCount(node, separatorIndex);
+    for (int index = LEFT_LINK_INDEX; index < nodes.getSlotCount(sibling); index++) {
+      nodes.setParent(nodes.getValue(sibling, index), sibling);
+    }
     attachSibling(
-        level, sibling, separatorAddress, sumChildWeights(sibling, nodes.getSlotCount(sibling)));
+        node, sibling, separatorAddress, sumChildWeights(sibling, nodes.getSlotCount(sibling)));
   }
 
-  /** Adds the new right sibling of the path's node at {@code level} to their parent. */
-  private void attachSibling(int level, long sibling, long separatorAddress, long movedWeight) {
-    long node = pathNodes[level];
-    if (level == innerLevelCount) {
+  /** Adds the new right sibling of {@code node} to their parent. */
+  private void attachSibling(long node, long sibling, long separatorAddress, long movedWeight) {
+    if (node == root) {
       root = nodes.createNode(node);
       nodes.addWeight(root, nodes.getWeight(node));
+      nodes.setParent(node, root);
       innerLevelCount++;
-      pathNodes[innerLevelCount] = root;
-      pathIndexes[innerLevelCount] = LEFT_LINK_INDEX;
     }
     nodes.addWeight(node, -movedWeight);
     nodes.addWeight(sibling, movedWeight);
-    long parent = pathNodes[level + 1];
-    nodes.insertSlot(parent, pathIndexes[level + 1] + 1, separatorAddress, sibling);
+    long parent = nodes.getParent(node);
+    nodes.setParent(sibling, parent);
+    int nodeIndex = LEFT_LINK_INDEX;
+    while (nodes.getValue(parent, nodeIndex) != node) {
+      nodeIndex++;
+    }
+    nodes.insertSlot(parent, nodeIndex + 1, separatorAddress, sibling);
     if (nodes.getSlotCount(parent) == CAPACITY) {
-      splitInnerNode(level + 1);
+      splitInnerNode(parent);
     }
   }
 

@@ -6,7 +6,7 @@ import java.util.Arrays;
  * The layout of {@link ArenaTree}'s nodes, and the operations within one node.
  *
  * <pre>
- * node = slotCount:4 prefixLength:4 weight:8 nextLeaf:8 leftLink:8 slot*
+ * node = slotCount:4 prefixLength:4 weight:8 nextLeaf:8 parent:8 leftLink:8 slot*
  * slot = head:16 keyAddress:8 value:8
  * </pre>
  *
@@ -21,7 +21,8 @@ final class TreeNodes {
   private static final int PREFIX_LENGTH_OFFSET = 4;
   private static final int WEIGHT_OFFSET = 8;
   private static final int NEXT_LEAF_OFFSET = 16;
-  private static final int HEADER_BYTES = 32;
+  private static final int PARENT_OFFSET = 24;
+  private static final int HEADER_BYTES = 40;
   private static final int KEY_ADDRESS_OFFSET = 16;
   private static final int VALUE_OFFSET = 24;
   private static final int SLOT_BYTES = 32;
@@ -44,6 +45,7 @@ final class TreeNodes {
     int offset = Arena.getOffset(node);
     Arrays.fill(arena.getChunk(node), offset, offset + NEXT_LEAF_OFFSET, (byte) 0);
     setNextLeaf(node, Arena.NULL_ADDRESS);
+    setParent(node, Arena.NULL_ADDRESS);
     setValue(node, LEFT_LINK_INDEX, leftLink);
     return node;
   }
@@ -94,6 +96,14 @@ final class TreeNodes {
 
   void setNextLeaf(long node, long nextLeaf) {
     arena.setLong(node + NEXT_LEAF_OFFSET, nextLeaf);
+  }
+
+  long getParent(long node) {
+    return arena.getLong(node + PARENT_OFFSET);
+  }
+
+  void setParent(long node, long parent) {
+    arena.setLong(node + PARENT_OFFSET, parent);
   }
 
   long getKeyAddress(long node, int index) {

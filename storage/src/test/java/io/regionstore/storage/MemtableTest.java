@@ -50,6 +50,30 @@ final class MemtableTest {
     assertThat(expectedKeys).allMatch(key -> region.readRow(key).size() == 1);
   }
 
+  @Test
+  void ordersKeysWhosePrefetchedLeavesSplitOrAreSkipped() {
+    var random = new Random(1);
+    var expectedKeys = new TreeSet<String>();
+    while (expectedKeys.size() < WRITE_COUNT) {
+      int minNumber = random.nextInt(10_000_000);
+      List<String> keys =
+          random
+              .ints(64, minNumber, minNumber + (2 << random.nextInt(20)))
+              .mapToObj("%09d"::formatted)
+              .toList();
+      ((ArenaMemtable) memtable)
+          .getRows()
+          .prefetchLeaves(keys.stream().map(TestData::toBytes).map(Slice::wrap).toList());
+      for (String key : keys.subList(random.nextInt(2), keys.size() - random.nextInt(2))) {
+        expectedKeys.add(key);
+        region.writeRow(key, new Cell(1, "", 1, ""));
+      }
+    }
+
+    assertThat(region.scanKeys()).isEqualTo(List.copyOf(expectedKeys));
+    assertThat(expectedKeys).allMatch(key -> region.readRow(key).size() == 1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void keepsTheChainOfAHotCounterShort(int familyId) {
