@@ -20,12 +20,18 @@ record AppendRequest(long fileId, long incarnation, long offset, ByteBuf bytes, 
       new Codec<>() {
         @Override
         public void encode(AppendRequest request, ByteBuf output) {
+          ByteBuf payload = encodeHead(request, output);
+          output.writeBytes(payload.duplicate());
+        }
+
+        @Override
+        public ByteBuf encodeHead(AppendRequest request, ByteBuf output) {
           output
               .writeLong(request.fileId())
               .writeLong(request.incarnation())
               .writeLong(request.offset())
-              .writeInt(request.checksum())
-              .writeBytes(request.bytes().duplicate());
+              .writeInt(request.checksum());
+          return request.bytes();
         }
 
         @Override

@@ -272,9 +272,7 @@ public final class FileServiceClient implements FileService {
             }
           }
         };
-    var writer =
-        new ReplicatedFileWriter(
-            environment.getEventLoop(), directory, fileId, kind, servers, listener);
+    var writer = new ReplicatedFileWriter(context, directory, fileId, kind, servers, listener);
     openWriters.put(fileId, writer);
     return writer
         .createReplicas(servers, expectedLength)

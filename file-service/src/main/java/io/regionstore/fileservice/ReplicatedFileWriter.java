@@ -3,7 +3,7 @@ package io.regionstore.fileservice;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileMethods.WriterMethods;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.wire.CreateRequest;
@@ -78,24 +78,27 @@ final class ReplicatedFileWriter implements FileWriter {
   private final Queue<Waiter> waiters = new ArrayDeque<>();
 
   /** Bytes beyond the window, and the part of a store file that does not fill a chunk yet. */
-  private final ByteBuf unsentBytes = Unpooled.buffer(0);
+  private final UnsentChunks unsentChunks;
 
+  private long appendedLength;
   private long sentLength;
   private long durableLength;
   private @Nullable CompletableFuture<Void> sealResult;
   private @Nullable StoreException closeReason;
 
   ReplicatedFileWriter(
-      EventLoop loop,
+      ProcessContext context,
       ServerDirectory directory,
       long fileId,
       FileKind kind,
       List<ServerStatus> servers,
       Listener listener) {
+    EventLoop loop = context.environment().getEventLoop();
     this.fileId = fileId;
     this.kind = kind;
     this.directory = directory;
     this.listener = listener;
+    this.unsentChunks = new UnsentChunks(context.transport());
     this.barrierSender = new BarrierSender(loop, this::callBarrier);
     boolean isLog = kind == FileKind.LOG_SEGMENT;
     this.methods = isLog ? FileMethods.LOG_SEGMENT_WRITER : FileMethods.STORE_FILE_WRITER;
@@ -139,19 +142,14 @@ final class ReplicatedFileWriter implements FileWriter {
     if (!isOpen()) {
       return refuseCall();
     }
-    long endOffset = sentLength + unsentBytes.readableBytes() + length;
+    appendedLength += length;
     CompletableFuture<Void> result =
         kind == FileKind.LOG_SEGMENT
-            ? awaitDurableLength(endOffset, Futures.completedVoid())
-            : awaitRoom(endOffset, length);
-    ByteBuf remainder = Unpooled.wrappedBuffer(bytes, offset, length);
-    if (!unsentBytes.isReadable()) {
-      sendChunks(remainder);
-    }
-    if (remainder.isReadable()) {
-      unsentBytes.discardSomeReadBytes().writeBytes(remainder);
-      sendChunks(unsentBytes);
-    }
+            ? awaitDurableLength(appendedLength, Futures.completedVoid())
+            : awaitRoom(appendedLength, length);
+    unsentChunks.addBytes(
+        bytes, offset, length, kind == FileKind.STORE_FILE && length > FileMethods.CHUNK_BYTES / 2);
+    sendChunks();
     return result;
   }
 
@@ -188,7 +186,7 @@ final class ReplicatedFileWriter implements FileWriter {
     if (closeReason != null) {
       return failedFuture(closeReason);
     }
-    long length = sentLength + unsentBytes.readableBytes();
+    long length = appendedLength;
     var result = new CompletableFuture<Void>();
     sealResult = result;
     Futures.forward(
@@ -208,7 +206,7 @@ final class ReplicatedFileWriter implements FileWriter {
                   }
                 }),
         result);
-    sendChunks(unsentBytes);
+    sendChunks();
     return result;
   }
 
@@ -223,7 +221,7 @@ final class ReplicatedFileWriter implements FileWriter {
       return;
     }
     closeReason = new StoreException(code, message);
-    unsentBytes.clear().capacity(0);
+    unsentChunks.releaseChunks();
     for (ReplicaStream replica : replicas) {
       // A replica that misses this call is scanned after its server's next start.
       AsyncLoops.observe(
@@ -287,14 +285,18 @@ final class ReplicatedFileWriter implements FileWriter {
     }
   }
 
-  /** Sends as much of {@code source} as the window allows. Store files keep their pages full. */
-  private void sendChunks(ByteBuf source) {
+  /** Sends as many chunks as the window allows. Store files keep their pages full. */
+  private void sendChunks() {
     int minLength = kind == FileKind.STORE_FILE && sealResult == null ? FileMethods.CHUNK_BYTES : 1;
     while (closeReason == null
-        && source.readableBytes() >= minLength
+        && unsentChunks.getFirstChunkLength() >= minLength
         && sentLength - durableLength < WINDOW_BYTES) {
-      int length = Math.min(source.readableBytes(), FileMethods.CHUNK_BYTES);
-      sendChunk(source.readSlice(length));
+      ByteBuf chunk = unsentChunks.takeFirstChunk();
+      try {
+        sendChunk(chunk);
+      } finally {
+        chunk.release();
+      }
     }
   }
 
@@ -332,7 +334,7 @@ final class ReplicatedFileWriter implements FileWriter {
     if (secondLongest > durableLength) {
       durableLength = secondLongest;
       dropLaggingReplica();
-      sendChunks(unsentBytes);
+      sendChunks();
       completeWaiters();
     }
   }

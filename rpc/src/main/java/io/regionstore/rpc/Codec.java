@@ -3,10 +3,20 @@ package io.regionstore.rpc;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 
 /** Writes a message straight into a socket buffer, and reads it from one. */
 public interface Codec<T> {
   void encode(T message, ByteBuf output);
+
+  /**
+   * Writes the start of the encoding, and returns the rest: a payload that the transport may retain
+   * and send without a copy. Its owner may release it afterwards, but must not change it.
+   */
+  default ByteBuf encodeHead(T message, ByteBuf output) {
+    encode(message, output);
+    return Unpooled.EMPTY_BUFFER;
+  }
 
   /**
    * Decodes all of {@code input}, or throws if it is malformed. Unless it is retained, the input of

@@ -10,10 +10,12 @@ import io.regionstore.runtime.StoreException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one connection's outbound frames into one pooled buffer, and hands that to the socket
- * once per turn of the event loop. An idle connection holds no buffer.
+ * once per turn of the event loop. A large payload is queued by reference. An idle connection holds
+ * no buffer.
  */
 final class FrameWriter {
   /** No request or response is queued behind this many unsent bytes. */
@@ -24,10 +26,17 @@ final class FrameWriter {
   /** A buffer of this size takes no further frame, so that growing it never copies more. */
   private static final int FULL_BUFFER_BYTES = 64 << 10;
 
+  /** A smaller payload is copied, which costs less than a further buffer in the write. */
+  private static final int MIN_SHARED_PAYLOAD_BYTES = 8 << 10;
+
   private final Channel channel;
   private final Executor loop;
   private final Runnable flushTask = this::flush;
   private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(1);
+
+  /** The last of {@link #buffers}, unless that is a payload. */
+  private @Nullable ByteBuf openBuffer;
+
   private int nextBufferBytes = MIN_BUFFER_BYTES;
 
   /** The channel's loop, which may be the transfer loop, subtracts what it has written. */
@@ -54,8 +63,8 @@ final class FrameWriter {
     int end = start;
     try {
       buffer.writeInt(0).writeShort(type).writeShort(subject).writeLong(callId);
-      codec.encode(message, buffer);
-      int bodyLength = buffer.writerIndex() - start - HEADER_BYTES;
+      ByteBuf payload = codec.encodeHead(message, buffer);
+      int bodyLength = buffer.writerIndex() - start - HEADER_BYTES + payload.readableBytes();
       if (bodyLength > Transport.MAX_MESSAGE_BYTES) {
         throw new StoreException(
             ErrorCode.INVALID_ARGUMENT,
@@ -63,6 +72,7 @@ final class FrameWriter {
                 .formatted(bodyLength, Transport.MAX_MESSAGE_BYTES));
       }
       buffer.setInt(start, bodyLength);
+      queuePayload(buffer, payload);
       end = buffer.writerIndex();
     } finally {
       buffer.writerIndex(end);
@@ -88,11 +98,15 @@ final class FrameWriter {
     if (isSuspended || !channel.isActive() || buffers.isEmpty()) {
       return;
     }
+    // A large frame is often followed by another, and growth copies a buffer's whole capacity.
+    int lastLength = openBuffer == null ? 0 : openBuffer.readableBytes();
+    nextBufferBytes =
+        lastLength > 2 * FULL_BUFFER_BYTES
+            ? MIN_BUFFER_BYTES
+            : Math.max(MIN_BUFFER_BYTES, lastLength);
+    openBuffer = null;
     for (ByteBuf buffer = buffers.poll(); buffer != null; buffer = buffers.poll()) {
       int length = buffer.readableBytes();
-      // A large frame is often followed by another, and growth copies a buffer's whole capacity.
-      nextBufferBytes =
-          length > 2 * FULL_BUFFER_BYTES ? MIN_BUFFER_BYTES : Math.max(MIN_BUFFER_BYTES, length);
       // Netty closes the channel after a failed write.
       ChannelFuture written = channel.write(buffer);
       written.addListener(unused -> queuedBytes.addAndGet(-length));
@@ -104,13 +118,26 @@ final class FrameWriter {
   void release() {
     buffers.forEach(ByteBuf::release);
     buffers.clear();
+    openBuffer = null;
+  }
+
+  private void queuePayload(ByteBuf head, ByteBuf payload) {
+    if (payload.readableBytes() >= MIN_SHARED_PAYLOAD_BYTES) {
+      // A slice has indexes of its own, and no capacity into which TLS could merge later frames.
+      buffers.add(payload.retainedSlice());
+      queuedBytes.addAndGet(payload.readableBytes());
+      openBuffer = null;
+    } else if (payload.isReadable()) {
+      head.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
+    }
   }
 
   private ByteBuf getOpenBuffer() {
-    ByteBuf buffer = buffers.peekLast();
+    ByteBuf buffer = openBuffer;
     if (buffer == null || buffer.readableBytes() >= FULL_BUFFER_BYTES) {
       buffer = channel.alloc().ioBuffer(nextBufferBytes);
       buffers.add(buffer);
+      openBuffer = buffer;
       if (!hasPreamble) {
         hasPreamble = true;
         buffer.writeInt(WireFormat.MAGIC).writeInt(WireFormat.VERSION);

@@ -1,5 +1,7 @@
 package io.regionstore.rpc;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,6 +28,11 @@ public interface Transport {
    */
   <Q, R> CompletableFuture<R> call(
       Address address, RpcMethod<Q, R> method, Q request, Duration timeout);
+
+  /** Returns a buffer for {@link Codec#encodeHead}'s payload. The caller must release it. */
+  default ByteBuf allocateBuffer(int initialCapacity) {
+    return PooledByteBufAllocator.DEFAULT.ioBuffer(initialCapacity);
+  }
 
   /** Serves {@code method} at this process's address, in place of any earlier handler. */
   <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);

@@ -3,13 +3,10 @@ package io.regionstore.simulation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.UnpooledHeapByteBuf;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
-import io.regionstore.runtime.BufferPoisoning;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -101,14 +98,7 @@ final class Connection {
   /** Passes {@code bytes} to {@code reader} in a buffer that is valid until it is released. */
   private <T> T readBuffer(byte[] bytes, Function<ByteBuf, T> reader) {
     simulation.addToTrace(Arrays.hashCode(bytes));
-    ByteBuf buffer =
-        new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, bytes, bytes.length) {
-          // Exposes a later use of the memory, which the real transport reuses.
-          @Override
-          protected void freeArray(byte[] array) {
-            BufferPoisoning.poisonArray(array);
-          }
-        };
+    ByteBuf buffer = new PoisonedBuffer(bytes);
     try {
       return reader.apply(buffer);
     } finally {

@@ -2,6 +2,7 @@ package io.regionstore.simulation;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.netty.buffer.ByteBuf;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
@@ -28,6 +29,11 @@ final class SimulatedTransport implements Transport {
   SimulatedTransport(Simulation simulation, SimulatedProcess process) {
     this.simulation = simulation;
     this.process = process;
+  }
+
+  @Override
+  public ByteBuf allocateBuffer(int initialCapacity) {
+    return new PoisonedBuffer(initialCapacity);
   }
 
   @Override
