@@ -1,14 +1,15 @@
 package io.regionstore.protocol;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.regionstore.rpc.Codec;
+import io.regionstore.runtime.ArrayPool;
 
 /**
  * Independent row entries for any regions of one table on one server. They are applied in order.
  *
  * @param entries holds the entries, as {@link RowEntryCursor} reads them, in its first {@code
- *     length} bytes
+ *     length} bytes. The handler of a request owns the array, and may release it to the {@link
+ *     ArrayPool}.
  */
 public record WriteRequest(long tableId, int schemaVersion, byte[] entries, int length) {
   static final Codec<WriteRequest> CODEC =
@@ -23,8 +24,10 @@ public record WriteRequest(long tableId, int schemaVersion, byte[] entries, int 
         public WriteRequest decode(ByteBuf input) {
           long tableId = input.readLong();
           int schemaVersion = input.readInt();
-          byte[] entries = ByteBufUtil.getBytes(input);
-          return new WriteRequest(tableId, schemaVersion, entries, entries.length);
+          int length = input.readableBytes();
+          byte[] entries = ArrayPool.acquireArray(length);
+          input.readBytes(entries, 0, length);
+          return new WriteRequest(tableId, schemaVersion, entries, length);
         }
       };
 }

@@ -10,6 +10,7 @@ import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
+import io.regionstore.runtime.ArrayPool;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.BlockMissException;
@@ -64,6 +65,7 @@ final class WriteHandler {
     this.presorter = presorter;
   }
 
+  /** Takes ownership of the entries of {@code request}. */
   CompletableFuture<WriteResponse> write(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
     if (heldBytes > MAX_HELD_BYTES) {
@@ -83,7 +85,7 @@ final class WriteHandler {
         .whenComplete((_, _) -> heldBytes -= length);
   }
 
-  /** Applies {@code request} without queueing or slicing it. */
+  /** As {@link #write}, but applies {@code request} without queueing or slicing it. */
   CompletableFuture<WriteResponse> writeImmediately(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
     return runner.runImmediately(new Batch(request, () -> false));
@@ -193,6 +195,7 @@ final class WriteHandler {
         resetPass();
         throw new BlockMissException(loads);
       }
+      ArrayPool.releaseArray(request.entries());
       WriteResponse response = createResponse(refusals.toList());
       if (refusals.hasInvalidRow()) {
         return applier.respondAsRead(response);
