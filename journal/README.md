@@ -50,6 +50,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [import-export](import-export.md) | The CSV and JSON Lines formats |
 | [security](security.md) | Mutual TLS, rights, and their measured cost |
 | [monitoring](monitoring.md) | Metrics and the console, with no cost on the event loop |
+| [console](console.md) | The health verdict, an hour of history, the heat map and slow requests, in bounded memory |
 | [node-list](node-list.md) | Listing processes and ending a wait for one, without a quorum or an active master |
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |
 | [test-runner](test-runner.md) | Parallel test jobs, cheaper schedules, and the causes of flaky runs |

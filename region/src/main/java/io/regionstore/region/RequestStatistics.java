@@ -148,13 +148,18 @@ final class RequestStatistics {
     counters.rowCount += failure == null ? trace.getRowCount() : 0;
     counters.rejectionCount += error.isEmpty() ? 0 : 1;
     requestCount++;
-    if (!(response instanceof ScanResponse) && !isReportedAsSlow(durationNanos)) {
+    ScanResponse page =
+        response instanceof ScanResponse scan
+                && scans.mayJoinPage(scan, trace.getRowCount(), nowNanos)
+            ? scan
+            : null;
+    if (page == null && !isReportedAsSlow(durationNanos)) {
       return;
     }
     SlowRequest.Builder request =
         trace.describeRequest(nowNanos).setNumber(requestCount).setError(error);
-    if (response instanceof ScanResponse page && !page.hasRefusal()) {
-      scans.joinPage(request, page.getResumeKey(), nowNanos);
+    if (page != null) {
+      scans.joinPage(request, page, nowNanos);
     }
     if (isReportedAsSlow(request.getDurationNanos())) {
       getInterval().slowRequests.addRequest(request.build());

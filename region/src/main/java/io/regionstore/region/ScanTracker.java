@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SlowRequest;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -13,14 +14,29 @@ final class ScanTracker {
   private static final int MAX_SCAN_COUNT = 1_024;
   private static final Duration MAX_PAGE_GAP = Duration.ofSeconds(30);
 
+  /** Below both, a page is usually a whole scan with a limit. Those would evict the long scans. */
+  private static final int MIN_FIRST_PAGE_ROW_COUNT = 100;
+
+  private static final int MIN_FIRST_PAGE_BYTES = 32 << 10;
+
   private record Position(String client, long tableId, ByteString key) {}
 
   private record OpenScan(SlowRequest.Builder totals, long endNanos) {}
 
   private final LinkedHashMap<Position, OpenScan> scansByPosition = new LinkedHashMap<>();
 
+  /** Returns false if {@link #joinPage} would have no effect, which is the usual case. */
+  boolean mayJoinPage(ScanResponse response, long rowCount, long nowNanos) {
+    if (!scansByPosition.isEmpty()
+        && nowNanos - scansByPosition.firstEntry().getValue().endNanos() > MAX_PAGE_GAP.toNanos()) {
+      scansByPosition.pollFirstEntry();
+    }
+    return !response.hasRefusal()
+        && (!scansByPosition.isEmpty() || isLargePage(response, rowCount));
+  }
+
   /** Adds the earlier pages of the scan to {@code page}, which has ended at {@code nowNanos}. */
-  void joinPage(SlowRequest.Builder page, ByteString resumeKey, long nowNanos) {
+  void joinPage(SlowRequest.Builder page, ScanResponse response, long nowNanos) {
     OpenScan scan =
         scansByPosition.remove(
             new Position(page.getClient(), page.getTableId(), page.getFirstKey()));
@@ -36,7 +52,8 @@ final class ScanTracker {
           .setStorageNanos(earlier.getStorageNanos() + page.getStorageNanos())
           .setLogNanos(earlier.getLogNanos() + page.getLogNanos());
     }
-    if (!resumeKey.isEmpty()) {
+    ByteString resumeKey = response.getResumeKey();
+    if (!resumeKey.isEmpty() && (scan != null || isLargePage(response, page.getRowCount()))) {
       scansByPosition.put(
           new Position(page.getClient(), page.getTableId(), resumeKey),
           new OpenScan(page, nowNanos));
@@ -44,5 +61,10 @@ final class ScanTracker {
         scansByPosition.pollFirstEntry();
       }
     }
+  }
+
+  private static boolean isLargePage(ScanResponse response, long rowCount) {
+    return rowCount >= MIN_FIRST_PAGE_ROW_COUNT
+        || response.getRows().size() >= MIN_FIRST_PAGE_BYTES;
   }
 }

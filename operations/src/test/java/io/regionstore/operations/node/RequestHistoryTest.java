@@ -14,6 +14,7 @@ import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.HotKey;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.region.HotKeyCounter;
+import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -78,6 +79,13 @@ class RequestHistoryTest extends NodeClusterFixture {
   void logsLongScanOfFastPagesAsOneRequest() {
     AsyncScanner scanner = table.newScanner(Scan.forPrefix("row-").withPageSize(200));
     while (!await(scanner.readNextPage()).isEmpty()) {
+      // More short scans than a server tracks.
+      await(
+          Futures.awaitAll(
+              IntStream.range(0, 1_100)
+                  .mapToObj(
+                      index -> table.scanToList(Scan.forRange("row-" + index, "").withLimit(1)))
+                  .toList()));
       runForSeconds(1);
     }
     runForSeconds(15);
@@ -91,7 +99,7 @@ class RequestHistoryTest extends NodeClusterFixture {
     assertThat(scans).extracting(SlowRequest::getNumber).containsOnly(scan.getNumber());
     assertThat(scan.getFirstKey().toStringUtf8()).isEqualTo("row-");
     assertThat(scan.getRowCount()).isEqualTo(ROW_COUNT);
-    assertThat(Duration.ofNanos(scan.getDurationNanos()).toSeconds()).isBetween(10L, 16L);
+    assertThat(Duration.ofNanos(scan.getDurationNanos()).toSeconds()).isGreaterThanOrEqualTo(10);
   }
 
   @Test
