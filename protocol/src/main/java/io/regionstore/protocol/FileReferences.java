@@ -6,6 +6,11 @@ import java.util.List;
 public final class FileReferences {
   private FileReferences() {}
 
+  /** Returns whether the physical file of {@code file} also has rows of other regions. */
+  public static boolean isShared(FileReference file) {
+    return file.getIsPartial() || file.hasPackedAtMicros();
+  }
+
   /** Returns the estimated bytes of {@code files} that lie within their bounds. */
   public static long sumSizes(List<FileReference> files) {
     return files.stream().mapToLong(FileReference::getSizeEstimateBytes).sum();

@@ -22,13 +22,20 @@ final class CompactionScheduler {
   private static final Duration MAX_PLAN_AGE = Duration.ofSeconds(5);
 
   /**
+   * Bounds how long a reference keeps bytes on disk that a region on another server has rewritten.
+   */
+  private static final Duration MAX_DEFERRAL = Duration.ofMinutes(10);
+
+  /**
    * What is due for a region whose record is at {@code recordVersion}.
    *
    * @param regionNumber orders the regions by their first assessment
+   * @param deferralEndNanos the time from which the region's deferrable plans no longer wait
    */
   private record Assessment(
       Region region,
       long regionNumber,
+      long deferralEndNanos,
       long recordVersion,
       long expiryNanos,
       Optional<CompactionPlan> plan) {}
@@ -38,11 +45,15 @@ final class CompactionScheduler {
   private final WriteAdmission writeAdmission;
   private final RegionCursor cursor;
   private final int maxConcurrentCompactions;
+  private final int maxDeferredReferenceCount;
 
   /** Planning every region after every compaction would take milliseconds of the event loop. */
   private final Map<Region, Assessment> assessmentsByRegion = new HashMap<>();
 
-  /** The assessments with a plan that has not started, most useful first. */
+  /**
+   * The assessments with a plan that has not started, most useful first. Deferrable ones are last,
+   * oldest region first.
+   */
   private final NavigableSet<Assessment> dueAssessments =
       new TreeSet<>(
           Comparator.<Assessment>comparingDouble(
@@ -51,6 +62,7 @@ final class CompactionScheduler {
 
   private final Set<Region> regionsWithTooManyFiles = new HashSet<>();
   private long dueInputBytes;
+  private long deferrableInputBytes;
   private long nextRegionNumber;
 
   CompactionScheduler(HostContext host, Compactor compactor) {
@@ -58,6 +70,7 @@ final class CompactionScheduler {
     this.compactor = compactor;
     cursor = new RegionCursor(host.regions());
     writeAdmission = new WriteAdmission(host);
+    maxDeferredReferenceCount = host.settings().get(RegionSettings.MAX_DEFERRED_REFERENCES);
     maxConcurrentCompactions =
         host.settings().get(RegionSettings.AUTOMATIC_COMPACTION)
             ? host.settings().get(RegionSettings.MAX_CONCURRENT_COMPACTIONS)
@@ -73,7 +86,7 @@ final class CompactionScheduler {
     cursor.takeNextRegions().forEach(this::updateAssessment);
     host.engine().setCompactionBacklog(getBacklogBytes());
     for (int count = 0;
-        count < RegionCursor.REGIONS_PER_CHECK && hasFreeSlot() && !dueAssessments.isEmpty();
+        count < RegionCursor.REGIONS_PER_CHECK && hasFreeSlot() && hasStartablePlan();
         count++) {
       Assessment assessment = dueAssessments.first();
       dequeueAssessment(assessment);
@@ -89,7 +102,30 @@ final class CompactionScheduler {
   private long getBacklogBytes() {
     return compactor.hasWaiter() || !regionsWithTooManyFiles.isEmpty()
         ? Long.MAX_VALUE
-        : compactor.getRunningInputBytes() + dueInputBytes;
+        : compactor.getRunningInputBytes()
+            + dueInputBytes
+            + (long) (deferrableInputBytes * getExcessReferenceShare());
+  }
+
+  private boolean hasStartablePlan() {
+    if (dueAssessments.isEmpty()) {
+      return false;
+    }
+    Assessment next = dueAssessments.first();
+    return !next.plan.orElseThrow().isDeferrable()
+        || getExcessReferenceShare() > 0
+        || host.environment().getEventLoop().getMonotonicNanos() - next.deferralEndNanos >= 0;
+  }
+
+  /** Returns the share of the host's partial references that may not be deferred. */
+  private double getExcessReferenceShare() {
+    if (!host.engine().isBusy()) {
+      return 1;
+    }
+    int referenceCount = host.regions().getSharedFileUsage().getReferenceCount();
+    return referenceCount > maxDeferredReferenceCount
+        ? 1 - (double) maxDeferredReferenceCount / referenceCount
+        : 0;
   }
 
   private boolean hasFreeSlot() {
@@ -123,13 +159,12 @@ final class CompactionScheduler {
       return;
     }
     if (assessment == null || !isCurrent(assessment)) {
-      assessment =
-          assessRegion(region, assessment == null ? nextRegionNumber++ : assessment.regionNumber);
+      assessment = assessRegion(region, assessment);
       assessmentsByRegion.put(region, assessment);
     }
     if (assessment.plan.isPresent()) {
       dueAssessments.add(assessment);
-      dueInputBytes += assessment.plan.get().getInputBytes();
+      countInputBytes(assessment.plan.get(), 1);
     }
   }
 
@@ -140,7 +175,15 @@ final class CompactionScheduler {
 
   private void dequeueAssessment(@Nullable Assessment assessment) {
     if (assessment != null && assessment.plan.isPresent() && dueAssessments.remove(assessment)) {
-      dueInputBytes -= assessment.plan.get().getInputBytes();
+      countInputBytes(assessment.plan.get(), -1);
+    }
+  }
+
+  private void countInputBytes(CompactionPlan plan, int sign) {
+    if (plan.isDeferrable()) {
+      deferrableInputBytes += sign * plan.getInputBytes();
+    } else {
+      dueInputBytes += sign * plan.getInputBytes();
     }
   }
 
@@ -149,7 +192,7 @@ final class CompactionScheduler {
     regionsWithTooManyFiles.remove(region);
   }
 
-  private Assessment assessRegion(Region region, long regionNumber) {
+  private Assessment assessRegion(Region region, @Nullable Assessment previous) {
     long nowNanos = host.environment().getEventLoop().getMonotonicNanos();
     // The jitter spreads the regions' next assessments over time.
     long lifetimeNanos =
@@ -157,13 +200,14 @@ final class CompactionScheduler {
     RegionRecord record = region.getRecord();
     return new Assessment(
         region,
-        regionNumber,
+        previous == null ? nextRegionNumber++ : previous.regionNumber,
+        previous == null ? nowNanos + MAX_DEFERRAL.toNanos() : previous.deferralEndNanos,
         record.getVersion(),
         nowNanos + lifetimeNanos,
         host.engine()
             .planCompaction(
                 record.getFilesList(),
-                host.regions().getPackedFileUsage()::isMostlyLive,
+                host.regions().getSharedFileUsage()::isMostlyLive,
                 host.getSchema(region.getTableId()),
                 host.cluster().getClusterTimeMicros()));
   }

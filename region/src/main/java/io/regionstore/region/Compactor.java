@@ -152,6 +152,7 @@ final class Compactor {
     host.environment().reachFailpoint(Failpoint.COMPACTION_WRITTEN);
     return jobCommitter
         .commitResults(List.of(result))
+        .thenRun(() -> host.regions().getSharedFileUsage().recordRewrite(result.plan.inputs()))
         .thenRun(() -> host.environment().reachFailpoint(Failpoint.COMPACTION_COMMITTED));
   }
 

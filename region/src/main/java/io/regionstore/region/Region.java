@@ -53,7 +53,7 @@ final class Region {
   static final long NO_LSN = Long.MAX_VALUE;
 
   private final StorageEngine engine;
-  private final PackedFileUsage fileUsage;
+  private final SharedFileUsage fileUsage;
   private final KeyRange range;
   private final RegionLoad load = new RegionLoad();
   private final List<FrozenMemtable> frozenMemtables = new ArrayList<>();
@@ -80,7 +80,7 @@ final class Region {
   /** Creates an offline region. {@code activeMemtable} has no rows of an earlier tenure here. */
   Region(
       StorageEngine engine,
-      PackedFileUsage fileUsage,
+      SharedFileUsage fileUsage,
       RegionRecord record,
       Memtable activeMemtable) {
     this.engine = engine;
@@ -133,8 +133,9 @@ final class Region {
   /** Installs a committed record. */
   void setRecord(RegionRecord committedRecord) {
     if (state != State.CLOSED) {
+      fileUsage.addRecord(
+          committedRecord); // First, so that the remaining files keep their counters.
       fileUsage.removeRecord(record);
-      fileUsage.addRecord(committedRecord);
     }
     record = committedRecord;
     store = null;

@@ -31,11 +31,11 @@ final class RegionIndex {
   /** The key ranges in which each element of {@link #rangesByTableId} is outdated. */
   private final Map<Long, List<KeyRange>> changedRangesByTableId = new HashMap<>();
 
-  private final PackedFileUsage packedFileUsage = new PackedFileUsage();
+  private final SharedFileUsage sharedFileUsage = new SharedFileUsage();
   private final List<Consumer<Region>> removalListeners = new ArrayList<>();
 
-  PackedFileUsage getPackedFileUsage() {
-    return packedFileUsage;
+  SharedFileUsage getSharedFileUsage() {
+    return sharedFileUsage;
   }
 
   void addRemovalListener(Consumer<Region> listener) {

@@ -110,11 +110,11 @@ final class RegionOpener {
   private Region createRegion(RegionRecord record) {
     Memtable sharedMemtable = host.regions().findActiveMemtable(record.getTableId());
     if (sharedMemtable != null) {
-      return new Region(host.engine(), host.regions().getPackedFileUsage(), record, sharedMemtable);
+      return new Region(host.engine(), host.regions().getSharedFileUsage(), record, sharedMemtable);
     }
     Memtable firstMemtable = host.engine().createMemtable();
     var region =
-        new Region(host.engine(), host.regions().getPackedFileUsage(), record, firstMemtable);
+        new Region(host.engine(), host.regions().getSharedFileUsage(), record, firstMemtable);
     firstMemtable.release();
     return region;
   }

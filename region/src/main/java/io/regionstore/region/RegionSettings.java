@@ -42,6 +42,12 @@ public final class RegionSettings {
           "150",
           "The most partial references a second that a server's compactions rewrite. Small ones cost"
               + " reads and file creations, which `storage.compaction-rate` does not count.");
+  public static final Setting<Integer> MAX_DEFERRED_REFERENCES =
+      Setting.ofCount(
+          "region.max-deferred-references",
+          "128",
+          "The partial references that a server under heavy writes leaves to later merges, for at"
+              + " most 10 minutes. It rewrites the oldest beyond this count.");
   public static final Setting<Boolean> AUTOMATIC_COMPACTION =
       Setting.ofBoolean(
           "region.automatic-compaction",
@@ -69,6 +75,7 @@ public final class RegionSettings {
           MAX_CONCURRENT_FLUSHES,
           MAX_CONCURRENT_COMPACTIONS,
           REFERENCE_REWRITE_RATE,
+          MAX_DEFERRED_REFERENCES,
           AUTOMATIC_COMPACTION,
           SPLIT_LOAD,
           LOAD_SPLIT_MAX_REGION_COUNT);

@@ -67,7 +67,7 @@ class RegionIndexTest {
 
   private void addRegion(KeyRange range) {
     RegionRecord record = RecordTransitions.createRegion(1, ++lastRegionId, range, 1);
-    index.add(new Region(engine, index.getPackedFileUsage(), record, engine.createMemtable()));
+    index.add(new Region(engine, index.getSharedFileUsage(), record, engine.createMemtable()));
   }
 
   private List<Region> listSorted() {

@@ -20,6 +20,9 @@ final class CompactionPacer {
 
   private static final double MIN_BASE_RATE_SHARE = 1.0 / 8;
 
+  /** Below this flush rate, further rewrites do not compete with ingest for the disks. */
+  private static final double BUSY_FLUSH_BYTES_PER_SECOND = 1 << 20;
+
   private final EventLoop loop;
   private final long baseBytesPerSecond;
   private final Throttle throttle;
@@ -37,6 +40,10 @@ final class CompactionPacer {
 
   Throttle getThrottle() {
     return throttle;
+  }
+
+  boolean isBusy() {
+    return getFlushBytesPerSecond() > BUSY_FLUSH_BYTES_PER_SECOND;
   }
 
   void setBacklog(long backlogBytes) {

@@ -14,6 +14,22 @@ import java.util.List;
  */
 public record CompactionPlan(
     List<FileReference> inputs, List<FileReference> olderFiles, double priority) {
+  static final double DEFERRABLE_PRIORITY = 0;
+
+  /** Returns a plan for the elements of {@code files} in [startIndex, endIndex). */
+  static CompactionPlan createPlan(
+      List<FileReference> files, int startIndex, int endIndex, double priority) {
+    return new CompactionPlan(
+        List.copyOf(files.subList(startIndex, endIndex)),
+        List.copyOf(files.subList(0, startIndex)),
+        priority);
+  }
+
+  /** Returns whether the plan only removes references, which a later merge may do at no cost. */
+  public boolean isDeferrable() {
+    return priority <= DEFERRABLE_PRIORITY;
+  }
+
   /** Returns whether no older file exists, so that deletes can be dropped. */
   public boolean includesOldestFile() {
     return olderFiles.isEmpty();

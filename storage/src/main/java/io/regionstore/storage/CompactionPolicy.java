@@ -1,11 +1,11 @@
 package io.regionstore.storage;
 
+import static io.regionstore.protocol.FileReferences.isShared;
 import static io.regionstore.protocol.FileReferences.sumSizes;
+import static io.regionstore.storage.CompactionPlan.createPlan;
 
 import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
-import io.regionstore.protocol.KeyRange;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -24,33 +24,41 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
   private static final double DROP_PRIORITY = 100;
   private static final double RUN_LIMIT_PRIORITY = 10;
   private static final double RECLAIM_PRIORITY = 0.01;
+  private static final double DEAD_BYTES_PRIORITY = 0.2;
   private static final double UNPACK_PRIORITY = 0.1;
   private static final int MAX_MERGE_WIDTH = 32;
 
-  /** Long enough for a busy region to merge its packed files in the ordinary way. */
   private static final long MAX_PACKED_AGE_MICROS = 60_000_000;
+
+  /** Long enough for a busy region to merge its packed files in the ordinary way. */
+  private static final long MAX_BUSY_PACKED_AGE_MICROS = 300_000_000;
+
+  private static final int GROWTH_FACTOR = 3;
+  private static final int MIN_SERIES_GROWTH_FACTOR = 10;
+  private static final int SERIES_GROWTH_FACTOR_COUNT = 7;
 
   /** Smaller runs count as this large, since their rewrite costs the same. */
   private static final long MIN_RUN_BYTES = 32 << 10;
 
-  /** The files with indexes in [startIndex, endIndex), of which a read needs at most one. */
-  private record Run(int startIndex, int endIndex, long sizeBytes) {}
-
-  /** Returns the most useful compaction of {@code files}, which are listed oldest first. */
+  /**
+   * Returns the most useful compaction of {@code files}, which are listed oldest first.
+   *
+   * @param isMostlyLive see {@link StorageEngine#planCompaction}
+   * @param isBusy see {@link StorageEngine#isBusy}
+   */
   Optional<CompactionPlan> planCompaction(
-      List<FileReference> files, Predicate<FileReference> isMostlyLive) {
-    List<Run> runs = findMergeableRuns(files);
+      List<FileReference> files, Predicate<FileReference> isMostlyLive, boolean isBusy) {
+    List<SortedRun> runs = findMergeableRuns(files);
     double readCost = (double) runs.size() / getMaxRunCount();
     return Stream.of(
             planDrop(files),
-            isSplitImminent(files, runs.size())
-                ? Optional.<CompactionPlan>empty()
-                : planMerge(files, runs, getGrowthFactor(), 0.5 + 2 * readCost),
+            planMerge(files, runs, getGrowthFactor(files), 0.5 + 2 * readCost),
             readCost > 1
                 ? planForcedMerge(files, runs, RUN_LIMIT_PRIORITY + readCost)
                 : Optional.<CompactionPlan>empty(),
-            planReferenceRewrite(files, readCost),
-            planUnpack(files, isMostlyLive),
+            planReferenceRewrite(files, isMostlyLive),
+            planUnpack(
+                files, isMostlyLive, isBusy ? MAX_BUSY_PACKED_AGE_MICROS : MAX_PACKED_AGE_MICROS),
             planReclaim(files))
         .flatMap(Optional::stream)
         .max(Comparator.comparingDouble(CompactionPlan::priority));
@@ -104,14 +112,14 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
    * logarithmic number of times.
    */
   private static Optional<CompactionPlan> planMerge(
-      List<FileReference> files, List<Run> runs, int growthFactor, double priority) {
+      List<FileReference> files, List<SortedRun> runs, int growthFactor, double priority) {
     CompactionPlan bestPlan = null;
     long lowestCost = Long.MAX_VALUE;
     for (int first = 0; first < runs.size(); first++) {
       long totalBytes = 0;
       long largestBytes = 0;
       for (int last = first; last < Math.min(runs.size(), first + MAX_MERGE_WIDTH); last++) {
-        Run run = runs.get(last);
+        SortedRun run = runs.get(last);
         if (last > first && run.startIndex() != runs.get(last - 1).endIndex()) {
           break;
         }
@@ -130,66 +138,55 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
     return Optional.ofNullable(bestPlan);
   }
 
-  /**
-   * Returns whether a series region, if it goes on receiving files like its newest, splits before
-   * it has too many runs. The rewrite of the daughters' references then merges them all, so a merge
-   * now would write the same bytes twice.
-   */
-  private boolean isSplitImminent(List<FileReference> files, int runCount) {
-    long sizeBytes = sumSizes(files);
-    long remainingBytes = retention.schema().getMaxRegionSizeBytes() - sizeBytes;
-    return isSeriesTable()
-        && !files.isEmpty()
-        && sizeBytes <= maxFileBytes
-        && remainingBytes > 0
-        && remainingBytes <= (getMaxRunCount() - runCount) * files.getLast().getSizeEstimateBytes();
-  }
-
   /** Returns the merge with the highest growth factor that the sizes allow. */
   private Optional<CompactionPlan> planForcedMerge(
-      List<FileReference> files, List<Run> runs, double priority) {
-    return IntStream.iterate(getGrowthFactor(), factor -> factor > 0, factor -> factor - 1)
+      List<FileReference> files, List<SortedRun> runs, double priority) {
+    return IntStream.iterate(getGrowthFactor(files), factor -> factor > 0, factor -> factor - 1)
         .mapToObj(factor -> planMerge(files, runs, factor, priority))
         .flatMap(Optional::stream)
         .findFirst();
   }
 
-  /** Rewrites the reference with the most dead bytes, and the adjacent ones that fit one file. */
+  /**
+   * Rewrites a reference that keeps dead bytes on disk, or else the oldest. The rest of a file is
+   * not dead merely because it belongs to another region, so the latter plan is deferrable.
+   */
   private Optional<CompactionPlan> planReferenceRewrite(
-      List<FileReference> files, double readCost) {
-    return IntStream.range(0, files.size())
-        .boxed()
-        .filter(index -> files.get(index).getIsPartial())
-        .max(Comparator.comparingLong(index -> getDeadBytes(files.get(index))))
-        .map(index -> planReferenceRewrite(files, index, readCost));
+      List<FileReference> files, Predicate<FileReference> isMostlyLive) {
+    List<FileReference> references = files.stream().filter(FileReference::getIsPartial).toList();
+    return references.stream()
+        .filter(file -> !file.hasPackedAtMicros() && !isMostlyLive.test(file))
+        .findFirst()
+        .map(file -> planRewriteAround(files, file, DEAD_BYTES_PRIORITY))
+        .or(
+            () ->
+                references.stream()
+                    .findFirst()
+                    .map(
+                        file ->
+                            planRewriteAround(files, file, CompactionPlan.DEFERRABLE_PRIORITY)));
   }
 
-  private CompactionPlan planReferenceRewrite(
-      List<FileReference> files, int index, double readCost) {
-    int startIndex = index;
-    int endIndex = index + 1;
+  private CompactionPlan planRewriteAround(
+      List<FileReference> files, FileReference reference, double priority) {
+    int startIndex = files.indexOf(reference);
+    int endIndex = startIndex + 1;
     while (isRewritableTogether(files, startIndex, endIndex + 1)) {
       endIndex++;
     }
     while (isRewritableTogether(files, startIndex - 1, endIndex)) {
       startIndex--;
     }
-    List<FileReference> inputs = files.subList(startIndex, endIndex);
-    double deadBytes = inputs.stream().mapToLong(CompactionPolicy::getDeadBytes).sum();
-    double deadShare = deadBytes / Math.max(1, deadBytes + sumSizes(inputs));
-    return createPlan(
-        files,
-        startIndex,
-        endIndex,
-        readCost + deadShare + Math.min(1, deadBytes / maxFileBytes) / 2);
+    return createPlan(files, startIndex, endIndex, priority);
   }
 
+  /** A shared file has to be rewritten at some time in any case. */
   private boolean isRewritableTogether(List<FileReference> files, int startIndex, int endIndex) {
     return startIndex >= 0
         && endIndex <= files.size()
         && endIndex - startIndex <= MAX_MERGE_WIDTH
-        && files.get(startIndex).getIsPartial()
-        && files.get(endIndex - 1).getIsPartial()
+        && isShared(files.get(startIndex))
+        && isShared(files.get(endIndex - 1))
         && sumSizes(files.subList(startIndex, endIndex)) <= maxFileBytes;
   }
 
@@ -199,11 +196,11 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
    * One that is mostly live stays packed, or every flush would turn into a tiny file per region.
    */
   private Optional<CompactionPlan> planUnpack(
-      List<FileReference> files, Predicate<FileReference> isMostlyLive) {
+      List<FileReference> files, Predicate<FileReference> isMostlyLive, long maxAgeMicros) {
     for (int startIndex = 0; startIndex < files.size(); startIndex++) {
       FileReference file = files.get(startIndex);
       if (file.hasPackedAtMicros()
-          && Math.abs(retention.nowMicros() - file.getPackedAtMicros()) > MAX_PACKED_AGE_MICROS
+          && Math.abs(retention.nowMicros() - file.getPackedAtMicros()) > maxAgeMicros
           && !isMostlyLive.test(file)) {
         long packedCount =
             files.stream()
@@ -266,29 +263,14 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
    * Groups the files into runs. The large files of an expiring series are left out: reads of recent
    * rows skip them, and they are dropped whole when their time comes.
    */
-  private List<Run> findMergeableRuns(List<FileReference> files) {
-    var runs = new ArrayList<Run>();
-    for (int index = 0; index < files.size(); index++) {
-      FileReference file = files.get(index);
-      if (index > 0 && continuesRun(files.get(index - 1), file)) {
-        Run run = runs.removeLast();
-        runs.add(
-            new Run(run.startIndex(), index + 1, run.sizeBytes() + file.getSizeEstimateBytes()));
-      } else {
-        runs.add(new Run(index, index + 1, file.getSizeEstimateBytes()));
-      }
-    }
+  private List<SortedRun> findMergeableRuns(List<FileReference> files) {
+    List<SortedRun> runs =
+        SortedRun.groupFiles(
+            files, Math.min(maxFileBytes / 4, SplitGuards.getMinFileBytes(retention.schema())));
     if (isSeriesTable() && hasAgeLimit()) {
       runs.removeIf(run -> run.sizeBytes() >= maxFileBytes / 2);
     }
     return runs;
-  }
-
-  private boolean continuesRun(FileReference previous, FileReference file) {
-    return previous.getFileSizeBytes() >= maxFileBytes / 2
-        && file.getFileSizeBytes() >= maxFileBytes / 8
-        && !previous.getUpperBound().isEmpty()
-        && KeyRange.KEY_ORDER.compare(previous.getUpperBound(), file.getLowerBound()) <= 0;
   }
 
   private boolean hasAgeLimit() {
@@ -301,24 +283,18 @@ record CompactionPolicy(Retention retention, long minOperationTimeNanos, long ma
     return retention.schema().getSeriesPrefixLength() > 0;
   }
 
-  /** A scan of a series opens few of the files, so a series table tolerates more of them. */
-  private int getGrowthFactor() {
-    return isSeriesTable() ? 8 : 3;
+  /**
+   * A scan of a series opens few of the files, so a series table tolerates more of them. A flush
+   * gives all regions a file, so the factor varies by region, or all would merge at the same time.
+   */
+  private int getGrowthFactor(List<FileReference> files) {
+    return isSeriesTable() && !files.isEmpty()
+        ? MIN_SERIES_GROWTH_FACTOR
+            + Math.floorMod(files.getFirst().getLowerBound().hashCode(), SERIES_GROWTH_FACTOR_COUNT)
+        : GROWTH_FACTOR;
   }
 
   private int getMaxRunCount() {
     return isSeriesTable() ? 24 : 14;
-  }
-
-  private static CompactionPlan createPlan(
-      List<FileReference> files, int startIndex, int endIndex, double priority) {
-    return new CompactionPlan(
-        List.copyOf(files.subList(startIndex, endIndex)),
-        List.copyOf(files.subList(0, startIndex)),
-        priority);
-  }
-
-  private static long getDeadBytes(FileReference file) {
-    return Math.max(0, file.getFileSizeBytes() - file.getSizeEstimateBytes());
   }
 }

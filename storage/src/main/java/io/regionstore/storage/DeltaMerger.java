@@ -133,6 +133,16 @@ final class DeltaMerger implements ValueSink {
     return Slice.wrap(output);
   }
 
+  /** Returns the row's only delta if a rewrite would store the same bytes, and otherwise null. */
+  @Nullable Slice findPlainRow(CellFilter filter) {
+    return maxGeneration == 0
+            && Generations.getCurrent(filter.retention().schema()) == 0
+            && needsNoMerge(filter)
+            && readers[0].getCells().getLength() == inputBytes
+        ? readers[0].getCells()
+        : null;
+  }
+
   /** Appends the stored form of the row, for a source that has older ones. */
   void writeDelta(ByteWriter output, CellFilter filter) {
     if (maxGeneration == 0 && Generations.getCurrent(filter.retention().schema()) == 0) {

@@ -56,7 +56,7 @@ final class FlushJob {
                       .mapToObj(index -> createMerge(index, receipts))
                       .toList();
               return merges.size() == 1
-                  ? merges.getFirst().runJob().thenApply(List::of)
+                  ? merges.getFirst().runJob(/* guards= */ List.of()).thenApply(List::of)
                   : writePackedFile(merges);
             });
   }

@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.FileReference;
@@ -8,6 +9,7 @@ import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +114,15 @@ final class LsmRegionStore implements RegionStore {
         request,
         rowReader.createFilter(schema, nowMicros, request.getSelection(), (RequestContext) context),
         (RequestContext) context);
+  }
+
+  /** Returns the keys at which a compaction divides its output into {@code fileCount} files. */
+  CompletableFuture<List<ByteString>> findGuards(int fileCount) {
+    // The memtables may have been released since the compaction started.
+    var fileSources = new SourceSet(sources.loader(), sources.bounds(), List.of(), sources.files());
+    return fileCount == 1
+        ? CompletableFuture.completedFuture(List.of())
+        : new SplitKeyFinder(fileSources, /* storedBytesRatio= */ 0).findGuards(fileCount);
   }
 
   /** Returns the earliest generation in the sources that are newer than all of {@code files}. */

@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import static io.regionstore.protocol.FileReferences.sumSizes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -164,6 +165,11 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   @Override
+  public boolean isBusy() {
+    return compactionPacer.isBusy();
+  }
+
+  @Override
   public void setCompactionBacklog(long inputBytes) {
     compactionPacer.setBacklog(inputBytes);
   }
@@ -174,7 +180,7 @@ public final class LsmStorageEngine implements StorageEngine {
       Predicate<FileReference> isMostlyLive,
       TableSchema schema,
       long nowMicros) {
-    return createPolicy(schema, nowMicros).planCompaction(files, isMostlyLive);
+    return createPolicy(schema, nowMicros).planCompaction(files, isMostlyLive, isBusy());
   }
 
   @Override
@@ -227,7 +233,10 @@ public final class LsmStorageEngine implements StorageEngine {
                   CellFilter.forRewrite(schema, retention.nowMicros()),
                   keepsDeletes,
                   policy.minOperationTimeNanos());
-          return new MergeJob(selectResources(plan), input, discardedOperationTimeNanos).runJob();
+          var job = new MergeJob(selectResources(plan), input, discardedOperationTimeNanos);
+          return ((LsmRegionStore) store)
+              .findGuards(SplitGuards.selectFileCount(sumSizes(files), schema))
+              .thenCompose(job::runJob);
         });
   }
 

@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.PackedMutations;
@@ -7,7 +8,9 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.SourceCursor.Step;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +83,12 @@ final class MergeJob {
   private final List<FileReference> finishedFiles = new ArrayList<>();
   private long discardedOperationTimeNanos;
 
+  /** The guards above the last row that was merged, ascending. */
+  private final Deque<byte[]> remainingGuards = new ArrayDeque<>();
+
+  /** Whether {@link #rows} is at a row that has been left for the next file. */
+  private boolean hasPendingRow;
+
   /** {@code discardedOperationTimeNanos} covers the receipts that were left out of the input. */
   MergeJob(Resources resources, Input input, long discardedOperationTimeNanos) {
     this.resources = resources;
@@ -89,8 +98,12 @@ final class MergeJob {
     this.discardedOperationTimeNanos = discardedOperationTimeNanos;
   }
 
-  /** Writes physical files of its own, each cut at the maximum file size. */
-  CompletableFuture<JobOutput> runJob() {
+  /**
+   * Writes physical files of its own, each cut at the maximum file size and at the ascending {@code
+   * guards}.
+   */
+  CompletableFuture<JobOutput> runJob(List<ByteString> guards) {
+    guards.forEach(guard -> remainingGuards.add(guard.toByteArray()));
     return Futures.invoke(() -> writeFiles(input.bounds()))
         .thenApply(_ -> new JobOutput(List.copyOf(finishedFiles), discardedOperationTimeNanos))
         .whenComplete(
@@ -120,15 +133,29 @@ final class MergeJob {
                 reference.isEmpty()
                     ? Futures.completedVoid()
                     : file.finish()
-                        .thenAccept(
-                            fileId ->
-                                finishedFiles.add(
-                                    reference.get().toBuilder().setFileId(fileId).build())))
+                        .thenAccept(fileId -> addFinishedFile(reference.get(), fileId, bounds)))
         .thenCompose(
             _ ->
                 output.isFull
                     ? writeFiles(new KeyBounds(output.bounds.end(), input.bounds().end()))
                     : Futures.completedVoid());
+  }
+
+  private void addFinishedFile(FileReference file, long fileId, KeyBounds bounds) {
+    FileReference.Builder reference = file.toBuilder().setFileId(fileId);
+    if (!finishedFiles.isEmpty()) {
+      reference.setContinuesRun(true).setLowerBound(ByteString.copyFrom(bounds.start()));
+    }
+    finishedFiles.add(reference.build());
+  }
+
+  /** Removes the guards up to the current row, and returns the highest of them, if any. */
+  private byte @Nullable [] takeReachedGuard() {
+    byte[] guard = null;
+    while (!remainingGuards.isEmpty() && rows.key.compareTo(remainingGuards.getFirst()) >= 0) {
+      guard = remainingGuards.removeFirst();
+    }
+    return guard;
   }
 
   /** One store file of the output. Nothing is written unless it gets a row or a receipt. */
@@ -138,6 +165,7 @@ final class MergeJob {
     private final long maxSizeBytes;
     private KeyBounds bounds;
     private boolean isFull;
+    private boolean hasRows;
 
     /** The entry at which the last step stopped. */
     private @Nullable LargeEntry largeEntry;
@@ -188,7 +216,7 @@ final class MergeJob {
       for (long cost = 0;
           cost < STEP_INPUT_BYTES && largeEntry == null;
           cost += ENTRY_COST_BYTES + merger.getInputBytes()) {
-        Step step = isFull ? Step.END : rows.advance();
+        Step step = isFull ? Step.END : advanceRow();
         if (step == Step.BLOCKED) {
           return false;
         }
@@ -203,6 +231,27 @@ final class MergeJob {
       return false;
     }
 
+    /** Moves to the next row, and ends this file if that row lies beyond a guard. */
+    private Step advanceRow() {
+      if (hasPendingRow) {
+        hasPendingRow = false;
+        return Step.ENTRY;
+      }
+      Step step = rows.advance();
+      byte[] guard = step == Step.ENTRY ? takeReachedGuard() : null;
+      if (guard == null || !hasRows) {
+        return step;
+      }
+      hasPendingRow = true;
+      endFileAt(guard);
+      return Step.END;
+    }
+
+    private void endFileAt(byte[] endKey) {
+      isFull = true;
+      bounds = new KeyBounds(bounds.start(), endKey);
+    }
+
     private void copyRow() {
       merger.clear();
       rows.emitValues(merger);
@@ -211,7 +260,8 @@ final class MergeJob {
         rows.emitValues(values);
         largeEntry = new LargeEntry(values, contents -> writeLargeRow(values, contents));
       } else {
-        writeRow();
+        Slice plainRow = merger.findPlainRow(input.filter());
+        writeRow(plainRow != null ? plainRow : mergeRow());
       }
     }
 
@@ -221,7 +271,7 @@ final class MergeJob {
       deltaBuffer.truncate(0);
       deltaBuffer.reserve(
           Math.toIntExact(values.getSizeBytes()) + PackedMutations.GENERATION_BYTES);
-      writeRow();
+      writeRow(mergeRow());
       merger.releaseDeltas();
       if (deltaBuffer.getArray().length > FileBuffer.MAX_RETAINED_BYTES) {
         deltaBuffer = new ByteWriter(0);
@@ -229,21 +279,25 @@ final class MergeJob {
       }
     }
 
-    private void writeRow() {
+    private Slice mergeRow() {
       deltaBuffer.truncate(0);
       if (input.keepsDeletes()) {
         merger.writeDelta(deltaBuffer, input.filter());
       } else {
         merger.writeOldestDelta(deltaBuffer, input.filter());
       }
-      if (deltaBuffer.getLength() == 0) {
+      value.set(deltaBuffer.getArray(), 0, deltaBuffer.getLength());
+      return value;
+    }
+
+    private void writeRow(Slice delta) {
+      if (delta.getLength() == 0) {
         return;
       }
-      value.set(deltaBuffer.getArray(), 0, deltaBuffer.getLength());
-      writer.addRow(rows.key, value);
+      writer.addRow(rows.key, delta);
+      hasRows = true;
       if (file.getBuffer().getFileSizeBytes() >= maxSizeBytes) {
-        isFull = true;
-        bounds = new KeyBounds(bounds.start(), rows.key.createSuccessor());
+        endFileAt(rows.key.createSuccessor());
       }
     }
 

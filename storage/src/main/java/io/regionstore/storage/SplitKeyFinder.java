@@ -12,7 +12,10 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
-/** Chooses one region's split key from weighted key samples of its memtables and file indexes. */
+/**
+ * Chooses one region's split key and {@link SplitGuards guards} from weighted key samples of its
+ * memtables and file indexes.
+ */
 final class SplitKeyFinder {
   private static final int SAMPLES_PER_SOURCE = 128;
 
@@ -52,10 +55,45 @@ final class SplitKeyFinder {
     return RequestContext.runUntilLoaded(this::chooseKey);
   }
 
-  private Optional<ByteString> chooseKey(RequestContext context) {
+  /** Returns no guards if keys ascend, since the region then splits above its present files. */
+  CompletableFuture<List<ByteString>> findGuards(int fileCount) {
+    return RequestContext.runUntilLoaded(
+        context -> {
+          List<List<Sample>> samplesBySource = sampleSources(context);
+          context.throwIfBlocked();
+          return samplesBySource.isEmpty() || isAscending(samplesBySource)
+              ? List.of()
+              : createGuards(samplesBySource).selectGuards(fileCount);
+        });
+  }
+
+  /**
+   * Returns the samples of each source that has any, newest first. A job's files are one source.
+   */
+  private List<List<Sample>> sampleSources(RequestContext context) {
     var samplesBySource = new ArrayList<>(memtableSamples);
-    fileSources.files().forEach(file -> samplesBySource.add(sampleFile(file, context)));
+    var runSamples = new ArrayList<Sample>();
+    for (SourceSet.BoundedFile file : fileSources.files()) {
+      runSamples.addAll(0, sampleFile(file, context));
+      if (!file.reference().getContinuesRun()) {
+        samplesBySource.add(List.copyOf(runSamples));
+        runSamples.clear();
+      }
+    }
+    samplesBySource.add(runSamples);
     samplesBySource.removeIf(List::isEmpty);
+    return samplesBySource;
+  }
+
+  private SplitGuards createGuards(List<List<Sample>> samplesBySource) {
+    List<Sample> samples = sortSamples(samplesBySource);
+    return new SplitGuards(
+        fileSources.files().stream().map(SourceSet.BoundedFile::reference).toList(),
+        quantile -> ByteString.copyFrom(findQuantile(samples, quantile)));
+  }
+
+  private Optional<ByteString> chooseKey(RequestContext context) {
+    List<List<Sample>> samplesBySource = sampleSources(context);
     var lowestKeys = new TreeSet<>(KEY_ORDER);
     lowestKeys.addAll(lowestMemtableKeys);
     lowestKeys.addAll(findLowestKeys(fileSources, context));
@@ -65,7 +103,9 @@ final class SplitKeyFinder {
     byte[] splitKey = requireNonNull(lowestKeys.higher(lowestKeys.first()));
     if (!samplesBySource.isEmpty()) {
       byte[] quantileKey =
-          findQuantile(samplesBySource, isAscending(samplesBySource) ? ASCENDING_QUANTILE : 0.5);
+          isAscending(samplesBySource)
+              ? findQuantile(sortSamples(samplesBySource), ASCENDING_QUANTILE)
+              : createGuards(samplesBySource).selectMedian().toByteArray();
       splitKey = KEY_ORDER.compare(quantileKey, splitKey) > 0 ? quantileKey : splitKey;
     }
     return Optional.of(ByteString.copyFrom(splitKey));
@@ -76,18 +116,22 @@ final class SplitKeyFinder {
     if (samplesBySource.size() == 1) {
       return isMemtableAscending;
     }
-    byte[] newestKey = findQuantile(samplesBySource.subList(0, 1), 0.25);
+    byte[] newestKey = findQuantile(sortSamples(samplesBySource.subList(0, 1)), 0.25);
     return samplesBySource.stream()
         .skip(1)
-        .allMatch(samples -> KEY_ORDER.compare(samples.getLast().key(), newestKey) < 0);
+        .flatMap(List::stream)
+        .allMatch(sample -> KEY_ORDER.compare(sample.key(), newestKey) < 0);
   }
 
-  private static byte[] findQuantile(List<List<Sample>> samplesBySource, double quantile) {
-    List<Sample> samples =
-        samplesBySource.stream()
-            .flatMap(List::stream)
-            .sorted(Comparator.comparing(Sample::key, KEY_ORDER))
-            .toList();
+  private static List<Sample> sortSamples(List<List<Sample>> samplesBySource) {
+    return samplesBySource.stream()
+        .flatMap(List::stream)
+        .sorted(Comparator.comparing(Sample::key, KEY_ORDER))
+        .toList();
+  }
+
+  /** {@code samples} are in key order. */
+  private static byte[] findQuantile(List<Sample> samples, double quantile) {
     double remainingBytes = quantile * samples.stream().mapToDouble(Sample::sizeBytes).sum();
     for (Sample sample : samples) {
       remainingBytes -= sample.sizeBytes();

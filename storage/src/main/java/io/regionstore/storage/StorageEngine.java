@@ -50,13 +50,17 @@ public interface StorageEngine {
   /**
    * Returns the most useful compaction of {@code files}, if any is due. It does no I/O.
    *
-   * @param isMostlyLive whether regions still use most of the physical file of a packed file
+   * @param isMostlyLive false if much of the physical file of a packed file or a partial reference
+   *     is dead
    */
   Optional<CompactionPlan> planCompaction(
       List<FileReference> files,
       Predicate<FileReference> isMostlyLive,
       TableSchema schema,
       long nowMicros);
+
+  /** Returns whether recent flushes wrote so much that deferrable compactions should wait. */
+  boolean isBusy();
 
   /** Sets the input size of the compactions that are running or due, which their pace follows. */
   void setCompactionBacklog(long inputBytes);

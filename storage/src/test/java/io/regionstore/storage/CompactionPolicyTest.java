@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
-import io.regionstore.protocol.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -22,7 +21,7 @@ final class CompactionPolicyTest {
   private long lastFileId;
 
   @ParameterizedTest
-  @CsvSource({"8, 1, 3, 40", "8, 10, 2.1, 30", "0, 1, 6.5, 25", "0, 10, 4.5, 25"})
+  @CsvSource({"8, 1, 3, 40", "8, 10, 2.1, 36", "0, 1, 6.5, 25", "0, 10, 4.5, 25"})
   void boundsRewritesAndFileCount(
       int seriesPrefixLength, int meanFlushMib, double maxRewriteCount, int maxFileCount) {
     CompactionPolicy policy = createPolicy(seriesPrefixLength);
@@ -54,36 +53,38 @@ final class CompactionPolicyTest {
     assertThat(files).hasSizeLessThanOrEqualTo(14);
   }
 
-  @ParameterizedTest
-  @CsvSource({"8, 20, false", "8, 30, true", "0, 20, true"})
-  void leavesTheMergeOfASeriesToAnImminentSplit(
-      int seriesPrefixLength, int maxRegionMib, boolean expectsMerge) {
-    for (int index = 0; index < 10; index++) {
-      files.addAll(createFiles(MIB));
-    }
-    TableSchema schema =
-        createPolicy(seriesPrefixLength).retention().schema().toBuilder()
-            .setMaxRegionSizeBytes(maxRegionMib * MIB)
-            .build();
-    var policy = new CompactionPolicy(new Retention(schema, 0), 0, MAX_FILE_BYTES);
+  @Test
+  void defersAReferenceWhileTheRestOfItsFileIsLive() {
+    List<FileReference> half =
+        List.of(
+            createFiles(100 * MIB).getFirst().toBuilder()
+                .setIsPartial(true)
+                .setSizeEstimateBytes(50 * MIB)
+                .build());
 
-    assertThat(policy.planCompaction(files, _ -> false).isPresent()).isEqualTo(expectsMerge);
+    assertThat(
+            createPolicy(0)
+                .planCompaction(half, _ -> true, /* isBusy= */ false)
+                .orElseThrow()
+                .isDeferrable())
+        .isTrue();
+    assertThat(
+            createPolicy(0)
+                .planCompaction(half, _ -> false, /* isBusy= */ false)
+                .orElseThrow()
+                .isDeferrable())
+        .isFalse();
   }
 
   @Test
-  void ranksReferencesByTheirDeadBytes() {
-    FileReference.Builder file = createFiles(100 * MIB).getFirst().toBuilder().setIsPartial(true);
+  void doesNotMergeLargeFilesWithAscendingKeys() {
+    createFiles(20 * MAX_FILE_BYTES)
+        .forEach(
+            file ->
+                files.add(
+                    file.toBuilder().clearContinuesRun().setFileSizeBytes(300 * MIB).build()));
 
-    CompactionPlan halfDead =
-        createPolicy(0)
-            .planCompaction(List.of(file.setSizeEstimateBytes(50 * MIB).build()), _ -> false)
-            .orElseThrow();
-    CompactionPlan mostlyDead =
-        createPolicy(0)
-            .planCompaction(List.of(file.setSizeEstimateBytes(MIB).build()), _ -> false)
-            .orElseThrow();
-
-    assertThat(mostlyDead.priority()).isGreaterThan(halfDead.priority());
+    assertThat(drainCompactions(createPolicy(0))).isZero();
   }
 
   @Test
@@ -91,17 +92,21 @@ final class CompactionPolicyTest {
     List<FileReference> packed =
         List.of(createFiles(MIB).getFirst().toBuilder().setPackedAtMicros(-3_600_000_000L).build());
 
-    assertThat(createPolicy(0).planCompaction(packed, _ -> true)).isEmpty();
-    assertThat(createPolicy(0).planCompaction(packed, _ -> false).orElseThrow().inputs())
+    assertThat(createPolicy(0).planCompaction(packed, _ -> true, /* isBusy= */ false)).isEmpty();
+    assertThat(
+            createPolicy(0)
+                .planCompaction(packed, _ -> false, /* isBusy= */ false)
+                .orElseThrow()
+                .inputs())
         .isEqualTo(packed);
   }
 
   /** Returns the bytes that were rewritten. */
   private long drainCompactions(CompactionPolicy policy) {
     long rewrittenBytes = 0;
-    for (var plan = policy.planCompaction(files, _ -> false);
+    for (var plan = policy.planCompaction(files, _ -> false, /* isBusy= */ false);
         plan.isPresent();
-        plan = policy.planCompaction(files, _ -> false)) {
+        plan = policy.planCompaction(files, _ -> false, /* isBusy= */ false)) {
       List<FileReference> inputs = plan.get().inputs();
       long sizeBytes = inputs.stream().mapToLong(FileReference::getSizeEstimateBytes).sum();
       int index = files.indexOf(inputs.getFirst());
@@ -121,6 +126,7 @@ final class CompactionPolicyTest {
       output.add(
           FileReference.newBuilder()
               .setFileId(++lastFileId)
+              .setContinuesRun(!output.isEmpty())
               .setFileSizeBytes(sizeBytes)
               .setSizeEstimateBytes(sizeBytes)
               .setLowerBound(ByteString.copyFrom(new byte[] {(byte) output.size()}))

@@ -77,6 +77,9 @@ final class EngineModelTest {
                 workload.drawElement(List.of("4KiB", "16KiB", "1GiB")),
                 "storage.scan-page-size",
                 workload.drawElement(List.of("1B", "1KiB", "256KiB"))));
+    if (seed % 5 < 2) { // Compactions then cut their output at guards.
+      fixture.schema = fixture.schema.toBuilder().setMaxRegionSizeBytes(16 << 10).build();
+    }
     regions.add(new TestRegion(fixture, KeyRange.ALL));
     boolean changesRules = seed % 2 == 1;
     boolean injectsFailures = random.nextInt(3) == 0;

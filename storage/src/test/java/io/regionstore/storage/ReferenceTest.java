@@ -52,6 +52,26 @@ final class ReferenceTest {
   }
 
   @Test
+  void splitsAtGuardsWithoutCreatingReferences() {
+    fixture.schema = fixture.schema.toBuilder().setMaxRegionSizeBytes(32 << 10).build();
+    List<Integer> indexes = shuffleIndexes(8000);
+    for (List<Integer> half : List.of(indexes.subList(0, 4000), indexes.subList(4000, 8000))) {
+      writeRows(half, 20);
+      parent.flushMemtables();
+      parent.compactFiles(parent.files.size() - 1, parent.files.size());
+    }
+
+    List<TestRegion> regions = splitForGenerations(3);
+
+    for (TestRegion region : regions) {
+      assertThat(region.files).hasSize(2).noneMatch(FileReference::getIsPartial);
+      assertThat(region.scanKeys()).hasSizeBetween(750, 1250);
+    }
+    assertThat(regions.stream().flatMap(region -> region.scanKeys().stream()))
+        .isEqualTo(indexes.stream().sorted().map(ReferenceTest::formatKey).toList());
+  }
+
+  @Test
   void holdsNoBlockAfterReleaseOfCacheAndStillServes() {
     List<String> expectedKeys = writeRows(shuffleIndexes(400), 20);
     parent.flushMemtables();
