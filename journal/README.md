@@ -32,6 +32,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [background-pacing](background-pacing.md) | Pacing flushes and compactions, a cache that grows, and what limits the main job |
 | [compaction-pacing](compaction-pacing.md) | A pace that follows the backlog, and the three causes of slow seconds |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
+| [shards](shards.md) | Several event loops in one region server, against pipelining one loop's work |
 | [cpu-scheduling](cpu-scheduling.md) | Work taken off the event loop, scheduling groups, a CPU for each loop, and shorter turns |
 | [settled-receipts](settled-receipts.md) | Leaving out the receipts that no retry can need |
 | [store-file-recycling](store-file-recycling.md) | Why freeing disk blocks delayed commits |

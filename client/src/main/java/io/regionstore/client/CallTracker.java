@@ -79,7 +79,7 @@ final class CallTracker {
 
   private void rerouteCall(Call<?> call, boolean isServerSilent) {
     if (isServerSilent) {
-      context.directory.demoteServer(call.server);
+      context.directory.demoteServer(call.server.withShardIndex(0));
     }
     for (Operation operation : call.operations) {
       if (!call.holds(operation)) {

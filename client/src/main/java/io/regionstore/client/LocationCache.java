@@ -81,7 +81,9 @@ final class LocationCache {
             location.getStartKey().toByteArray(),
             location.getEndKey().toByteArray(),
             location.getEpoch(),
-            location.getAddress().isEmpty() ? null : Address.parse(location.getAddress()));
+            location.getAddress().isEmpty()
+                ? null
+                : Address.parse(location.getAddress()).withShardIndex(location.getShardIndex()));
     boolean hasChanged = false;
     byte[] position = added.startKey();
     while (added.endsAbove(position)) {

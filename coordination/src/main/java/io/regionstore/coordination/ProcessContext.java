@@ -13,6 +13,11 @@ public record ProcessContext(
     Environment environment,
     Transport transport,
     CoordinationStore coordinationStore) {
+  public ProcessContext withTransport(Transport newTransport) {
+    return new ProcessContext(
+        name, address, settings, environment, newTransport, coordinationStore);
+  }
+
   public ProcessContext withSettings(Settings newSettings) {
     return new ProcessContext(
         name, address, newSettings, environment, transport, coordinationStore);

@@ -78,6 +78,7 @@ final class FaultRun {
     jvmOptions.addAll(List.of(extraJvmOptions));
     return new ClusterOptions()
         .setJvmOptions(jvmOptions)
+        .putSetting("region.shard-count", "2")
         .putSetting("region.memtable-memory", "128MiB")
         .putSetting("region.flush-size", "128KiB")
         .putSetting("region.log-max-size", "16MiB")

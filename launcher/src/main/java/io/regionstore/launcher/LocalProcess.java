@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.gateway.GatewaySettings;
+import io.regionstore.region.RegionSettings;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
@@ -215,6 +216,11 @@ final class LocalProcess {
         .findLoopCpu(definition)
         .ifPresent(cpu -> values.put(ServerSettings.EVENT_LOOP_CPU.key(), cpu.toString()));
     values.putAll(cluster.settings().values());
+    if (definition.role() == Role.REGION_SERVER) {
+      values.put(
+          RegionSettings.SHARD_COUNT.key(),
+          Integer.toString(plan.selectShardCount(new Settings(values))));
+    }
     values.put(ServerSettings.NAME.key(), definition.getName());
     values.put(ServerSettings.ADDRESS.key(), definition.getAddress().toString());
     values.put(

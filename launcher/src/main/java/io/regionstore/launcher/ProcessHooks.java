@@ -9,7 +9,7 @@ import io.regionstore.runtime.Environment;
  * Lets a test's own main class wrap everything that a role does I/O through. No setting or option
  * installs hooks, so a normal deployment cannot reach them.
  *
- * <p>Each method is called at most once, in the order below, before the role starts.
+ * <p>Each method is called at most once per shard, in the order below, before the role starts.
  */
 public interface ProcessHooks {
   ProcessHooks NONE = new ProcessHooks() {};

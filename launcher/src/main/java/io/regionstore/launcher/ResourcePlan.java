@@ -3,6 +3,7 @@ package io.regionstore.launcher;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.regionstore.region.RegionSettings;
+import io.regionstore.regionserver.ShardSettings;
 import io.regionstore.runtime.Settings;
 import io.regionstore.storage.StorageSettings;
 import java.lang.management.ManagementFactory;
@@ -85,6 +86,13 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     return settings
         .withValue(RegionSettings.MEMTABLE_MEMORY, 2 * thirdMib + "MiB")
         .withValue(StorageSettings.BLOCK_CACHE_SIZE, thirdMib + "MiB");
+  }
+
+  /**
+   * Returns the shard count of a region server with {@code settings}, for its share of the CPUs.
+   */
+  int selectShardCount(Settings settings) {
+    return ShardSettings.selectShardCount(settings, Math.ceilDiv(cpuCount, regionServerCount));
   }
 
   /** Returns the JVM options for a process of {@code role} that runs with {@code settings}. */

@@ -1,24 +1,14 @@
 package io.regionstore.launcher;
 
-import io.regionstore.coordination.Coordinator;
-import io.regionstore.coordination.CoordinatorSettings;
-import io.regionstore.coordination.ProcessContext;
-import io.regionstore.coordination.ZooKeeperStore;
-import io.regionstore.fileservice.FileServer;
-import io.regionstore.fileservice.LocalDisk;
-import io.regionstore.gateway.Gateway;
 import io.regionstore.gateway.GatewaySettings;
-import io.regionstore.master.Master;
-import io.regionstore.operations.MeteredTransport;
 import io.regionstore.operations.Monitoring;
-import io.regionstore.operations.history.ClusterHistory;
 import io.regionstore.operations.node.NodeServices;
 import io.regionstore.protocol.NodeIdentity;
-import io.regionstore.regionserver.RegionServer;
+import io.regionstore.regionserver.ShardSettings;
+import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
-import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -35,8 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,21 +73,17 @@ public final class ServerProcess {
             configuration.name(),
             settings.get(ServerSettings.BACKGROUND_THREADS),
             settings.get(ServerSettings.DISK_THREADS));
-    Environment environment = hooks.wrapEnvironment(runtime.getEnvironment());
-    var transport =
-        new MeteredTransport(
-            hooks.wrapTransport(runtime.getTransport()), environment.getEventLoop());
+    if (configuration.role() == Role.REGION_SERVER) {
+      int shardCount =
+          ShardSettings.selectShardCount(settings, Runtime.getRuntime().availableProcessors());
+      IntStream.range(1, shardCount).forEach(_ -> runtime.addShard());
+    }
     // Binding comes first, so that a second process with this configuration touches no data.
     Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
-
-    EventLoop loop = environment.getEventLoop();
-    var history = new ClusterHistory(environment::getWallClockMicros);
-    Service service =
-        createService(
-            configuration, runtime, environment, transport, hooks, accessControl, history);
-    if (service instanceof RegionServer regionServer) {
-      accessControl.ifPresent(control -> control.setTableNameFinder(regionServer::findTableName));
-    }
+    Monitoring.Target target =
+        new RoleFactory(configuration, runtime, hooks).createRole(accessControl);
+    EventLoop loop = target.loop();
+    Service service = target.service();
     if (configuration.role() != Role.COORDINATOR && configuration.role() != Role.GATEWAY) {
       Futures.handleOutcome(
           Futures.invokeOn(
@@ -107,10 +93,13 @@ public final class ServerProcess {
     }
     Duration stopTimeout = settings.get(ServerSettings.STOP_TIMEOUT);
     CompletableFuture<Void> startup = Futures.invokeOn(loop, service::start);
-    loop.execute(() -> startNodeHeartbeats(configuration, loop, transport, service));
+    loop.execute(() -> startNodeHeartbeats(configuration, loop, target.transport(), service));
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
-    serveMonitoring(configuration, loop, transport, service, accessControl, history);
+    Monitoring.serve(
+        configuration.role().getHttpAddress(configuration.address()),
+        target,
+        accessControl.orElse(null));
     settings.get(ServerSettings.EVENT_LOOP_CPU).ifPresent(cpu -> LoopPinner.start(loop, cpu));
     startup.join();
     LOGGER.info(
@@ -119,7 +108,7 @@ public final class ServerProcess {
         configuration.name(),
         configuration.address());
     if (configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)) {
-      environment.getBackgroundExecutor().execute(() -> warmUp(service));
+      runtime.getEnvironment().getBackgroundExecutor().execute(() -> warmUp(service));
     }
   }
 
@@ -127,66 +116,12 @@ public final class ServerProcess {
   private static void warmUp(Service service) {
     try {
       LoggingConfigurator.runWithoutLogging(FailoverWarmup::runFailovers);
-      if (service instanceof RegionServer regionServer) {
+      if (service instanceof ShardedRegionServer regionServer) {
         regionServer.warmUp();
       }
     } catch (RuntimeException | AssertionError failure) {
       LOGGER.warn("the warm-up failed", failure);
     }
-  }
-
-  private static Service createService(
-      ServerConfiguration configuration,
-      NettyRuntime runtime,
-      Environment environment,
-      Transport transport,
-      ProcessHooks hooks,
-      Optional<AccessControl> accessControl,
-      ClusterHistory history)
-      throws IOException {
-    Settings settings = configuration.settings();
-    Supplier<ProcessContext> contextFactory =
-        () ->
-            new ProcessContext(
-                configuration.name(),
-                configuration.address(),
-                settings,
-                environment,
-                transport,
-                hooks.wrapCoordinationStore(
-                    ZooKeeperStore.connect(
-                        environment, settings.get(CoordinatorSettings.COORDINATORS))));
-    return switch (configuration.role()) {
-      case MASTER -> createSeedService(contextFactory.get(), Master::new, history);
-      case REGION_SERVER -> createSeedService(contextFactory.get(), RegionServer::new, history);
-      case FILE_SERVER ->
-          new FileServer(
-              contextFactory.get(), hooks.wrapDisk(LocalDisk.open(configuration.dataDirectory())));
-      case GATEWAY ->
-          new Gateway(
-              settings, configuration.address(), runtime, transport, accessControl.orElse(null));
-      case COORDINATOR ->
-          new Coordinator(
-              configuration.name(),
-              settings,
-              configuration.address(),
-              configuration.dataDirectory(),
-              environment,
-              transport);
-    };
-  }
-
-  /** Creates a role that clients use as a seed, and that therefore handles the node commands. */
-  private static Service createSeedService(
-      ProcessContext context,
-      Function<ProcessContext, Service> serviceFactory,
-      ClusterHistory history) {
-    Service service = serviceFactory.apply(context);
-    context
-        .environment()
-        .getEventLoop()
-        .execute(() -> NodeServices.serveAdminMethods(context, service, history));
-    return service;
   }
 
   private static void startNodeHeartbeats(
@@ -206,28 +141,6 @@ public final class ServerProcess {
             ? configuration.settings().get(GatewaySettings.SEEDS)
             : NodeServices.listCoordinatorRpcAddresses(configuration.settings());
     NodeServices.startHeartbeats(loop, transport, identity, service, receivers);
-  }
-
-  private static void serveMonitoring(
-      ServerConfiguration configuration,
-      EventLoop loop,
-      MeteredTransport transport,
-      Service service,
-      Optional<AccessControl> accessControl,
-      ClusterHistory history) {
-    Role role = configuration.role();
-    Monitoring.serve(
-        role.getHttpAddress(configuration.address()),
-        new Monitoring.Target(
-            configuration.name(),
-            role.toString(),
-            configuration.address(),
-            Optional.of(configuration.dataDirectory()).filter(_ -> role.hasDataDirectory()),
-            loop,
-            transport,
-            service,
-            history),
-        accessControl.orElse(null));
   }
 
   private static void checkHeapSize(ServerConfiguration configuration) {

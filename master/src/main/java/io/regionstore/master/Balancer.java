@@ -135,6 +135,7 @@ final class Balancer {
             .setRegionId(move.regionId())
             .setTargetServerId(move.targetId())
             .setTargetAddress(target.address.toString())
+            .setTargetShardIndex(target.address.shardIndex())
             .build();
     return monitor
         .callServer(move.sourceId(), ClusterMethods.RELEASE_REGION, request, RELEASE_TIMEOUT)

@@ -30,14 +30,13 @@ public record ClusterSnapshot(
   /** A table with its regions in key order. */
   public record Table(TableSchema schema, List<RegionRecord> regions) {}
 
-  /** A live region server, with its last report by region id. */
+  /** A live region server, with each shard's last report by server id and region id. */
   public record Server(
-      long serverId,
       String name,
       String address,
       boolean isDraining,
       Duration logStall,
-      Map<Long, RegionLoad> regionsById) {}
+      Map<Long, Map<Long, RegionLoad>> regionsByServerId) {}
 
   /** A split, and how long ago it finished. {@code age} is zero while it runs. */
   public record Split(String serverName, SplitReport report, Duration age) {}

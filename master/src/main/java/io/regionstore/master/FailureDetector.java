@@ -39,8 +39,9 @@ final class FailureDetector {
     lastCallNanos = nowNanos;
   }
 
-  void addPeer(long peerId, boolean isJoined) {
-    peersById.put(peerId, new Peer(clockNanos, isJoined));
+  /** Peers with one {@code processAddress} fail together, so they count once in every share. */
+  void addPeer(long peerId, String processAddress, boolean isJoined) {
+    peersById.put(peerId, new Peer(processAddress, clockNanos, isJoined));
   }
 
   void removePeer(long peerId) {
@@ -80,9 +81,8 @@ final class FailureDetector {
 
   /** Returns whether there are joined peers, and each has been silent for the plain timeout. */
   boolean areAllSilent() {
-    int joinedCount = countPeers(peer -> peer.isJoined);
-    return joinedCount > 0
-        && joinedCount == countPeers(peer -> peer.isJoined && getSilenceNanos(peer) > timeoutNanos);
+    return countProcesses(peer -> peer.isJoined) > 0
+        && countProcesses(peer -> peer.isJoined && getSilenceNanos(peer) <= timeoutNanos) == 0;
   }
 
   /** Advances the clock, and returns the peers that have failed. Call it once per interval. */
@@ -90,12 +90,12 @@ final class FailureDetector {
     long stepNanos = Math.min(nowNanos - lastCallNanos, maxStepNanos);
     lastCallNanos = nowNanos;
     clockNanos += stepNanos;
-    int otherCount = countPeers(peer -> peer.isJoined) - 1;
-    int otherSuspectCount = Math.max(0, countPeers(this::isSuspect) - 1);
+    int otherCount = countProcesses(peer -> peer.isJoined) - 1;
+    int otherSuspectCount = Math.max(0, countProcesses(this::isSuspect) - 1);
     double suspectShare = (double) otherSuspectCount / Math.max(1, otherCount);
     double timeoutFactor = 1 + (MAX_TIMEOUT_FACTOR - 1) * suspectShare * suspectShare;
     // A stall that most logs share lies with the file service, and new owners would stall too.
-    boolean doMostLogsProgress = 2 * countPeers(this::isHealthy) > otherCount;
+    boolean doMostLogsProgress = 2 * countProcesses(this::isHealthy) > otherCount;
     var verdicts = new ArrayList<Verdict>();
     peersById.forEach(
         (peerId, peer) -> {
@@ -131,11 +131,17 @@ final class FailureDetector {
         : 0;
   }
 
-  private int countPeers(Predicate<Peer> condition) {
-    return (int) peersById.values().stream().filter(condition).count();
+  private int countProcesses(Predicate<Peer> condition) {
+    return (int)
+        peersById.values().stream()
+            .filter(condition)
+            .map(peer -> peer.processAddress)
+            .distinct()
+            .count();
   }
 
   private static final class Peer {
+    final String processAddress;
     long lastResponseNanos;
     long excusedAtNanos;
     long excusedUntilNanos;
@@ -145,7 +151,8 @@ final class FailureDetector {
     boolean isLogStalled;
     long isolatedStallNanos;
 
-    Peer(long lastResponseNanos, boolean isJoined) {
+    Peer(String processAddress, long lastResponseNanos, boolean isJoined) {
+      this.processAddress = processAddress;
       this.lastResponseNanos = lastResponseNanos;
       this.isJoined = isJoined;
     }

@@ -124,7 +124,7 @@ final class HolderWatch {
   private FailureDetector createDetector() {
     var newDetector =
         new FailureDetector(probeInterval, listener.getSilenceTimeout(), loop.getMonotonicNanos());
-    newDetector.addPeer(holder.getTerm(), /* isJoined= */ true);
+    newDetector.addPeer(holder.getTerm(), holder.getAddress(), /* isJoined= */ true);
     return newDetector;
   }
 }

@@ -134,7 +134,11 @@ final class MapPublisher {
         && newRow.getRegion().getEpoch() != oldRow.getRegion().getEpoch()) {
       ServerRecord owner = state.findServer(newRow.getRegion().getOwnerId());
       update.addLocations(
-          createLocation(newRow.getRegion(), owner == null ? "" : owner.getAddress()));
+          owner == null
+              ? createLocation(newRow.getRegion(), "")
+              : createLocation(newRow.getRegion(), owner.getAddress()).toBuilder()
+                  .setShardIndex(owner.getShardIndex())
+                  .build());
     }
   }
 

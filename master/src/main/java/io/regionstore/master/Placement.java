@@ -6,26 +6,36 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
-/** Deals regions out to a set of servers, each to the server that then owns the fewest. */
+/**
+ * Deals regions out to a set of servers, each to the server that then owns the fewest. Ties go to
+ * the lower shard index, which spreads a few regions over all processes.
+ */
 final class Placement {
   private final PriorityQueue<Candidate> candidates =
       new PriorityQueue<>(
-          Comparator.comparingInt(Candidate::regionCount).thenComparingLong(Candidate::serverId));
+          Comparator.comparingInt(Candidate::regionCount)
+              .thenComparingInt(Candidate::shardIndex)
+              .thenComparingLong(Candidate::serverId));
 
   Placement(MetadataState state, List<ServerSession> servers) {
     if (servers.isEmpty()) {
       throw new StoreException(ErrorCode.UNAVAILABLE, "no region server is available");
     }
     servers.stream()
-        .map(server -> new Candidate(server.getId(), state.getOwnedRegions(server.getId()).size()))
+        .map(
+            server ->
+                new Candidate(
+                    server.getId(),
+                    server.address.shardIndex(),
+                    state.getOwnedRegions(server.getId()).size()))
         .forEach(candidates::add);
   }
 
   long chooseServerId() {
     Candidate chosen = candidates.remove();
-    candidates.add(new Candidate(chosen.serverId(), chosen.regionCount() + 1));
+    candidates.add(new Candidate(chosen.serverId(), chosen.shardIndex(), chosen.regionCount() + 1));
     return chosen.serverId();
   }
 
-  private record Candidate(long serverId, int regionCount) {}
+  private record Candidate(long serverId, int shardIndex, int regionCount) {}
 }

@@ -14,12 +14,12 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Splits, moves, flushes and compacts on request. Each call reads the metadata, asks the owners,
@@ -110,8 +110,10 @@ final class RegionAdmin {
 
   private CompletableFuture<Void> attemptMove(RegionRecord requested, String serverName) {
     return Futures.invoke(
-            () ->
-                balancer.moveManually(getRegion(requested.getRegionId()), getTargetId(serverName)))
+            () -> {
+              RegionRecord record = getRegion(requested.getRegionId());
+              return balancer.moveManually(record, selectTargetId(record, serverName));
+            })
         // By key, because the region may split as soon as its new owner serves it.
         .thenCompose(
             _ -> store.read(() -> getRegionByKey(requested.getTableId(), requested.getStartKey())))
@@ -198,29 +200,37 @@ final class RegionAdmin {
     return record;
   }
 
-  /** Returns the newest incarnation that has the name. */
-  private long getTargetId(String serverName) {
-    ServerRecord target =
+  /** Returns the shard of {@code serverName} that owns {@code record}, or else its emptiest. */
+  private long selectTargetId(RegionRecord record, String serverName) {
+    Map<Integer, Long> newestIdsByShardIndex =
         state.getServers().stream()
             .filter(server -> server.getName().equals(serverName))
-            .max(Comparator.comparingLong(ServerRecord::getServerId))
-            .orElseThrow(
-                () ->
-                    new StoreException(
-                        ErrorCode.NOT_FOUND,
-                        "no live region server is named '%s'; live servers include %s"
-                            .formatted(
-                                serverName,
-                                state.getServers().stream()
-                                    .map(ServerRecord::getName)
-                                    .limit(10)
-                                    .toList())));
-    if (monitor.listAssignableServers().stream()
-        .noneMatch(server -> server.getId() == target.getServerId())) {
+            .collect(
+                Collectors.toMap(
+                    ServerRecord::getShardIndex, ServerRecord::getServerId, Math::max));
+    if (newestIdsByShardIndex.isEmpty()) {
+      throw new StoreException(
+          ErrorCode.NOT_FOUND,
+          "no live region server is named '%s'; live servers include %s"
+              .formatted(
+                  serverName,
+                  state.getServers().stream()
+                      .map(ServerRecord::getName)
+                      .distinct()
+                      .limit(10)
+                      .toList()));
+    }
+    List<ServerSession> shards =
+        monitor.listAssignableServers().stream()
+            .filter(server -> newestIdsByShardIndex.containsValue(server.getId()))
+            .toList();
+    if (shards.isEmpty()) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
           "region server '" + serverName + "' is joining, draining or unresponsive");
     }
-    return target.getServerId();
+    return shards.stream().anyMatch(shard -> shard.getId() == record.getOwnerId())
+        ? record.getOwnerId()
+        : new Placement(state, shards).chooseServerId();
   }
 }

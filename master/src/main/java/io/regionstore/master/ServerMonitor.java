@@ -17,12 +17,16 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,6 +110,7 @@ final class ServerMonitor {
                       .setServerId(store.getState().allocateServerId(edit))
                       .setName(request.getName())
                       .setAddress(request.getAddress())
+                      .setShardIndex(request.getShardIndex())
                       .build();
               edit.putRow(MetadataRows.of(server));
               return server;
@@ -127,10 +132,25 @@ final class ServerMonitor {
     return sessionsById.values().stream().filter(session -> session.hasAnswered).toList();
   }
 
-  /** Returns the joined servers that are healthy and not draining, in id order. */
-  List<ServerSession> listAssignableServers() {
+  /** Returns the joined servers, grouped by the process whose shards they are. */
+  Collection<List<ServerSession>> listJoinedProcesses() {
     return listJoinedServers().stream()
-        .filter(session -> !session.isDraining && detector.isHealthy(session.getId()))
+        .collect(
+            Collectors.groupingBy(
+                session -> session.record.getAddress(), LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+
+  /** Returns the joined servers that are healthy and whose process is not draining, in id order. */
+  List<ServerSession> listAssignableServers() {
+    Set<String> drainingAddresses =
+        sessionsById.values().stream()
+            .filter(session -> session.isDraining)
+            .map(session -> session.record.getAddress())
+            .collect(Collectors.toSet());
+    return listJoinedServers().stream()
+        .filter(session -> !drainingAddresses.contains(session.record.getAddress()))
+        .filter(session -> detector.isHealthy(session.getId()))
         .toList();
   }
 
@@ -217,7 +237,7 @@ final class ServerMonitor {
   private void addSession(ServerRecord server) {
     var session = new ServerSession(server, term.getNowNanos());
     sessionsById.put(session.getId(), session);
-    detector.addPeer(session.getId(), mayBeServing(session));
+    detector.addPeer(session.getId(), server.getAddress(), mayBeServing(session));
   }
 
   private boolean mayBeServing(ServerSession session) {

@@ -7,7 +7,9 @@ import io.regionstore.runtime.PendingFutures;
 import java.time.Duration;
 import java.util.List;
 
-/** What this term knows of one live region server. Only {@link ServerMonitor} changes it. */
+/**
+ * What this term knows of one shard of a live region server. Only {@link ServerMonitor} changes it.
+ */
 final class ServerSession {
   final ServerRecord record;
   final Address address;
@@ -32,7 +34,7 @@ final class ServerSession {
 
   ServerSession(ServerRecord record, long nowNanos) {
     this.record = record;
-    address = Address.parse(record.getAddress());
+    address = Address.parse(record.getAddress()).withShardIndex(record.getShardIndex());
     load = ServerLoad.of(record.getServerId(), List.of());
     lastReportNanos = nowNanos;
     nextReportNanos = nowNanos;

@@ -8,11 +8,13 @@ import io.regionstore.protocol.SplitStep;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Keeps the history of splits, and takes snapshots for monitoring. It changes no metadata. */
 final class SnapshotCollector {
@@ -96,22 +98,22 @@ final class SnapshotCollector {
                     new ClusterSnapshot.Table(
                         schema, List.copyOf(state.getTableRegions(schema.getTableId()))))
             .toList(),
-        monitor.listJoinedServers().stream()
-            .map(
-                server ->
-                    new ClusterSnapshot.Server(
-                        server.getId(),
-                        server.record.getName(),
-                        server.record.getAddress(),
-                        server.isDraining,
-                        server.logStall,
-                        server.load.regionsById()))
-            .toList(),
+        monitor.listJoinedProcesses().stream().map(SnapshotCollector::describeProcess).toList(),
         listSplits(),
         splitResolver.getOldestAge(),
         state.getGarbageCount(),
         fileService.listFileServers(),
         fileHealth);
+  }
+
+  private static ClusterSnapshot.Server describeProcess(List<ServerSession> shards) {
+    return new ClusterSnapshot.Server(
+        shards.getLast().record.getName(),
+        shards.getLast().record.getAddress(),
+        shards.getLast().isDraining,
+        Collections.max(shards.stream().map(shard -> shard.logStall).toList()),
+        shards.stream()
+            .collect(Collectors.toMap(ServerSession::getId, shard -> shard.load.regionsById())));
   }
 
   private List<ClusterSnapshot.Split> listSplits() {

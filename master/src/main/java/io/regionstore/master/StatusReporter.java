@@ -10,7 +10,6 @@ import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.RegionSummary;
 import io.regionstore.protocol.ServerSummary;
 import io.regionstore.protocol.TableRequest;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -61,8 +60,12 @@ final class StatusReporter {
               ClusterStatus.newBuilder()
                   .setMasterName(term.getContext().name())
                   .setRegionCount(state.getRegionCount());
-          for (ServerSession server : monitor.listJoinedServers()) {
-            Collection<RegionRecord> records = state.getOwnedRegions(server.getId());
+          for (List<ServerSession> shards : monitor.listJoinedProcesses()) {
+            ServerSession server = shards.getLast();
+            List<RegionRecord> records =
+                shards.stream()
+                    .flatMap(shard -> state.getOwnedRegions(shard.getId()).stream())
+                    .toList();
             status.addRegionServers(
                 ServerSummary.newBuilder()
                     .setName(server.record.getName())

@@ -25,6 +25,14 @@ class FailureDetectorTest {
   }
 
   @Test
+  void declaresAllShardsOfOneProcessDeadAfterThePlainTimeout() {
+    peerCount = 4;
+    IntStream.range(0, peerCount)
+        .forEach(peerId -> detector.addPeer(peerId, "process-" + peerId / 2, /* isJoined= */ true));
+    assertThat(runRounds(11, peerId -> peerId < 2, _ -> false)).containsExactly(0L, 1L);
+  }
+
+  @Test
   void excusesSilenceOnlyOnceWithoutResponse() {
     addPeers(3);
     detector.excuseSilence(0, Duration.ofSeconds(2));
@@ -86,7 +94,7 @@ class FailureDetectorTest {
 
   @Test
   void givesJoiningPeerLongerTimeout() {
-    detector.addPeer(9, /* isJoined= */ false);
+    detector.addPeer(9, "process-9", /* isJoined= */ false);
     assertThat(runRounds(100, _ -> false, _ -> false)).isEmpty();
     assertThat(detector.isHealthy(9)).isFalse();
     assertThat(runRounds(1, _ -> false, _ -> false)).containsExactly(9L);
@@ -94,7 +102,8 @@ class FailureDetectorTest {
 
   private void addPeers(int count) {
     peerCount = count;
-    IntStream.range(0, count).forEach(peerId -> detector.addPeer(peerId, /* isJoined= */ true));
+    IntStream.range(0, count)
+        .forEach(peerId -> detector.addPeer(peerId, "process-" + peerId, /* isJoined= */ true));
   }
 
   private List<Long> runRounds(int roundCount, LongPredicate isSilent, LongPredicate isStalled) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /** The aggregates of one snapshot, which the console and the master's metrics share. */
 final class ClusterReport {
@@ -20,9 +19,10 @@ final class ClusterReport {
 
   ClusterReport(ClusterSnapshot snapshot) {
     this.snapshot = snapshot;
-    Map<Long, ClusterSnapshot.Server> serversById =
-        snapshot.servers().stream()
-            .collect(Collectors.toMap(ClusterSnapshot.Server::serverId, server -> server));
+    var serversById = new HashMap<Long, ClusterSnapshot.Server>();
+    for (ClusterSnapshot.Server server : snapshot.servers()) {
+      server.regionsByServerId().keySet().forEach(serverId -> serversById.put(serverId, server));
+    }
     for (ClusterSnapshot.Table table : snapshot.tables()) {
       List<RegionRow> rows =
           table.regions().stream()
@@ -46,8 +46,10 @@ final class ClusterReport {
     return name != null ? name : "(table " + tableId + ")";
   }
 
-  Totals getServerTotals(long serverId) {
-    return totalsByServerId.getOrDefault(serverId, Totals.ZERO);
+  Totals getServerTotals(ClusterSnapshot.Server server) {
+    return server.regionsByServerId().keySet().stream()
+        .map(serverId -> totalsByServerId.getOrDefault(serverId, Totals.ZERO))
+        .reduce(Totals.ZERO, Totals::add);
   }
 
   Totals getClusterTotals() {

@@ -47,7 +47,7 @@ public final class MeteredTransport implements Transport {
         });
   }
 
-  void reportMetrics(MetricSink sink) {
+  public void reportMetrics(MetricSink sink) {
     metrics.reportMetrics(sink);
   }
 }

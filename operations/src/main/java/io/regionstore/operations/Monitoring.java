@@ -13,6 +13,7 @@ import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.AccessControl;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class Monitoring {
    *
    * @param address where the process serves RPC
    * @param dataDirectory empty if the role stores nothing on its local disk
+   * @param shardMetrics the sources whose series add up to those of the process
    */
   public record Target(
       String name,
@@ -51,7 +54,11 @@ public final class Monitoring {
       EventLoop loop,
       MeteredTransport transport,
       Service service,
-      ClusterHistory history) {}
+      ClusterHistory history,
+      List<MetricSource> shardMetrics) {}
+
+  /** Metrics that only {@code loop} may read. */
+  public record MetricSource(EventLoop loop, Consumer<MetricSink> reporter) {}
 
   private final Target target;
 
@@ -71,11 +78,7 @@ public final class Monitoring {
 
   private List<Route> createRoutes() {
     var routes = new ArrayList<Route>();
-    routes.add(
-        new Route(
-            "/health/live",
-            Sensitivity.HEALTH,
-            _ -> readOnLoop(() -> Response.ofText(200, "live"))));
+    routes.add(new Route("/health/live", Sensitivity.HEALTH, _ -> checkLiveness()));
     routes.add(new Route("/health/ready", Sensitivity.HEALTH, _ -> checkReadiness()));
     routes.add(new Route("/metrics", Sensitivity.METRICS, _ -> scrapeMetrics()));
     if (target.service() instanceof Master master) {
@@ -86,6 +89,13 @@ public final class Monitoring {
     return routes;
   }
 
+  private Response checkLiveness() {
+    for (MetricSource source : target.shardMetrics()) {
+      awaitLoop(CompletableFuture.runAsync(() -> {}, source.loop()), LOOP_TIMEOUT);
+    }
+    return readOnLoop(() -> Response.ofText(200, "live"));
+  }
+
   private Response checkReadiness() {
     return readOnLoop(() -> NodeWaits.findUnreadyReason(target.service()))
         .map(reason -> Response.ofText(503, "not ready: " + reason))
@@ -94,6 +104,11 @@ public final class Monitoring {
 
   private Response scrapeMetrics() {
     Scrape scrape = readOnLoop(this::collectProcessMetrics);
+    for (MetricSource source : target.shardMetrics()) {
+      awaitLoop(
+          CompletableFuture.runAsync(() -> source.reporter().accept(scrape), source.loop()),
+          LOOP_TIMEOUT);
+    }
     if (target.dataDirectory().isPresent()) {
       File directory = target.dataDirectory().get().toFile();
       scrape.addGauge(
@@ -134,8 +149,12 @@ public final class Monitoring {
   }
 
   private <T> T awaitOnLoop(Supplier<CompletableFuture<T>> query, Duration timeout) {
+    return awaitLoop(Futures.invokeOn(target.loop(), query), timeout);
+  }
+
+  private static <T> T awaitLoop(CompletableFuture<T> result, Duration timeout) {
     try {
-      return Futures.invokeOn(target.loop(), query).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      return result.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException exception) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,

@@ -48,7 +48,7 @@ record ProcessView(
                   node.hasDownMillis() ? node.getDownMillis() : null,
                   node.getIsAwaited(),
                   server != null && server.isDraining(),
-                  server == null ? null : report.getServerTotals(server.serverId()),
+                  server == null ? null : report.getServerTotals(server),
                   fileServersByName.get(identity.getName()));
             })
         .toList();

@@ -8,6 +8,7 @@ import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A region's record, joined with its owner's last report. */
@@ -46,7 +47,13 @@ record RegionRow(RegionRecord record, String serverName, RegionState state, Tota
   }
 
   static RegionRow join(RegionRecord record, ClusterSnapshot.@Nullable Server owner) {
-    RegionLoad load = owner == null ? null : owner.regionsById().get(record.getRegionId());
+    RegionLoad load =
+        owner == null
+            ? null
+            : owner
+                .regionsByServerId()
+                .getOrDefault(record.getOwnerId(), Map.of())
+                .get(record.getRegionId());
     RegionState state = owner == null ? RegionState.UNASSIGNED : RegionLoad.getState(record, load);
     List<FileReference> references =
         record.getFilesList().stream().filter(FileReference::getIsPartial).toList();

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -42,7 +43,11 @@ final class Snapshots {
             .mapToObj(
                 id ->
                     new ClusterSnapshot.Server(
-                        id, "server-" + id, "127.0.0.1:1", false, Duration.ZERO, new HashMap<>()))
+                        "server-" + id,
+                        "127.0.0.1:1",
+                        false,
+                        Duration.ZERO,
+                        Map.of((long) id, new HashMap<>())))
             .toList();
     var regions = new ArrayList<RegionRecord>();
     for (int index = 0; index < regionCount; index++) {
@@ -66,7 +71,8 @@ final class Snapshots {
                 .build();
         servers
             .get(ownerId)
-            .regionsById()
+            .regionsByServerId()
+            .get((long) ownerId)
             .put((long) index, new RegionLoad(report, 0, index / 100.0));
       }
     }

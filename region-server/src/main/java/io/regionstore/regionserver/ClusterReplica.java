@@ -6,6 +6,7 @@ import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
+import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.ClusterMap;
@@ -111,6 +112,10 @@ final class ClusterReplica implements ClusterView {
 
   ClusterInfo getClusterInfo() {
     return map.getClusterInfo();
+  }
+
+  RangeIndex<RegionLocation> getLocationsAt(String address, long tableId) {
+    return map.getLocationsAt(address, tableId);
   }
 
   Optional<LocateResponse> locate(LocateRequest request) {

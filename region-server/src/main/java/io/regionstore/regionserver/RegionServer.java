@@ -18,6 +18,8 @@ import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.OpenRegionsRequest;
+import io.regionstore.protocol.RangeIndex;
+import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.RequestReport;
@@ -44,8 +46,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The region server role: a series of incarnations, each with its own id, log and regions. When the
- * log of one is fenced, the server forgets its regions and registers as the next.
+ * One shard of a {@link ShardedRegionServer}, which the master treats as a server of its own: a
+ * series of incarnations, each with its own id, log and regions. When the log of one is fenced, the
+ * shard forgets its regions and registers as the next.
  */
 public final class RegionServer implements Service {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegionServer.class);
@@ -70,6 +73,7 @@ public final class RegionServer implements Service {
   private final LogService logService;
   private final MasterConnection master;
   private final ClusterReplica cluster;
+  private final String addressText;
   private final long startNanos;
   private Membership membership = new Unregistered();
   private boolean isRegistering;
@@ -77,6 +81,7 @@ public final class RegionServer implements Service {
 
   public RegionServer(ProcessContext process) {
     this.process = process;
+    addressText = process.address().toString();
     startNanos = getNowNanos();
     fileService = new FileServiceClient(process);
     logService = new ReplicatedLogService(process, fileService);
@@ -153,6 +158,11 @@ public final class RegionServer implements Service {
     return schema == null ? null : schema.getName();
   }
 
+  /** Returns the last known locations of a table's regions on all shards of this process. */
+  RangeIndex<RegionLocation> getLocalLocations(long tableId) {
+    return cluster.getLocationsAt(addressText, tableId);
+  }
+
   @Override
   public Optional<String> findUnreadyReason() {
     if (isDraining) {
@@ -198,7 +208,8 @@ public final class RegionServer implements Service {
     RegisterRequest request =
         RegisterRequest.newBuilder()
             .setName(process.name())
-            .setAddress(process.address().toString())
+            .setAddress(addressText)
+            .setShardIndex(process.address().shardIndex())
             .build();
     isRegistering = true;
     return master

@@ -24,6 +24,11 @@ record HostContext(
     TimestampSource timestamps,
     RequestStatistics statistics) {
 
+  /** Returns this host's part of {@code processLimitBytes}, which all shards divide equally. */
+  long getShardLimitBytes(long processLimitBytes) {
+    return processLimitBytes / settings.get(RegionSettings.SHARD_COUNT).orElse(1);
+  }
+
   /** Returns the host's incarnation id. */
   long getServerId() {
     return log.getLogId();

@@ -34,12 +34,14 @@ final class ReadHandler {
   private static final int MAX_KEYS_PER_GET_RESPONSE = 1_000;
 
   private final HostContext host;
+  private final long maxHeldBytes;
   private final RequestRouter router;
   private final RequestRunner runner;
   private long heldBytes;
 
   ReadHandler(HostContext host, RequestRouter router, RequestRunner runner) {
     this.host = host;
+    this.maxHeldBytes = host.getShardLimitBytes(MAX_HELD_BYTES);
     this.router = router;
     this.runner = runner;
   }
@@ -171,7 +173,7 @@ final class ReadHandler {
   }
 
   private boolean isOverloaded() {
-    return heldBytes > MAX_HELD_BYTES;
+    return heldBytes > maxHeldBytes;
   }
 
   private static Refusal createOverloadRefusal() {

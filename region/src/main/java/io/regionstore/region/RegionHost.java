@@ -88,7 +88,10 @@ public final class RegionHost {
     var router = new RequestRouter(host, process.address(), heldRefusals);
     var admission = new WriteAdmission(host);
     var applier = new RowApplier(host);
-    scheduler = new RequestScheduler(process.environment().getEventLoop());
+    scheduler =
+        new RequestScheduler(
+            process.environment().getEventLoop(),
+            host.getShardLimitBytes(RequestScheduler.MAX_QUEUED_BYTES));
     announcer = new LongStepAnnouncer(process.environment().getEventLoop());
     var runner =
         new RequestRunner(engine, scheduler, host.statistics(), announcer::announceLongStep);

@@ -72,7 +72,11 @@ final class RegionReleaser {
 
   /** Hands an online region to the target of {@code request}. */
   CompletableFuture<Void> releaseRegion(Region region, ReleaseRegionRequest request) {
-    var target = new Target(request.getTargetServerId(), Address.parse(request.getTargetAddress()));
+    var target =
+        new Target(
+            request.getTargetServerId(),
+            Address.parse(request.getTargetAddress())
+                .withShardIndex(request.getTargetShardIndex()));
     var move = new Move(region, target, new CompletableFuture<>());
     var job = new Job();
     region.beginTransition(RegionState.MOVING, job);

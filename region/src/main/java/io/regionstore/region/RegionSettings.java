@@ -2,9 +2,20 @@ package io.regionstore.region;
 
 import io.regionstore.runtime.Setting;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** The settings of every process that hosts regions. */
 public final class RegionSettings {
+  public static final int MAX_SHARD_COUNT = 64;
+
+  /** Empty for {@code auto}, which the launcher resolves. Without a launcher, that is one shard. */
+  public static final Setting<OptionalInt> SHARD_COUNT =
+      new Setting<>(
+          "region.shard-count",
+          "auto",
+          "The shards of a region server, at most 64. Each has an event loop, a log, regions of its own, and an equal part of the server's memory and rate limits. `auto` is one for every two CPUs, but at most one per 128 MiB of `region.memtable-memory`.",
+          RegionSettings::parseShardCount);
+
   public static final Setting<Long> MEMTABLE_MEMORY =
       Setting.ofSize(
           "region.memtable-memory",
@@ -68,6 +79,7 @@ public final class RegionSettings {
 
   public static final List<Setting<?>> ALL =
       List.of(
+          SHARD_COUNT,
           MEMTABLE_MEMORY,
           FLUSH_SIZE,
           LOG_MAX_SIZE,
@@ -81,4 +93,15 @@ public final class RegionSettings {
           LOAD_SPLIT_MAX_REGION_COUNT);
 
   private RegionSettings() {}
+
+  private static OptionalInt parseShardCount(String text) {
+    if (text.equals("auto")) {
+      return OptionalInt.empty();
+    }
+    if (!text.matches("[1-9][0-9]?") || Integer.parseInt(text) > MAX_SHARD_COUNT) {
+      throw new IllegalArgumentException(
+          "expected auto or a count from 1 to %d, got '%s'".formatted(MAX_SHARD_COUNT, text));
+    }
+    return OptionalInt.of(Integer.parseInt(text));
+  }
 }

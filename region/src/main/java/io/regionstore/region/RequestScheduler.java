@@ -30,8 +30,9 @@ final class RequestScheduler {
   /** Below the client's attempt timeout, so that a request and its retry are not both executed. */
   static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(3);
 
+  /** For all shards of a process. One table may fill half of the part of a shard. */
   static final long MAX_QUEUED_BYTES = 128 << 20;
-  static final long MAX_QUEUED_BYTES_PER_TABLE = MAX_QUEUED_BYTES / 2;
+
   private static final long OVERHEAD_BYTES_PER_STEP = 1 << 10;
   private static final int MAX_FINISH_TIME_COUNT = 1_024;
 
@@ -76,6 +77,7 @@ final class RequestScheduler {
   }
 
   private final EventLoop loop;
+  private final long maxQueuedBytes;
   private final Map<Long, TableQueue> queuesByTableId = new HashMap<>();
 
   /** The queues of {@link #queuesByTableId}, except those that are running or paused. */
@@ -97,7 +99,8 @@ final class RequestScheduler {
   private long queuedStepCount;
   private long rejectionCount;
 
-  RequestScheduler(EventLoop loop) {
+  RequestScheduler(EventLoop loop, long maxQueuedBytes) {
+    this.maxQueuedBytes = maxQueuedBytes;
     this.loop = loop;
   }
 
@@ -154,8 +157,8 @@ final class RequestScheduler {
 
   private boolean isQueueFull(long tableId) {
     TableQueue queue = queuesByTableId.get(tableId);
-    return queuedBytes >= MAX_QUEUED_BYTES
-        || (queue != null && queue.sizeBytes >= MAX_QUEUED_BYTES_PER_TABLE);
+    return queuedBytes >= maxQueuedBytes
+        || (queue != null && queue.sizeBytes >= maxQueuedBytes / 2);
   }
 
   private void enqueueStep(Request request, boolean isFirst) {

@@ -28,6 +28,7 @@ final class UpdateHandler {
   private static final long MAX_HELD_BYTES = 16 << 20;
 
   private final HostContext host;
+  private final long maxHeldBytes;
   private final RequestRouter router;
   private final RequestRunner runner;
   private final WriteAdmission admission;
@@ -43,6 +44,7 @@ final class UpdateHandler {
       RowApplier applier,
       RequestPresorter presorter) {
     this.host = host;
+    this.maxHeldBytes = host.getShardLimitBytes(MAX_HELD_BYTES);
     this.router = router;
     this.runner = runner;
     this.admission = admission;
@@ -82,7 +84,7 @@ final class UpdateHandler {
       return router.refuseRequest(response.build(), List.of(response.getRefusal()));
     }
     Refusal refusal =
-        heldBytes > MAX_HELD_BYTES
+        heldBytes > maxHeldBytes
             ? Refusals.createOverloaded("too many results are waiting for the log")
             : admission.checkHost();
     if (refusal == null) {

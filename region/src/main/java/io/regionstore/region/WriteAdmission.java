@@ -10,12 +10,14 @@ final class WriteAdmission {
   private static final int LOG_LIMIT_FACTOR = 4;
 
   private final HostContext host;
+  private final long maxPendingLogBytes;
   private final long maxMemtableBytes;
   private final long maxLogBytes;
   private final int maxFileCount;
 
   WriteAdmission(HostContext host) {
     this.host = host;
+    this.maxPendingLogBytes = host.getShardLimitBytes(MAX_PENDING_LOG_BYTES);
     maxMemtableBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
     maxLogBytes = LOG_LIMIT_FACTOR * host.settings().get(RegionSettings.LOG_MAX_SIZE);
     maxFileCount = host.settings().get(RegionSettings.MAX_FILE_COUNT);
@@ -23,7 +25,7 @@ final class WriteAdmission {
 
   /** Returns why the host takes no write now, or null. */
   @Nullable Refusal checkHost() {
-    if (host.log().getPendingBytes() > MAX_PENDING_LOG_BYTES) {
+    if (host.log().getPendingBytes() > maxPendingLogBytes) {
       return Refusals.createOverloaded("the file servers are not keeping up with the log");
     }
     if (host.engine().getMemtableBytes() > maxMemtableBytes) {

@@ -41,6 +41,7 @@ final class WriteHandler {
   private static final long MAX_HELD_BYTES = 128 << 20;
 
   private final HostContext host;
+  private final long maxHeldBytes;
   private final RequestRouter router;
   private final RequestRunner runner;
   private final WriteAdmission admission;
@@ -58,6 +59,7 @@ final class WriteHandler {
       RowApplier applier,
       RequestPresorter presorter) {
     this.host = host;
+    this.maxHeldBytes = host.getShardLimitBytes(MAX_HELD_BYTES);
     this.router = router;
     this.runner = runner;
     this.admission = admission;
@@ -68,7 +70,7 @@ final class WriteHandler {
   /** Takes ownership of the entries of {@code request}. */
   CompletableFuture<WriteResponse> write(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
-    if (heldBytes > MAX_HELD_BYTES) {
+    if (heldBytes > maxHeldBytes) {
       return completedFuture(
           createRejection(
               Refusals.createOverloaded("too many writes are waiting for blocks or for the log")));

@@ -13,7 +13,8 @@ class RequestSchedulerTest {
   private static final Duration HALF_TURN = RequestScheduler.TURN_BUDGET.dividedBy(2);
 
   private final ManualLoop loop = new ManualLoop();
-  private final RequestScheduler scheduler = new RequestScheduler(loop);
+  private final RequestScheduler scheduler =
+      new RequestScheduler(loop, RequestScheduler.MAX_QUEUED_BYTES);
   private final List<String> executedNames = new ArrayList<>();
   private final List<String> rejectedNames = new ArrayList<>();
 
@@ -74,7 +75,7 @@ class RequestSchedulerTest {
 
   @Test
   void rejectsOnlyTheTableWhoseQueueIsFull() {
-    int sizeBytes = (int) RequestScheduler.MAX_QUEUED_BYTES_PER_TABLE / 2;
+    int sizeBytes = (int) RequestScheduler.MAX_QUEUED_BYTES / 4;
     startRequests("large", 1, 4, RequestScheduler.TURN_BUDGET, sizeBytes);
     startRequests("small", 2, 1, HALF_TURN, 0);
     loop.runAllTimers();

@@ -14,6 +14,19 @@ public final class CurrentCaller {
     return Objects.requireNonNullElse(DESCRIPTION.getIfExists(), "");
   }
 
+  /** Returns {@code action}, made to see the present description on whichever thread runs it. */
+  public static Runnable propagateDescription(Runnable action) {
+    String description = getDescription();
+    return () -> {
+      setDescription(description);
+      try {
+        action.run();
+      } finally {
+        setDescription("");
+      }
+    };
+  }
+
   static void setDescription(String description) {
     DESCRIPTION.set(description);
   }

@@ -40,6 +40,12 @@ final class NettyEnvironment implements Environment, EventLoop {
     this.diskExecutor = diskExecutor;
   }
 
+  /** Returns an environment around {@code shardLoop} that shares every other pool with this one. */
+  NettyEnvironment createShardEnvironment(EventExecutor shardLoop, Executor shardLogExecutor) {
+    return new NettyEnvironment(
+        shardLoop, backgroundExecutor, recoveryExecutor, shardLogExecutor, diskExecutor);
+  }
+
   @Override
   public EventLoop getEventLoop() {
     return this;

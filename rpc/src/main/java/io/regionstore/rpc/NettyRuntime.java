@@ -6,14 +6,12 @@ import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.StoreException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -24,9 +22,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Environment} and {@link Transport} of a real process. One Netty event loop runs the
- * protocol code and carries the {@link Sockets}. All threads are daemons. The methods of this class
- * may be called from any thread.
+ * The {@link Environment} and {@link Transport} of a real process. One Netty event loop per shard
+ * runs the protocol code and carries the {@link Sockets}. All threads are daemons. The methods of
+ * this class may be called from any thread.
  */
 public final class NettyRuntime implements AutoCloseable {
   private static final int MAX_CONNECTIONS_PER_DIRECTION = 1 << 16;
@@ -39,22 +37,23 @@ public final class NettyRuntime implements AutoCloseable {
 
   private final List<ExecutorService> pools = new ArrayList<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final String threadNamePrefix;
+  private final int maxConnectionCount;
+  private final Executor resolverExecutor;
+  private final List<NettyShard> shards = new CopyOnWriteArrayList<>();
+
+  // The parts of shard 0, which accepts the connections.
   private final Sockets sockets;
   private final EventLoop loop;
   private final NettyEnvironment environment;
-  private final RpcClient client;
-  private final RpcServer server;
-  private final Transport transport;
-  private final Executor resolverExecutor;
-
-  /** {@link #client} and those of {@link #createTransport}. Confined to the event loop. */
-  private final List<RpcClient> clients = new ArrayList<>();
 
   NettyRuntime(
       String threadNamePrefix,
       int backgroundThreadCount,
       int diskThreadCount,
       int maxConnectionCount) {
+    this.threadNamePrefix = threadNamePrefix;
+    this.maxConnectionCount = maxConnectionCount;
     sockets = new Sockets(threadNamePrefix);
     loop = sockets.getLoop();
     environment =
@@ -67,12 +66,7 @@ public final class NettyRuntime implements AutoCloseable {
             createPool(threadNamePrefix + "-disk", diskThreadCount, Thread.NORM_PRIORITY));
     resolverExecutor =
         createPool(threadNamePrefix + "-resolver", RESOLVER_THREAD_COUNT, Thread.NORM_PRIORITY);
-    client = new RpcClient(sockets, environment, resolverExecutor, maxConnectionCount);
-    clients.add(client);
-    transport = new NettyTransport(client);
-    server = new RpcServer(maxConnectionCount);
-    PeriodicTasks.repeatAtInterval(
-        environment, Duration.ofSeconds(1), () -> true, this::closeIdleConnections);
+    shards.add(new NettyShard(sockets, environment, resolverExecutor, maxConnectionCount));
   }
 
   /** Starts the event loop. A pool starts its threads, at least one, when it is given tasks. */
@@ -87,7 +81,7 @@ public final class NettyRuntime implements AutoCloseable {
   }
 
   public Transport getTransport() {
-    return transport;
+    return shards.get(0).getTransport();
   }
 
   /**
@@ -95,13 +89,26 @@ public final class NettyRuntime implements AutoCloseable {
    * use mutual TLS unless {@code credential} is null.
    */
   public Transport createTransport(@Nullable Credential credential) {
-    var addedClient =
-        new RpcClient(sockets, environment, resolverExecutor, MAX_CONNECTIONS_PER_DIRECTION);
-    if (credential != null) {
-      addedClient.enableTls(new ClientTls(credential));
-    }
-    environment.execute(() -> clients.add(addedClient));
-    return new NettyTransport(addedClient);
+    return shards.get(0).createTransport(credential);
+  }
+
+  /**
+   * Starts a further event loop, which has the next shard index and shares the thread pools. It
+   * must precede {@link #listen}, {@link #listenWithTls} and {@link #callWithTls}.
+   */
+  public void addShard() {
+    String namePrefix = "shard-" + shards.size() + "-" + threadNamePrefix;
+    var shardSockets = new Sockets(namePrefix);
+    NettyEnvironment shardEnvironment =
+        environment.createShardEnvironment(
+            shardSockets.getLoop(), createPool("log-" + namePrefix, 1, Thread.NORM_PRIORITY));
+    shards.add(
+        new NettyShard(shardSockets, shardEnvironment, resolverExecutor, maxConnectionCount));
+  }
+
+  /** Returns the shards in index order. The other getters return the parts of shard 0. */
+  public List<NettyShard> getShards() {
+    return List.copyOf(shards);
   }
 
   /** Returns Netty's view of the event loop, for a server of another protocol that shares it. */
@@ -138,8 +145,12 @@ public final class NettyRuntime implements AutoCloseable {
 
   /** Makes outbound connections use mutual TLS. It must precede the first call. */
   public void callWithTls(Credential credential) {
-    var tls = new ClientTls(credential);
-    environment.execute(() -> client.enableTls(tls));
+    shards.forEach(shard -> shard.callWithTls(credential));
+  }
+
+  /** A caller may know a {@code shardIndex} of an earlier process that had more shards. */
+  private RpcServer selectServer(int shardIndex) {
+    return shards.get(Math.floorMod(shardIndex, shards.size())).server;
   }
 
   private void bindPort(Address address, @Nullable ServerTls tls) {
@@ -149,7 +160,9 @@ public final class NettyRuntime implements AutoCloseable {
           ErrorCode.INVALID_ARGUMENT, "cannot listen on " + address + ": unknown host");
     }
     ChannelFuture binding =
-        sockets.bind(socketAddress, channel -> server.acceptConnection(channel, tls));
+        sockets.bind(
+            socketAddress,
+            channel -> selectServer(0).acceptConnection(channel, tls, this::selectServer));
     Throwable failure = binding.awaitUninterruptibly().cause();
     if (failure != null) {
       throw new StoreException(
@@ -166,26 +179,26 @@ public final class NettyRuntime implements AutoCloseable {
   @Override
   public void close() {
     if (!isClosed.getAndSet(true)) {
-      environment.execute(
-          () -> {
-            try {
-              clients.forEach(RpcClient::close);
-              server.close();
-            } finally {
-              pools.forEach(ExecutorService::shutdown);
-              sockets.shutDown();
-            }
-          });
+      shards.forEach(shard -> shard.sockets.getLoop().execute(() -> closeShard(shard)));
     }
-    if (!loop.inEventLoop()) {
-      loop.terminationFuture()
-          .awaitUninterruptibly(Sockets.CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    if (shards.stream().noneMatch(shard -> shard.sockets.getLoop().inEventLoop())) {
+      for (NettyShard shard : shards) {
+        shard
+            .sockets
+            .getLoop()
+            .terminationFuture()
+            .awaitUninterruptibly(Sockets.CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      }
     }
   }
 
-  private void closeIdleConnections() {
-    clients.forEach(RpcClient::closeIdleConnections);
-    server.closeIdleConnections();
+  private void closeShard(NettyShard shard) {
+    try {
+      shard.closeConnections();
+    } finally {
+      pools.forEach(ExecutorService::shutdown);
+      shard.sockets.shutDown();
+    }
   }
 
   /** The queue has no bound of its own: each submitter limits its outstanding tasks. */
@@ -202,29 +215,5 @@ public final class NettyRuntime implements AutoCloseable {
     pool.allowCoreThreadTimeOut(true);
     pools.add(pool);
     return pool;
-  }
-
-  private final class NettyTransport implements Transport {
-    private final RpcClient outboundClient;
-
-    NettyTransport(RpcClient outboundClient) {
-      this.outboundClient = outboundClient;
-    }
-
-    @Override
-    public <Q, R> CompletableFuture<R> call(
-        Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
-      if (!loop.inEventLoop()) {
-        throw new IllegalStateException(
-            "%s was called on thread %s, not on the event loop"
-                .formatted(method.name(), Thread.currentThread().getName()));
-      }
-      return outboundClient.sendCall(address, method, request, timeout);
-    }
-
-    @Override
-    public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-      server.addEndpoint(method, handler);
-    }
   }
 }

@@ -100,6 +100,9 @@ final class RpcClient {
     Channel channel = sockets.openChannel(route.lane());
     var connection = new ClientConnection(channel, this, route, tls, clock.getNanos());
     connection.installHandlers(tls == null ? null : tls.createHandler(channel));
+    if (route.address().shardIndex() != 0) {
+      channel.pipeline().addFirst(new ShardPrefix.Encoder(route.address().shardIndex()));
+    }
     connectionsByRoute.put(route, connection);
     connections.add(connection);
     // The connect runs in a later task, so its failure finds the first call already pending.

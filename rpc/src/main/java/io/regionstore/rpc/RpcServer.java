@@ -1,6 +1,10 @@
 package io.regionstore.rpc;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.EventLoop;
+import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.regionstore.runtime.ErrorCode;
 import java.util.LinkedHashSet;
@@ -10,18 +14,21 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The handlers and accepted connections of a process. Connections belong to the event loop. */
+/** The handlers and accepted connections of one shard. Connections belong to its event loop. */
 final class RpcServer {
   /** A method and its handler. */
   record Endpoint<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
 
+  private final EventLoop loop;
   private final int maxConnectionCount;
   private final Map<Integer, Endpoint<?, ?>> endpointsByMethodId = new ConcurrentHashMap<>();
   private final Set<ServerConnection> connections = new LinkedHashSet<>();
 
-  RpcServer(int maxConnectionCount) {
+  RpcServer(EventLoop loop, int maxConnectionCount) {
+    this.loop = loop;
     this.maxConnectionCount = maxConnectionCount;
   }
 
@@ -33,8 +40,46 @@ final class RpcServer {
     return endpointsByMethodId.get(methodId);
   }
 
-  /** {@code tls} is null for a plaintext port. */
-  void acceptConnection(Channel channel, @Nullable ServerTls tls) {
+  /**
+   * Serves {@code channel}, or passes it to the shard that its {@link ShardPrefix} selects.
+   *
+   * @param tls null for a plaintext port
+   */
+  void acceptConnection(
+      Channel channel, @Nullable ServerTls tls, IntFunction<RpcServer> serverByShardIndex) {
+    ServerConnection connection = addConnection(channel, tls);
+    ShardPrefix.Listener listener =
+        (shardIndex, remainingInput) -> {
+          if (connection.isDiscardingInput()) {
+            remainingInput.release();
+          } else {
+            removeConnection(connection);
+            serverByShardIndex.apply(shardIndex).takeOverChannel(channel, tls, remainingInput);
+          }
+        };
+    channel.pipeline().addFirst(new ShardPrefix.Decoder(listener));
+  }
+
+  /** Registers {@code channel} with this server's loop. Called on the channel's present loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel that fails to register.
+  private void takeOverChannel(Channel channel, @Nullable ServerTls tls, ByteBuf remainingInput) {
+    // Epoll reads to the end of the input after the peer's FIN, even without auto-read.
+    var inputQueue = new FlowControlHandler();
+    channel.config().setAutoRead(false);
+    channel.pipeline().toMap().values().forEach(channel.pipeline()::remove);
+    channel.pipeline().addLast(inputQueue).fireChannelRead(remainingInput);
+    ChannelFutureListener resumeReading =
+        registration -> {
+          if (registration.isSuccess() && channel.isActive()) {
+            addConnection(channel, tls);
+            channel.pipeline().remove(inputQueue);
+            channel.config().setAutoRead(true);
+          }
+        };
+    channel.deregister().addListener(unused -> loop.register(channel).addListener(resumeReading));
+  }
+
+  private ServerConnection addConnection(Channel channel, @Nullable ServerTls tls) {
     var connection = new ServerConnection(channel, this, tls);
     connection.installHandlers(tls == null ? null : new OptionalSslHandler(tls.context()));
     connections.add(connection);
@@ -45,6 +90,7 @@ final class RpcServer {
           ErrorCode.UNAVAILABLE,
           "the server is at its limit of " + maxConnectionCount + " connections");
     }
+    return connection;
   }
 
   void removeConnection(ServerConnection connection) {

@@ -17,8 +17,10 @@ import java.nio.charset.StandardCharsets;
  * 3 ERROR     server  error number  the message, in UTF-8
  * </pre>
  *
- * A client numbers its calls from 1. An error with call id 0 is the last frame of a connection, and
- * its code is {@code UNAVAILABLE} only if the server handled none of the connection's requests.
+ * A {@link ShardPrefix} may precede the client's stream.
+ *
+ * <p>A client numbers its calls from 1. An error with call id 0 is the last frame of a connection,
+ * and its code is {@code UNAVAILABLE} only if the server handled none of the connection's requests.
  *
  * <p>Inside TLS, the server sends its preamble when it has accepted the client's certificate, and
  * the client sends nothing before that. So a failed handshake leaves no call with an unknown

@@ -28,6 +28,7 @@ final class Connection {
   private final Simulation simulation;
   private final SimulatedProcess client;
   private final Address destination;
+  private final int shardIndex;
   private final Channel requests;
   private final Channel replies;
   private final Set<Call<?, ?>> pendingCalls = new LinkedHashSet<>();
@@ -40,10 +41,11 @@ final class Connection {
   /** Whether the requests that were in flight when the connection closed never arrive. */
   private boolean dropsRequests;
 
-  Connection(Simulation simulation, SimulatedProcess client, Address destination) {
+  Connection(Simulation simulation, SimulatedProcess client, Address shardAddress) {
     this.simulation = simulation;
     this.client = client;
-    this.destination = destination;
+    this.destination = shardAddress.withShardIndex(0);
+    this.shardIndex = shardAddress.shardIndex();
     this.requests = new Channel(simulation, client.getAddress(), destination);
     this.replies = new Channel(simulation, destination, client.getAddress());
   }
@@ -186,7 +188,7 @@ final class Connection {
                       input ->
                           receiver
                               .getTransport()
-                              .getHandler(method)
+                              .getHandler(shardIndex, method)
                               .apply(method.requestCodec().decode(input))))
           .thenApply(response -> encode(method.responseCodec(), response))
           .whenComplete(

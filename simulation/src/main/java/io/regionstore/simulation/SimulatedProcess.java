@@ -8,10 +8,12 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Settings;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,21 @@ public final class SimulatedProcess {
 
   public ProcessContext getContext() {
     return context;
+  }
+
+  /** Returns the contexts of {@code shardCount} shards, whose tasks interleave on one loop. */
+  public List<ProcessContext> createShardContexts(int shardCount) {
+    return IntStream.range(0, shardCount)
+        .mapToObj(
+            index ->
+                new ProcessContext(
+                    getName(),
+                    getAddress().withShardIndex(index),
+                    context.settings(),
+                    context.environment(),
+                    transport.createShardTransport(index),
+                    context.coordinationStore()))
+        .toList();
   }
 
   public String getName() {

@@ -21,10 +21,13 @@ import java.util.function.Function;
 final class SimulatedTransport implements Transport {
   private record Route(Address address, Lane lane) {}
 
+  private record Endpoint(int shardIndex, int methodId) {}
+
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final Map<Route, Connection> connections = new LinkedHashMap<>();
-  private final Map<Integer, Function<?, ?>> handlersByMethodId = new HashMap<>();
+  private final Map<Endpoint, Function<?, ?>> handlers = new HashMap<>();
+  private int shardCount = 1;
 
   SimulatedTransport(Simulation simulation, SimulatedProcess process) {
     this.simulation = simulation;
@@ -55,12 +58,29 @@ final class SimulatedTransport implements Transport {
 
   @Override
   public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-    handlersByMethodId.put(method.id(), handler);
+    handlers.put(new Endpoint(0, method.id()), handler);
+  }
+
+  /** Returns a view of this transport that serves the calls to the shard at {@code shardIndex}. */
+  Transport createShardTransport(int shardIndex) {
+    shardCount = Math.max(shardCount, shardIndex + 1);
+    return new Transport() {
+      @Override
+      public <Q, R> CompletableFuture<R> call(
+          Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        return SimulatedTransport.this.call(address, method, request, timeout);
+      }
+
+      @Override
+      public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        handlers.put(new Endpoint(shardIndex, method.id()), handler);
+      }
+    };
   }
 
   @SuppressWarnings("unchecked") // A method id determines the request and response types.
-  <Q, R> Function<Q, CompletableFuture<R>> getHandler(RpcMethod<Q, R> method) {
-    Function<?, ?> handler = handlersByMethodId.get(method.id());
+  <Q, R> Function<Q, CompletableFuture<R>> getHandler(int shardIndex, RpcMethod<Q, R> method) {
+    Function<?, ?> handler = handlers.get(new Endpoint(shardIndex % shardCount, method.id()));
     if (handler == null) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,

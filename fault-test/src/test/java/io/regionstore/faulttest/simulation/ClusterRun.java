@@ -11,6 +11,7 @@ import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.HistoryChecker;
 import io.regionstore.faulttest.history.Verdict;
 import io.regionstore.faulttest.history.Workload;
+import io.regionstore.region.RegionSettings;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
@@ -18,8 +19,10 @@ import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -28,6 +31,7 @@ import java.util.regex.Pattern;
 /** One seeded run: a cluster under load, a scenario's faults, and then every check. */
 final class ClusterRun {
   private static final int CLIENT_COUNT = 3;
+  private static final int MAX_SHARD_COUNT = 3;
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Workload.Options WORKLOAD_OPTIONS =
       new Workload.Options("history", 200, Duration.ofMillis(25), Duration.ofMillis(250));
@@ -57,7 +61,10 @@ final class ClusterRun {
 
   private ClusterRun(Simulation simulation, Map<String, String> fixedSettings) {
     this.simulation = simulation;
-    this.cluster = new SimulatedCluster(simulation, fixedSettings);
+    var settings = new HashMap<>(fixedSettings);
+    int shardCount = new SplittableRandom(~simulation.getSeed()).nextInt(1, MAX_SHARD_COUNT + 1);
+    settings.putIfAbsent(RegionSettings.SHARD_COUNT.key(), Integer.toString(shardCount));
+    this.cluster = new SimulatedCluster(simulation, settings);
     this.history = new History(simulation::getNowNanos);
     this.workload = new Workload(WORKLOAD_OPTIONS, history);
     SimulatedProcess adminProcess = startClientProcess("admin");
@@ -171,7 +178,9 @@ final class ClusterRun {
         adminClient.getAsyncAdmin().createTable(workload.defineExpiryTable()), TIMEOUT);
     for (int index = 1; index <= CLIENT_COUNT; index++) {
       SimulatedProcess process = startClientProcess("client-" + index);
-      workload.startClient(process.getContext().environment(), cluster.createClient(process));
+      workload.startClient(
+          process.getContext().environment(),
+          index == 1 ? cluster.createShardUnawareClient(process) : cluster.createClient(process));
     }
     workload.startAdmin(adminEnvironment, adminClient);
     workload.startExpiryChecks(adminEnvironment, adminClient);

@@ -3,7 +3,8 @@ package io.regionstore.faulttest.simulation;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileServer;
 import io.regionstore.master.Master;
-import io.regionstore.regionserver.RegionServer;
+import io.regionstore.region.RegionSettings;
+import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.LatencyHistogram;
 import io.regionstore.runtime.MetricSink;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** A machine with one server role: its address and disk outlast the processes that run on it. */
 final class Node {
@@ -80,7 +82,8 @@ final class Node {
         switch (role) {
           case FILE_SERVER -> new FileServer(context, disk);
           case MASTER -> new Master(context);
-          case REGION_SERVER -> new RegionServer(context);
+          case REGION_SERVER ->
+              new ShardedRegionServer(process.createShardContexts(getShardCount()));
         };
     service = newService;
     context
@@ -110,11 +113,11 @@ final class Node {
   /** Returns the present value of a gauge without labels, or 0 if the process reports none. */
   long readGauge(String gaugeName) {
     var values = new HashMap<String, Double>();
-    service.reportMetrics(
+    MetricSink sink =
         new MetricSink() {
           @Override
           public void addGauge(String name, String description, double value, String... labels) {
-            values.put(name, value);
+            values.merge(name, value, Double::sum);
           }
 
           @Override
@@ -123,8 +126,16 @@ final class Node {
           @Override
           public void addHistogram(
               String name, String description, LatencyHistogram histogram, String... labels) {}
-        });
+        };
+    service.reportMetrics(sink);
+    if (service instanceof ShardedRegionServer server) {
+      IntStream.range(0, getShardCount()).forEach(index -> server.reportShardMetrics(index, sink));
+    }
     return values.getOrDefault(gaugeName, 0.0).longValue();
+  }
+
+  private int getShardCount() {
+    return process.getContext().settings().get(RegionSettings.SHARD_COUNT).orElse(1);
   }
 
   void setClockOffset(Duration offset) {

@@ -91,12 +91,21 @@ final class SimulatedCluster {
   }
 
   RegionStoreClient createClient(SimulatedProcess process) {
+    return connectClient(process.getContext());
+  }
+
+  /** Returns a client that sends every request to shard 0, which forwards it. */
+  RegionStoreClient createShardUnawareClient(SimulatedProcess process) {
+    ProcessContext context = process.getContext();
+    return connectClient(context.withTransport(new ShardUnawareTransport(context.transport())));
+  }
+
+  private RegionStoreClient connectClient(ProcessContext context) {
     List<Address> seeds =
         nodes.stream()
             .filter(node -> node.getRole() != Role.FILE_SERVER)
             .map(Node::getAddress)
             .toList();
-    ProcessContext context = process.getContext();
     return RegionStoreClient.create(
         context.environment(), context.transport(), ClientOptions.forSeeds(seeds));
   }

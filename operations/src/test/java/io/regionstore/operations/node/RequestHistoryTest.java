@@ -17,6 +17,7 @@ import io.regionstore.region.HotKeyCounter;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,8 @@ class RequestHistoryTest extends NodeClusterFixture {
         .isEqualTo(ROW_COUNT + 1);
     assertThat(
             await(mastersByName.get(getActiveMasterName()).takeSnapshot()).orElseThrow().servers())
-        .flatExtracting(server -> server.regionsById().values())
+        .flatExtracting(server -> server.regionsByServerId().values())
+        .flatExtracting(Map::values)
         .extracting(load -> load.report().getRowCount())
         .containsExactly(2L * ROW_COUNT + 1);
   }

@@ -1,0 +1,134 @@
+package io.regionstore.regionserver;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.Service;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The region server role: one {@link RegionServer} per event loop. The shards share no mutable
+ * state, and pass each other only tasks. Unless they state otherwise, the methods of this class run
+ * on the loop of shard 0. See journal/shards.md.
+ */
+public final class ShardedRegionServer implements Service {
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
+
+  private record Status(Optional<String> unreadyReason, Set<String> awaitedNodeNames) {}
+
+  private static final class Shard {
+    final EventLoop loop;
+    final RegionServer server;
+
+    /** A copy for shard 0, which is at most {@link #STATUS_INTERVAL} old. */
+    volatile Status publishedStatus = new Status(Optional.of("it is starting"), Set.of());
+
+    Shard(ProcessContext context) {
+      loop = context.environment().getEventLoop();
+      server = new RegionServer(context);
+    }
+
+    Status getStatus() {
+      return loop.isCurrentThread()
+          ? new Status(server.findUnreadyReason(), Set.copyOf(server.getAwaitedNodeNames()))
+          : publishedStatus;
+    }
+  }
+
+  private final List<Shard> shards = new ArrayList<>();
+
+  /** Takes one context per shard, in index order. Each has the settings of the whole process. */
+  public ShardedRegionServer(List<ProcessContext> contexts) {
+    var routers = new ArrayList<ShardRouter>();
+    for (ProcessContext context : contexts) {
+      int shardIndex = context.address().shardIndex();
+      routers.add(
+          new ShardRouter(
+              context,
+              routers,
+              tableId -> shards.get(shardIndex).server.getLocalLocations(tableId)));
+      shards.add(
+          new Shard(
+              context
+                  .withSettings(ShardSettings.divideSettings(context.settings(), contexts.size()))
+                  .withTransport(contexts.size() == 1 ? context.transport() : routers.getLast())));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> start() {
+    for (Shard shard : shards.subList(1, shards.size())) {
+      shard.loop.execute(
+          () ->
+              PeriodicTasks.repeatAtInterval(
+                  shard.loop,
+                  STATUS_INTERVAL,
+                  () -> true,
+                  () -> shard.publishedStatus = shard.getStatus()));
+    }
+    return invokeOnAllShards(RegionServer::start);
+  }
+
+  @Override
+  public CompletableFuture<Void> stop() {
+    return invokeOnAllShards(RegionServer::stop);
+  }
+
+  /** See {@link RegionServer#warmUp}. The shards share the compiled code. */
+  public void warmUp() {
+    shards.getFirst().server.warmUp();
+  }
+
+  /** See {@link RegionServer#findTableName}. It may be called on the loop of any shard. */
+  public @Nullable String findTableName(long tableId) {
+    for (Shard shard : shards) {
+      if (shard.loop.isCurrentThread()) {
+        return shard.server.findTableName(tableId);
+      }
+    }
+    throw new IllegalStateException(
+        "thread " + Thread.currentThread().getName() + " is not the event loop of a shard");
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return shards.stream().flatMap(shard -> shard.getStatus().unreadyReason().stream()).findFirst();
+  }
+
+  @Override
+  public List<String> getAwaitedNodeNames() {
+    return shards.stream()
+        .flatMap(shard -> shard.getStatus().awaitedNodeNames().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void reportMetrics(MetricSink sink) {
+    sink.addGauge("shards", "The event loops that host regions", shards.size());
+  }
+
+  /** Reports the metrics of one shard. Called on the loop of that shard. */
+  public void reportShardMetrics(int shardIndex, MetricSink sink) {
+    shards.get(shardIndex).server.reportMetrics(sink);
+  }
+
+  private CompletableFuture<Void> invokeOnAllShards(
+      Function<RegionServer, CompletableFuture<Void>> action) {
+    return Futures.awaitAll(
+            shards.stream()
+                .map(shard -> Futures.invokeOn(shard.loop, () -> action.apply(shard.server)))
+                .toList())
+        .whenCompleteAsync((_, _) -> {}, shards.getFirst().loop);
+  }
+}

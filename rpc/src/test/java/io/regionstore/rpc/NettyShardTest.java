@@ -1,0 +1,79 @@
+package io.regionstore.rpc;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Int32Value;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class NettyShardTest {
+  private static final int SHARD_COUNT = 3;
+
+  private final NettyRuntime server = NettyRuntime.create("server", 1, 1);
+  private final NettyRuntime client = NettyRuntime.create("client", 1, 1);
+  private final Address address = LocalPorts.reserveAddress();
+
+  @AfterEach
+  void closeRuntimes() {
+    client.close();
+    server.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DATA, 0, 0",
+    "DATA, 2, 2",
+    "BULK, 1, 1",
+    "DATA, 3, 0",
+    "CONTROL, 4, 1",
+    "DATA, -1, 2"
+  })
+  void handlesPipelinedCallsOnTheLoopOfTheAddressedShard(
+      Lane lane, int shardIndex, int expectedShardIndex) {
+    RpcMethod<BytesValue, Int32Value> method =
+        RpcMethod.ofProtobuf(500, "GetShardIndex", lane, BytesValue.parser(), Int32Value.parser());
+    IntStream.range(1, SHARD_COUNT).forEach(unused -> server.addShard());
+    for (NettyShard shard : server.getShards()) {
+      shard
+          .getTransport()
+          .serve(method, request -> completedFuture(Int32Value.of(findCurrentShardIndex())));
+    }
+    server.listen(address);
+    BytesValue request = BytesValue.of(ByteString.copyFrom(new byte[50_000]));
+    Supplier<CompletableFuture<Int32Value>> call =
+        () ->
+            client
+                .getTransport()
+                .call(address.withShardIndex(shardIndex), method, request, Duration.ofSeconds(50));
+
+    List<Int32Value> responses =
+        Futures.invokeOn(
+                client.getEnvironment().getEventLoop(),
+                () -> Futures.collectAll(Stream.generate(call).limit(100).toList()))
+            .join();
+
+    assertThat(responses).hasSize(100).containsOnly(Int32Value.of(expectedShardIndex));
+  }
+
+  private int findCurrentShardIndex() {
+    return IntStream.range(0, SHARD_COUNT)
+        .filter(
+            index ->
+                server.getShards().get(index).getEnvironment().getEventLoop().isCurrentThread())
+        .findFirst()
+        .orElseThrow();
+  }
+}
