@@ -1,6 +1,7 @@
 package io.regionstore.faulttest;
 
 import io.regionstore.client.Admin;
+import io.regionstore.faulttest.injection.FaultyServer;
 import io.regionstore.launcher.Directories;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +28,17 @@ final class DiskFaults {
   private static final Duration ROLLBACK_DISTANCE = Duration.ofSeconds(5);
 
   private static final int MAX_CORRUPTED_FILE_COUNT = 20;
+  private static final Pattern REPLICA_FILE_NAME =
+      Pattern.compile(".*\\.replica|journal-[0-9]+-[0-9a-f]+");
 
   private final FaultyCluster cluster;
   private final Admin admin;
   private final RandomGenerator random;
-  // Repair replaces a replica with a file of another name.
+  // Repair replaces a replica with a file of another name. A journal file is renamed once it has no
+  // live bytes.
   private final List<Path> corruptedReplicas = new ArrayList<>();
   private @Nullable ProcessStatus lastFileServer;
+  private boolean selectsJournal;
 
   DiskFaults(FaultyCluster cluster, Admin admin, RandomGenerator random) {
     this.cluster = cluster;
@@ -54,22 +60,34 @@ final class DiskFaults {
   }
 
   void wipeDisk(ProcessStatus target) throws IOException {
-    cluster.signalProcess(target.name(), Signal.KILL);
-    Directories.deleteRecursively(target.dataDirectory());
+    wipeDirectory(target, selectDirectory(target));
   }
 
   void rollBackDisk(ProcessStatus target) throws IOException, InterruptedException {
+    Path directory = selectDirectory(target);
     Path snapshot = target.dataDirectory().resolveSibling("snapshot");
     cluster.signalProcess(target.name(), Signal.KILL);
-    try (Stream<Path> paths = Files.walk(target.dataDirectory())) {
+    try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, snapshot.resolve(target.dataDirectory().relativize(path)));
+        Files.copy(path, snapshot.resolve(directory.relativize(path)));
       }
     }
     cluster.undoFaults();
     Thread.sleep(ROLLBACK_DISTANCE);
-    wipeDisk(target);
-    Files.move(snapshot, target.dataDirectory());
+    wipeDirectory(target, directory);
+    Files.move(snapshot, directory);
+  }
+
+  private void wipeDirectory(ProcessStatus target, Path directory) throws IOException {
+    cluster.signalProcess(target.name(), Signal.KILL);
+    Directories.deleteRecursively(directory);
+  }
+
+  /** Alternates between a separate journal directory and the whole data directory. */
+  private Path selectDirectory(ProcessStatus target) {
+    Path journalDirectory = target.dataDirectory().resolve(FaultyServer.JOURNAL_DIRECTORY_NAME);
+    selectsJournal = !selectsJournal && Files.exists(journalDirectory);
+    return selectsJournal ? journalDirectory : target.dataDirectory();
   }
 
   /** Inverts one byte in each of some files, near the start, where no file is merely reserved. */
@@ -91,7 +109,7 @@ final class DiskFaults {
         file.seek(offset);
         file.write(~oldByte);
       }
-      if (path.toString().endsWith(".replica")) {
+      if (REPLICA_FILE_NAME.matcher(path.getFileName().toString()).matches()) {
         corruptedReplicas.add(path);
       }
     }

@@ -85,6 +85,7 @@ final class FaultRun {
         .putSetting("storage.block-cache-size", "8MiB")
         .putSetting("log.segment-size", "512KiB")
         .putSetting("master.garbage-delay", "200ms")
+        .putSetting("file-server.journal-file-size", "4MiB")
         .putSetting("file-server.scrub-rate", "32MiB");
   }
 

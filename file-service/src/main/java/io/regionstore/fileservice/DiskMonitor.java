@@ -2,30 +2,20 @@ package io.regionstore.fileservice;
 
 import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
-import io.regionstore.runtime.Disk.DiskFile;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.PeriodicTasks;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Detects that a file server's disk has failed, and that it has recovered.
- *
- * <p>A probe reads, overwrites and syncs the file {@code probe}: one {@link Page} whose offset is a
- * sequence number. A disk that recovers without the file, or with an older number, fails every
- * probe, because the replicas' extents in memory no longer describe it. It needs a restart, at
- * which {@link Registration} finds it empty or old.
- */
+/** Detects that one of a file server's disks has failed, and that it has recovered. */
 final class DiskMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
-  private static final String FILE_NAME = "probe";
-  private static final long PAGE_FILE_ID = -2;
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
   /** Counted in timer runs, so that a pause of the whole process counts as one interval. */
@@ -33,12 +23,7 @@ final class DiskMonitor {
 
   private static final int RECOVERY_PROBE_COUNT = 3;
 
-  /**
-   * With less free space, a failed write indicates a full disk, which must still serve deletions.
-   */
-  private static final long MIN_FREE_BYTES = 1 << 20;
-
-  private final Disk disk;
+  private final List<DiskProbe> probes;
   private final DiskScheduler scheduler;
 
   // Owned by the event loop.
@@ -47,11 +32,8 @@ final class DiskMonitor {
   private int elapsedIntervalCount;
   private int consecutiveSuccessCount;
 
-  /** The number that this process last synced, or 0. Owned by the running probe. */
-  private long syncedSequence;
-
-  DiskMonitor(Disk disk, DiskScheduler scheduler) {
-    this.disk = disk;
+  DiskMonitor(List<Disk> disks, DiskScheduler scheduler) {
+    this.probes = disks.stream().map(DiskProbe::new).toList();
     this.scheduler = scheduler;
   }
 
@@ -78,7 +60,7 @@ final class DiskMonitor {
     isProbeRunning = true;
     elapsedIntervalCount = 0;
     AsyncLoops.observe(
-        scheduler.run(Priority.URGENT, this::probeDisk),
+        scheduler.run(Priority.URGENT, this::probeDisks),
         (_, failure) -> {
           isProbeRunning = false;
           if (failure != null) {
@@ -99,51 +81,9 @@ final class DiskMonitor {
     consecutiveSuccessCount = 0;
   }
 
-  private void probeDisk() throws IOException {
-    if (syncedSequence == 0 && !writeUnlessFull(() -> disk.createFile(FILE_NAME))) {
-      return;
-    }
-    try (DiskFile file = disk.openFile(FILE_NAME)) {
-      long sequence = readSequence(file) + 1;
-      ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES);
-      new Page(PAGE_FILE_ID, 0, 0, sequence, 0).encode(buffer, 0);
-      boolean isSynced =
-          writeUnlessFull(
-              () -> {
-                file.write(0, buffer);
-                file.sync();
-              });
-      if (isSynced) {
-        syncedSequence = sequence;
-      }
-    }
-  }
-
-  /** Returns the stored sequence number, or throws if it is below {@code syncedSequence}. */
-  private long readSequence(DiskFile file) throws IOException {
-    ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES);
-    file.read(0, buffer);
-    Page page = Page.decode(buffer.flip(), 0, PAGE_FILE_ID, 0);
-    // A failed write may have torn the page, which is no evidence of a rollback.
-    long sequence = page == null ? syncedSequence : page.offset();
-    if (sequence < syncedSequence) {
-      throw new IOException(
-          "the disk has lost synced writes (sequence=%d, syncedSequence=%d); restart the file server"
-              .formatted(sequence, syncedSequence));
-    }
-    return sequence;
-  }
-
-  /** Runs {@code write}, and returns false instead of throwing if the disk is full. */
-  private boolean writeUnlessFull(DiskScheduler.DiskAction write) throws IOException {
-    try {
-      write.run();
-      return true;
-    } catch (IOException exception) {
-      if (disk.getFreeBytes() >= MIN_FREE_BYTES) {
-        throw exception;
-      }
-      return false;
+  private void probeDisks() throws IOException {
+    for (DiskProbe probe : probes) {
+      probe.probeDisk();
     }
   }
 }

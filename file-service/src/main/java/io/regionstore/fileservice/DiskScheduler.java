@@ -37,6 +37,11 @@ final class DiskScheduler {
     void run() throws IOException;
   }
 
+  /** An access to an open file with no result. */
+  interface PageAction {
+    void run(ReplicaPages pages) throws IOException;
+  }
+
   /** The failure of a blocking call. */
   static final class DiskException extends StoreException {
     DiskException(IOException cause) {
@@ -80,15 +85,33 @@ final class DiskScheduler {
         .thenRun(() -> {});
   }
 
-  /** Runs {@code operation} on {@code file}, and closes the least recently used file if needed. */
   <T> CompletableFuture<T> access(
       Priority priority, ReplicaFile file, ReplicaFile.PageOperation<T> operation) {
+    trackOpenFile(file);
+    return call(priority, () -> file.access(operation));
+  }
+
+  CompletableFuture<Void> runOnFile(Priority priority, ReplicaFile file, PageAction action) {
+    return access(
+            priority,
+            file,
+            pages -> {
+              action.run(pages);
+              return action;
+            })
+        .thenRun(() -> {});
+  }
+
+  /**
+   * Records that {@code file} is about to be used, and closes the least recently used file if
+   * needed.
+   */
+  void trackOpenFile(ReplicaFile file) {
     openFiles.addLast(file);
     if (openFiles.size() > MAX_OPEN_FILE_COUNT) {
       Futures.logFailure(
           run(Priority.CLEANUP, openFiles.removeFirst()::close), "closing a replica");
     }
-    return call(priority, () -> file.access(operation));
   }
 
   /** Deletes a closed file in the background, and logs a failure. */
@@ -98,13 +121,18 @@ final class DiskScheduler {
   }
 
   /** Closes {@code file} permanently. */
-  CompletableFuture<Void> retireFile(ReplicaFile file) {
+  CompletableFuture<Void> retireFile(Priority priority, ReplicaFile file) {
     openFiles.remove(file);
-    return run(Priority.CLEANUP, file::retire);
+    return run(priority, file::retire);
   }
 
   CompletableFuture<Void> retireOpenFiles() {
-    return Futures.awaitAll(List.copyOf(openFiles).stream().map(this::retireFile).toList());
+    return Futures.awaitAll(
+        List.copyOf(openFiles).stream().map(file -> retireFile(Priority.CLEANUP, file)).toList());
+  }
+
+  static Exception wrapFailure(Exception failure) {
+    return failure instanceof IOException cause ? new DiskException(cause) : failure;
   }
 
   private <T> CompletableFuture<T> submitRead(TaskLimiter limiter, Callable<T> task) {
@@ -124,11 +152,8 @@ final class DiskScheduler {
               try {
                 T value = task.call();
                 loop.execute(() -> result.complete(value));
-              } catch (IOException exception) {
-                var failure = new DiskException(exception);
-                loop.execute(() -> result.completeExceptionally(failure));
               } catch (Exception exception) {
-                loop.execute(() -> result.completeExceptionally(exception));
+                loop.execute(() -> result.completeExceptionally(wrapFailure(exception)));
               }
             });
     return result;

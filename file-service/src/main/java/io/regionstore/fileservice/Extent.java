@@ -4,7 +4,8 @@ package io.regionstore.fileservice;
  * The durable part of a replica.
  *
  * @param length the end offset of the last valid page
- * @param pageCount the index of the page at which the next commit starts
+ * @param pageCount the index of the page at which the next commit starts, or 0 for a {@link
+ *     JournalReplica}
  * @param isDamaged whether a page that had been synced is invalid
  */
 record Extent(long length, int pageCount, boolean isDamaged) {

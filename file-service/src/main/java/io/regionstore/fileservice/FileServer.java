@@ -18,11 +18,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The role that stores replicas of append-only files on one disk. Its name is its identity. */
+/** The role that stores replicas of append-only files. Its name is its identity. */
 public final class FileServer implements Service {
   /** The size of disk executor at which log commits never wait for other disk work. */
   public static final int DISK_THREAD_COUNT = 24;
@@ -33,9 +34,11 @@ public final class FileServer implements Service {
   private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(2);
 
   private static final Duration SPACE_MEASUREMENT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration JOURNAL_CLEANING_INTERVAL = Duration.ofMillis(500);
 
   private final ProcessContext context;
   private final Disk disk;
+  private final Disk journalDisk;
   private final DiskScheduler scheduler;
   private final DiskMonitor diskMonitor;
   private final Catalog catalog;
@@ -44,34 +47,40 @@ public final class FileServer implements Service {
   private @Nullable ReplicaStore servedStore;
   private boolean isStopped;
 
+  /** Creates a server whose journal shares {@code disk} with the other replicas. */
   public FileServer(ProcessContext context, Disk disk) {
+    this(context, disk, disk);
+  }
+
+  public FileServer(ProcessContext context, Disk disk, Disk journalDisk) {
     this.context = context;
     this.disk = disk;
+    this.journalDisk = journalDisk;
     this.scheduler = new DiskScheduler(context.environment());
-    this.diskMonitor = new DiskMonitor(disk, scheduler);
+    this.diskMonitor = new DiskMonitor(Stream.of(disk, journalDisk).distinct().toList(), scheduler);
     this.catalog = new Catalog(context.coordinationStore());
-    this.registration = new Registration(context, catalog, disk, scheduler);
+    this.registration = new Registration(context, catalog, disk, journalDisk, scheduler);
   }
 
   /** Completes once the server serves. Waits for the coordination store if it is unavailable. */
   @Override
   public CompletableFuture<Void> start() {
     WallClockService.serveWallClock(context);
-    return registration
-        .register()
-        .thenCompose(_ -> scheduler.call(Priority.URGENT, this::listDurableFiles))
+    return scheduler
+        .call(Priority.URGENT, this::recoverJournal)
         .thenCompose(
-            fileNames -> {
-              var store =
-                  new ReplicaStore(
-                      context.environment().getEventLoop(),
-                      disk,
-                      scheduler,
-                      registration.getPublishedRecord().getIncarnation(),
-                      context.settings(),
-                      fileNames);
-              return store.measureFreeSpace().thenRun(() -> startServing(store));
-            });
+            recovered ->
+                registration
+                    .register(recovered.hasLostCommits())
+                    .thenCompose(
+                        _ ->
+                            openStore(
+                                new Journal(
+                                    context.environment(),
+                                    context.settings(),
+                                    journalDisk,
+                                    scheduler,
+                                    recovered))));
   }
 
   @Override
@@ -104,13 +113,37 @@ public final class FileServer implements Service {
     return diskMonitor.findFailureReason().isPresent();
   }
 
+  private JournalRecovery.Result recoverJournal() throws IOException {
+    StoreException.checkArgument(
+        journalDisk.equals(disk) || !disk.listFiles().contains(IdentityFile.JOURNAL_NAME),
+        "%s is set, but the data directory has a journal: move its files journal-* to the journal directory"
+            .formatted(FileServiceSettings.JOURNAL_DIRECTORY.key()));
+    return JournalRecovery.recoverJournal(journalDisk);
+  }
+
+  private CompletableFuture<Void> openStore(Journal journal) {
+    return journal
+        .getFiles()
+        .deleteLeftoverFiles()
+        .thenCompose(_ -> scheduler.call(Priority.URGENT, this::listDurableFiles))
+        .thenCompose(
+            fileNames -> {
+              var space = new DiskSpace(disk, journalDisk, scheduler, context.settings());
+              long incarnation = registration.getPublishedRecord().getIncarnation();
+              var store =
+                  new ReplicaStore(
+                      context, disk, scheduler, space, journal, incarnation, fileNames);
+              return store.measureFreeSpace().thenRun(() -> startServing(store, journal));
+            });
+  }
+
   /** Lists the disk after syncing the directory, which a killed process may have left unsynced. */
   private List<String> listDurableFiles() throws IOException {
     disk.syncDirectory();
     return disk.listFiles();
   }
 
-  private void startServing(ReplicaStore store) {
+  private void startServing(ReplicaStore store, Journal journal) {
     if (isStopped) {
       return;
     }
@@ -121,6 +154,13 @@ public final class FileServer implements Service {
     service.start();
     new Scrubber(context, store, diskMonitor).start(() -> !isStopped);
     startTask("measuring free disk space", SPACE_MEASUREMENT_INTERVAL, store::measureFreeSpace);
+    var cleaner =
+        new JournalCleaner(
+            context.environment().getEventLoop(), context.settings(), journal, store);
+    startTask(
+        "freeing journal files",
+        JOURNAL_CLEANING_INTERVAL,
+        () -> cleaner.freeFiles(() -> !isStopped && !hasDiskFailed()));
     startTask("publishing the disk generation", GENERATION_INTERVAL, this::advanceGeneration);
   }
 

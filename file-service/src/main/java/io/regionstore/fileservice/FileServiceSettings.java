@@ -1,6 +1,7 @@
 package io.regionstore.fileservice;
 
 import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.Units;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +29,19 @@ public final class FileServiceSettings {
       Setting.ofSize(
           "file-server.recycled-space",
           "1GiB",
-          "The most disk space in deleted log segments that a file server keeps for reuse. It keeps up to twice as much in deleted store files, for 20 s each.");
+          "The most disk space in free journal files that a file server keeps for reuse. It keeps up to twice as much in deleted store files, for 20 s each.");
+  public static final Setting<String> JOURNAL_DIRECTORY =
+      Setting.ofText(
+          "file-server.journal-directory",
+          "",
+          "Where a file server keeps its journal, which holds the log segments. On a device of its own, commits do not wait for flushes and compactions."
+              + " If it is empty, the data directory is used. A relative path starts at the data directory.");
+  public static final Setting<Long> JOURNAL_FILE_SIZE =
+      new Setting<>(
+          "file-server.journal-file-size",
+          "32MiB",
+          "The size at which the journal moves to its next file, from 16KiB to 1GiB. Space is reclaimed in whole files, and a start scans the last one.",
+          FileServiceSettings::parseJournalFileSize);
   public static final Setting<Long> MAX_QUEUED_SIZE =
       Setting.ofSize(
           "file-server.max-queued-size",
@@ -76,6 +89,8 @@ public final class FileServiceSettings {
           DECOMMISSION,
           RESERVED_SPACE,
           RECYCLED_SPACE,
+          JOURNAL_DIRECTORY,
+          JOURNAL_FILE_SIZE,
           MAX_QUEUED_SIZE,
           REPAIR_RATE,
           SCRUB_RATE,
@@ -84,4 +99,12 @@ public final class FileServiceSettings {
           LOST_REPLICA_TIMEOUT);
 
   private FileServiceSettings() {}
+
+  private static long parseJournalFileSize(String text) {
+    long sizeBytes = Units.parseSize(text);
+    if (sizeBytes < 16 << 10 || sizeBytes > 1 << 30) {
+      throw new IllegalArgumentException("expected a size from 16KiB to 1GiB");
+    }
+    return sizeBytes;
+  }
 }

@@ -4,6 +4,7 @@ import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
 import io.regionstore.runtime.EventLoop;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
@@ -14,18 +15,18 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The disk files of deleted replicas of one kind, kept for new ones to overwrite. The sync of an
- * overwritten block changes no file system metadata, and a block that is never freed causes no
- * discard request, behind which log commits would wait. See journal/store-file-recycling.md. Owned
- * by the event loop.
+ * The disk files of deleted replicas, or those that have left the journal, kept for new ones to
+ * overwrite. The sync of an overwritten block changes no file system metadata, and a block that is
+ * never freed causes no discard request, behind which log commits would wait. See
+ * journal/store-file-recycling.md. Owned by the event loop.
  */
 final class RecycledFiles {
   private static final long MAX_FILE_BYTES = 128 << 20;
 
   /** Bounds on the files that are kept. */
   record Limits(long minFileBytes, int maxFileCount, long maxTotalBytes, Duration maxAge) {
-    /** Logs release many segments at once after a flush, and then need as many again. */
-    static Limits forLogSegments(long maxTotalBytes) {
+    /** Logs release many segments at once after a flush, and then need as much space again. */
+    static Limits forJournalFiles(long maxTotalBytes) {
       return new Limits(0, 32, maxTotalBytes, ChronoUnit.FOREVER.getDuration());
     }
 
@@ -59,9 +60,8 @@ final class RecycledFiles {
   }
 
   /**
-   * Keeps or deletes the closed disk file of a replica that had {@code usedBytes}. A segment's file
-   * never shrinks, so one that was less than half used is deleted. Otherwise every file would in
-   * time have the size of the largest segment.
+   * Keeps or deletes the closed disk file of a replica that had {@code usedBytes}. One that was
+   * less than half used, because it was never finished, is deleted.
    */
   CompletableFuture<Void> recycleFile(ReplicaName name, long usedBytes) {
     var recycledName = name.withTemporary(true).toString();
@@ -70,22 +70,42 @@ final class RecycledFiles {
             Priority.CLEANUP,
             () -> {
               disk.renameFile(name.toString(), recycledName);
-              try (DiskFile file = disk.openFile(recycledName)) {
-                return file.getSizeBytes();
-              }
+              return readFileSize(disk, recycledName);
             })
         .thenAccept(
             sizeBytes -> {
-              var file = new RecycledFile(recycledName, sizeBytes, loop.getMonotonicNanos());
-              if (file.sizeBytes() > Math.min(MAX_FILE_BYTES, 2 * usedBytes)) {
+              if (sizeBytes > Math.min(MAX_FILE_BYTES, 2 * usedBytes)) {
                 scheduler.deleteFile(disk, recycledName);
-                return;
+              } else {
+                addFile(recycledName, sizeBytes);
               }
-              files.add(file);
-              totalBytes += file.sizeBytes();
-              deleteOldestWhile(
-                  _ -> files.size() > limits.maxFileCount || totalBytes > limits.maxTotalBytes);
             });
+  }
+
+  /** Keeps the closed file {@code name}, which a restart must discard. */
+  void addFile(String name, long sizeBytes) {
+    files.add(new RecycledFile(name, sizeBytes, loop.getMonotonicNanos()));
+    totalBytes += sizeBytes;
+    deleteOldestWhile(_ -> files.size() > limits.maxFileCount || totalBytes > limits.maxTotalBytes);
+  }
+
+  /**
+   * Creates the file {@code name}, from the result of {@link #takeFile} if there is one. Blocks.
+   */
+  static void createDurableFile(Disk disk, String name, @Nullable String recycledName)
+      throws IOException {
+    if (recycledName == null) {
+      disk.createFile(name);
+    } else {
+      disk.renameFile(recycledName, name);
+    }
+    disk.syncDirectory();
+  }
+
+  static long readFileSize(Disk disk, String name) throws IOException {
+    try (DiskFile file = disk.openFile(name)) {
+      return file.getSizeBytes();
+    }
   }
 
   /**

@@ -18,22 +18,31 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A generation is synced to the disk and then published, so a disk whose id differs from the
  * published one, or whose generation is lower, has lost writes. Such a disk takes a new id, and its
- * first incarnation is recorded: it vouches for no file that was created earlier.
+ * first incarnation is recorded: it vouches for no file that was created earlier. The journal has
+ * an identity of its own, and the server counts as current only if both are.
  */
 final class Registration {
   private static final Logger LOGGER = LoggerFactory.getLogger(Registration.class);
 
   private final ProcessContext context;
   private final Catalog catalog;
-  private final Disk disk;
+  private final IdentityFile dataIdentityFile;
+  private final IdentityFile journalIdentityFile;
   private final DiskScheduler scheduler;
   private DiskIdentity identity = DiskIdentity.getDefaultInstance();
+  private DiskIdentity journalIdentity = DiskIdentity.getDefaultInstance();
   private ServerRecord published = ServerRecord.getDefaultInstance();
 
-  Registration(ProcessContext context, Catalog catalog, Disk disk, DiskScheduler scheduler) {
+  Registration(
+      ProcessContext context,
+      Catalog catalog,
+      Disk disk,
+      Disk journalDisk,
+      DiskScheduler scheduler) {
     this.context = context;
     this.catalog = catalog;
-    this.disk = disk;
+    this.dataIdentityFile = new IdentityFile(disk, IdentityFile.DATA_NAME);
+    this.journalIdentityFile = new IdentityFile(journalDisk, IdentityFile.JOURNAL_NAME);
     this.scheduler = scheduler;
   }
 
@@ -41,8 +50,12 @@ final class Registration {
     return published;
   }
 
-  /** Publishes a new incarnation. Waits for as long as the coordination store is unavailable. */
-  CompletableFuture<Void> register() {
+  /**
+   * Publishes a new incarnation. Waits for as long as the coordination store is unavailable.
+   *
+   * @param hasLostWrites whether the disk counts as old whatever its generation is
+   */
+  CompletableFuture<Void> register(boolean hasLostWrites) {
     long proposedClusterId = context.environment().getRandom().nextLong();
     return Futures.retry(
         context.environment(),
@@ -52,13 +65,15 @@ final class Registration {
         () ->
             catalog
                 .establishClusterId(proposedClusterId)
-                .thenCompose(this::loadIdentity)
+                .thenCompose(this::loadIdentities)
                 .thenCompose(_ -> catalog.readServer(context.name()))
                 .thenCompose(
                     stored ->
                         checkNameIsUnused(stored)
                             .thenCompose(
-                                _ -> publishGeneration(stored, createIncarnation(stored)))));
+                                _ ->
+                                    publishGeneration(
+                                        stored, createIncarnation(stored, hasLostWrites)))));
   }
 
   /** Publishes the next generation. Fails with {@code FENCED} if another process has this name. */
@@ -77,25 +92,34 @@ final class Registration {
             });
   }
 
-  private CompletableFuture<Void> loadIdentity(long clusterId) {
+  private CompletableFuture<Void> loadIdentities(long clusterId) {
+    return readIdentity(dataIdentityFile, "data directory", clusterId)
+        .thenAccept(stored -> identity = stored)
+        .thenCompose(_ -> readIdentity(journalIdentityFile, "journal", clusterId))
+        .thenAccept(stored -> journalIdentity = stored);
+  }
+
+  private CompletableFuture<DiskIdentity> readIdentity(
+      IdentityFile file, String description, long clusterId) {
     DiskIdentity blank =
         DiskIdentity.newBuilder().setClusterId(clusterId).setServerName(context.name()).build();
     return scheduler
-        .call(Priority.URGENT, () -> IdentityFile.read(disk).orElse(blank))
-        .thenAccept(
+        .call(Priority.URGENT, () -> file.read().orElse(blank))
+        .thenApply(
             stored -> {
               if (stored.getClusterId() != clusterId
                   || !stored.getServerName().equals(context.name())) {
                 throw new StoreException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "the data directory belongs to file server %s of cluster %x, not to %s of %x"
+                    "the %s belongs to file server %s of cluster %x, not to %s of %x"
                         .formatted(
+                            description,
                             stored.getServerName(),
                             stored.getClusterId(),
                             context.name(),
                             clusterId));
               }
-              identity = stored;
+              return stored;
             });
   }
 
@@ -119,7 +143,8 @@ final class Registration {
                         .formatted(context.name(), stored.get().value().getAddress())));
   }
 
-  private ServerRecord.Builder createIncarnation(Optional<Versioned<ServerRecord>> stored) {
+  private ServerRecord.Builder createIncarnation(
+      Optional<Versioned<ServerRecord>> stored, boolean hasLostWrites) {
     ServerRecord previous = stored.map(Versioned::value).orElse(ServerRecord.getDefaultInstance());
     String failureDomain = context.settings().get(FileServiceSettings.FAILURE_DOMAIN);
     ServerRecord.Builder next =
@@ -130,15 +155,18 @@ final class Registration {
             .setIncarnation(previous.getIncarnation() + 1);
     boolean isCurrent =
         stored.isPresent()
-            && identity.getDiskId() == previous.getDiskId()
-            && identity.getGeneration() >= previous.getGeneration();
+            && isCurrent(identity, previous)
+            && (!identity.getHasJournal() || isCurrent(journalIdentity, previous))
+            && !hasLostWrites;
     if (!isCurrent) {
       if (stored.isPresent()) {
         LOGGER.warn(
-            "the disk of {} is empty or old: generation={}, published generation={}",
+            "the disk of {} is empty or old: generation={}, journal generation={}, published generation={}, lost journal commits={}",
             context.name(),
             identity.getGeneration(),
-            previous.getGeneration());
+            journalIdentity.getGeneration(),
+            previous.getGeneration(),
+            hasLostWrites);
       }
       // With a new id, the disk is still behind if the process dies before it has published.
       next.setDiskId(context.environment().getRandom().nextLong())
@@ -147,14 +175,29 @@ final class Registration {
     return next;
   }
 
+  private static boolean isCurrent(DiskIdentity stored, ServerRecord record) {
+    return stored.getDiskId() == record.getDiskId()
+        && stored.getGeneration() >= record.getGeneration();
+  }
+
   private CompletableFuture<Void> publishGeneration(
       Optional<Versioned<ServerRecord>> stored, ServerRecord.Builder next) {
-    long generation = Math.max(identity.getGeneration(), next.getGeneration()) + 1;
+    long storedGeneration = Math.max(identity.getGeneration(), journalIdentity.getGeneration());
+    long generation = Math.max(storedGeneration, next.getGeneration()) + 1;
     ServerRecord server = next.setGeneration(generation).clearIsDeclaredLost().build();
     DiskIdentity nextIdentity =
-        identity.toBuilder().setDiskId(server.getDiskId()).setGeneration(generation).build();
+        identity.toBuilder()
+            .setDiskId(server.getDiskId())
+            .setGeneration(generation)
+            .setHasJournal(true)
+            .build();
     return scheduler
-        .run(Priority.URGENT, () -> IdentityFile.write(disk, nextIdentity))
+        .run(
+            Priority.URGENT,
+            () -> {
+              journalIdentityFile.write(nextIdentity);
+              dataIdentityFile.write(nextIdentity);
+            })
         .thenCompose(
             _ -> {
               identity = nextIdentity;

@@ -1,16 +1,11 @@
 package io.regionstore.fileservice;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,11 +14,11 @@ import org.slf4j.LoggerFactory;
 /**
  * One file's replica on a file server.
  *
- * <p>Its writes run one at a time, in order. Appends that arrive during a commit form the next one.
- * An append is acknowledged only if the replica is still writable after the sync, so a fence takes
- * effect at once and needs no disk access: the extent covers every acknowledgement.
+ * <p>Its writes complete in order. An append is acknowledged only if the replica is still writable
+ * after the sync, so a fence takes effect at once and needs no disk access: the extent covers every
+ * acknowledgement.
  */
-final class Replica {
+abstract sealed class Replica permits FileReplica, JournalReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   private enum State {
@@ -34,92 +29,58 @@ final class Replica {
     FENCED
   }
 
-  private final DiskScheduler scheduler;
-  private final ReplicaFile file;
-  private final TaskLimiter writeQueue = new TaskLimiter(1);
+  private final long fileId;
   private final boolean isLogSegment;
   private State state;
-
-  /** Null until the disk file of an earlier incarnation has been examined. */
-  private @Nullable Extent extent;
 
   /** The offset of the writer's next append. */
   private long acceptedLength;
 
-  /** A lower bound on the size of a log segment's disk file. Owned by the running commit. */
-  private int allocatedPageCount;
-
-  /** The commit that has not started yet, which new appends join. */
-  private @Nullable PendingCommit pendingCommit;
-
-  private record PendingCommit(List<ByteBuffer> chunks, CompletableFuture<Void> acknowledgement) {}
-
-  private Replica(
-      DiskScheduler scheduler,
-      ReplicaFile file,
-      State state,
-      @Nullable Extent extent,
-      boolean isLogSegment) {
-    this.scheduler = scheduler;
-    this.file = file;
-    this.state = state;
-    this.extent = extent;
+  Replica(long fileId, boolean isWritable, boolean isLogSegment) {
+    this.fileId = fileId;
+    this.state = isWritable ? State.WRITABLE : State.FENCED;
     this.isLogSegment = isLogSegment;
   }
 
-  /** Returns an empty replica that accepts a writer. Call {@link #createOnDisk} next. */
-  static Replica forWriter(DiskScheduler scheduler, ReplicaFile file, boolean isLogSegment) {
-    return new Replica(scheduler, file, State.WRITABLE, Extent.EMPTY, isLogSegment);
-  }
+  /** Stores the writer's next bytes, and calls {@link #checkWritable} after the sync. */
+  abstract CompletableFuture<Void> commitAppend(long offset, ByteBuffer bytes);
 
-  /** Returns an empty replica that is filled from others. Call {@link #createOnDisk} next. */
-  static Replica forCopy(DiskScheduler scheduler, ReplicaFile file) {
-    return new Replica(scheduler, file, State.FENCED, Extent.EMPTY, false);
-  }
+  /** Appends bytes that were read from another replica. */
+  abstract CompletableFuture<Void> appendCopy(Priority priority, long offset, byte[] bytes);
 
-  static Replica forExistingFile(DiskScheduler scheduler, ReplicaFile file) {
-    return new Replica(scheduler, file, State.FENCED, null, false);
-  }
+  /** Completes the accepted appends, and fences the replica. */
+  abstract CompletableFuture<Void> finish();
 
-  long getFileId() {
-    return file.getName().fileId();
-  }
+  /** Returns the extent, at once unless a disk file has to be examined first. */
+  abstract CompletableFuture<Extent> loadExtent(Priority priority);
 
-  ReplicaName getName() {
-    return file.getName();
-  }
+  /** Returns the extent once the queued writes have ended. */
+  abstract CompletableFuture<Extent> loadExtentAfterWrites(Priority priority);
 
-  /** Returns whether the disk file is worth keeping for another file of its kind. */
-  boolean isRecyclable() {
-    return extent != null && !extent.isDamaged();
-  }
+  /** Reads a range that lies within {@code extent}. */
+  abstract CompletableFuture<byte[]> readVerified(
+      Priority priority, Extent extent, long offset, int byteCount);
 
-  /** Returns the size of the pages that are known to hold data. */
-  long getUsedBytes() {
-    return extent == null ? 0 : (long) extent.pageCount() * Page.BYTES;
+  /** Makes the extent report damage, and returns whether it was intact. */
+  abstract boolean recordDamage();
+
+  /**
+   * Fences the replica, and closes it permanently after the queued writes. Returns the part that
+   * has a disk file of its own.
+   */
+  abstract CompletableFuture<Optional<FileReplica>> retire();
+
+  final long getFileId() {
+    return fileId;
   }
 
   /** Returns whether this incarnation created the replica for a log's writer. */
-  boolean isLogSegment() {
+  final boolean isLogSegment() {
     return isLogSegment;
   }
 
-  /** Runs {@code creation}, which must make the disk file durable, before any write. */
-  CompletableFuture<Void> createOnDisk(DiskScheduler.DiskAction creation) {
-    return writeQueue.submit(
-        () ->
-            scheduler
-                .run(Priority.URGENT, creation)
-                .whenComplete(
-                    (_, failure) -> {
-                      if (failure != null) {
-                        markDamaged(failure);
-                      }
-                    }));
-  }
-
   /** Throws unless the writer may be acknowledged. */
-  void checkWritable() {
+  final void checkWritable() {
     switch (state) {
       case WRITABLE -> {}
       case FAILED ->
@@ -131,84 +92,22 @@ final class Replica {
   }
 
   /** Completes once {@code bytes} are durable. They are in use until the result completes. */
-  CompletableFuture<Void> append(long offset, ByteBuffer bytes) {
+  final CompletableFuture<Void> append(long offset, ByteBuffer bytes) {
     checkWritable();
     if (offset != acceptedLength) {
       throw createOffsetMismatch(offset, acceptedLength);
     }
     acceptedLength += bytes.remaining();
-    if (pendingCommit != null) {
-      pendingCommit.chunks().add(bytes);
-      return pendingCommit.acknowledgement();
-    }
-    var commit = new PendingCommit(new ArrayList<>(List.of(bytes)), new CompletableFuture<>());
-    pendingCommit = commit;
-    Priority priority = isLogSegment ? Priority.URGENT : Priority.BULK_WRITE;
-    Futures.forward(
-        writeQueue.submit(
-            () -> {
-              pendingCommit = null;
-              return commitChunks(priority, offset, commit.chunks()).thenRun(this::checkWritable);
-            }),
-        commit.acknowledgement());
-    return commit.acknowledgement();
-  }
-
-  /** Appends bytes that were read from another replica. */
-  CompletableFuture<Void> appendCopy(Priority priority, long offset, byte[] bytes) {
-    return writeQueue.submit(() -> commitChunks(priority, offset, List.of(ByteBuffer.wrap(bytes))));
+    return commitAppend(offset, bytes);
   }
 
   /** Stops all acknowledgements, including those of commits in progress. */
-  void fence() {
+  final void fence() {
     state = State.FENCED;
   }
 
-  /**
-   * Completes the accepted appends, fences the replica, and writes its summary page. A store file
-   * also frees what it has left of a recycled disk file.
-   */
-  CompletableFuture<Void> finish() {
-    return writeQueue.submit(
-        () -> {
-          fence();
-          Extent finalExtent = extent;
-          if (finalExtent == null || finalExtent.isDamaged()) {
-            return Futures.completedVoid();
-          }
-          return scheduler
-              .access(
-                  Priority.URGENT,
-                  file,
-                  pages -> {
-                    pages.writeSummary(finalExtent);
-                    if (!isLogSegment) {
-                      pages.truncateAfter(finalExtent);
-                    }
-                    return finalExtent;
-                  })
-              .thenRun(() -> {});
-        });
-  }
-
-  /** Returns the extent, at once unless the disk file has to be examined first. */
-  CompletableFuture<Extent> loadExtent(Priority priority) {
-    return extent != null ? completedFuture(extent) : loadExtentAfterWrites(priority);
-  }
-
-  /** Returns the extent once the queued writes have ended. */
-  CompletableFuture<Extent> loadExtentAfterWrites(Priority priority) {
-    return writeQueue.submit(
-        () ->
-            extent != null
-                ? completedFuture(extent)
-                : scheduler
-                    .access(priority, file, ReplicaPages::recoverExtent)
-                    .thenApply(recovered -> extent = recovered));
-  }
-
   /** Returns verified bytes. A checksum or disk error marks the replica as damaged. */
-  CompletableFuture<byte[]> read(Priority priority, long offset, int length) {
+  final CompletableFuture<byte[]> read(Priority priority, long offset, int length) {
     return loadExtent(priority)
         .thenCompose(
             readable -> {
@@ -218,71 +117,33 @@ final class Replica {
                     "the replica of fileId=%d ends at %d, before offset=%d plus length=%d"
                         .formatted(getFileId(), readable.length(), offset, length));
               }
-              return scheduler
-                  .access(priority, file, pages -> pages.read(readable, offset, length))
-                  .whenComplete(
-                      (bytes, failure) -> {
-                        if (failure != null && indicatesDamage(failure)) {
-                          markDamaged(failure);
-                        }
-                      });
+              return readVerified(priority, readable, offset, length)
+                  .whenComplete((_, failure) -> checkForDamage(failure));
             });
   }
 
-  /** Fences the replica, and closes its disk file permanently after the queued writes. */
-  CompletableFuture<Void> retire() {
-    fence();
-    return writeQueue.submit(() -> scheduler.retireFile(file));
-  }
-
-  private CompletableFuture<Void> commitChunks(
-      Priority priority, long offset, List<ByteBuffer> chunks) {
-    Extent base = requireNonNull(extent);
-    if (base.isDamaged() || base.length() != offset) {
-      return failedFuture(createOffsetMismatch(offset, base.length()));
+  /** Marks the replica as damaged if {@code failure} is a checksum or disk error. */
+  final void checkForDamage(@Nullable Throwable failure) {
+    if (failure != null
+        && (StoreException.getCode(failure) == ErrorCode.CORRUPTED
+            || Futures.unwrap(failure) instanceof DiskScheduler.DiskException)) {
+      if (recordDamage()) {
+        LOGGER.warn(
+            "the replica of fileId={} is damaged: {}",
+            fileId,
+            Futures.unwrap(failure).getMessage());
+      }
+      stopWriter();
     }
-    return scheduler
-        .access(
-            priority,
-            file,
-            pages -> {
-              if (isLogSegment) {
-                int byteCount = chunks.stream().mapToInt(ByteBuffer::remaining).sum();
-                allocatedPageCount = pages.preallocatePages(base, byteCount, allocatedPageCount);
-              }
-              return pages.commit(base, chunks);
-            })
-        .whenComplete(
-            (committed, failure) -> {
-              if (failure != null) {
-                stopWriter();
-              } else {
-                extent = requireNonNull(extent).isDamaged() ? committed.withDamage() : committed;
-              }
-            })
-        .thenRun(() -> {});
   }
 
-  private void markDamaged(Throwable failure) {
-    if (extent != null && !extent.isDamaged()) {
-      LOGGER.warn("replica {} is damaged: {}", getName(), Futures.unwrap(failure).getMessage());
-      extent = extent.withDamage();
-    }
-    stopWriter();
-  }
-
-  private void stopWriter() {
+  final void stopWriter() {
     if (state == State.WRITABLE) {
       state = State.FAILED;
     }
   }
 
-  private static boolean indicatesDamage(Throwable failure) {
-    return StoreException.getCode(failure) == ErrorCode.CORRUPTED
-        || Futures.unwrap(failure) instanceof DiskScheduler.DiskException;
-  }
-
-  private StoreException createOffsetMismatch(long offset, long length) {
+  final StoreException createOffsetMismatch(long offset, long length) {
     return new StoreException(
         ErrorCode.UNAVAILABLE,
         "the replica of fileId=%d with length=%d cannot be extended at offset=%d"

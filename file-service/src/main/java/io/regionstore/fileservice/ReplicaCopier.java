@@ -124,7 +124,7 @@ final class ReplicaCopier {
       offset += length;
       CompletableFuture<Void> permit = Futures.completedVoid();
       if (!request.getIsRecovery()) {
-        store.claimSpace(false, length);
+        store.getSpace().claimSpace(false, length);
         permit = repairThrottle.awaitPermit(length);
       }
       return permit

@@ -8,7 +8,10 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
-/** The disk file of one replica, opened on demand. Calls block, and are thread-safe. */
+/**
+ * The disk file of one replica, or one of the journal, opened on demand. Calls block, and are
+ * thread-safe.
+ */
 final class ReplicaFile {
   /** An access to the open file. */
   interface PageOperation<T> {
@@ -16,7 +19,8 @@ final class ReplicaFile {
   }
 
   private final Disk disk;
-  private final ReplicaName name;
+  private final String name;
+  private final long fileId;
 
   /** Held for reading during an operation, and for writing to close the file. */
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -25,12 +29,18 @@ final class ReplicaFile {
   private @Nullable ReplicaPages openPages;
   private boolean isRetired;
 
-  ReplicaFile(Disk disk, ReplicaName name) {
+  ReplicaFile(Disk disk, String name, long fileId) {
     this.disk = disk;
     this.name = name;
+    this.fileId = fileId;
   }
 
-  ReplicaName getName() {
+  static StoreException createRemovedError(long fileId) {
+    return new StoreException(
+        ErrorCode.NOT_FOUND, "the replica of fileId=%d was removed".formatted(fileId));
+  }
+
+  String getName() {
     return name;
   }
 
@@ -63,11 +73,10 @@ final class ReplicaFile {
 
   private synchronized ReplicaPages openPages() throws IOException {
     if (isRetired) {
-      throw new StoreException(
-          ErrorCode.NOT_FOUND, "the replica of fileId=%d was removed".formatted(name.fileId()));
+      throw createRemovedError(fileId);
     }
     if (openPages == null) {
-      openPages = new ReplicaPages(disk, disk.openFile(name.toString()), name.fileId());
+      openPages = new ReplicaPages(disk, disk.openFile(name), fileId);
     }
     return openPages;
   }

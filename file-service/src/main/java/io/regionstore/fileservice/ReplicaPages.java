@@ -1,5 +1,7 @@
 package io.regionstore.fileservice;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
 import io.regionstore.runtime.ErrorCode;
@@ -9,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,30 +22,38 @@ import org.jspecify.annotations.Nullable;
  * partly filled. Store files are committed in whole pages, so an offset gives the page directly.
  *
  * <p>Page 0 is an optional summary of a finished replica, with its page count in {@code
- * syncedPageCount} and its length in {@code offset}. It only saves a scan, and is never synced.
+ * syncedPageCount} and its length in {@code offset}. It saves a scan, and a writer does not wait
+ * for its sync.
  */
 record ReplicaPages(Disk disk, DiskFile file, long fileId) {
   private static final int SUMMARY_PAGE_INDEX = 0;
   private static final int FIRST_CONTENT_PAGE_INDEX = Extent.EMPTY.pageCount();
 
-  /** A scan ends after this many invalid pages in a row, such as the rest of a recycled file. */
+  /**
+   * A scan proceeds in steps of this many pages, and ends after a step with no valid one, such as
+   * the rest of a recycled file.
+   */
   private static final int MAX_INVALID_PAGE_RUN = 2048;
 
   /** The largest step of {@link #preallocatePages}. */
   private static final int MAX_PREALLOCATED_PAGE_COUNT = 128;
 
   /** Commits of this size amortize the growth of the file themselves. */
-  private static final int MIN_AMORTIZED_COMMIT_BYTES = 96 << 10;
+  private static final int MIN_AMORTIZED_PAGE_COUNT = 24;
+
+  /** Receives a valid page, and its payload in the transfer buffer. */
+  interface PageVisitor {
+    void visitPage(Page page, ByteBuffer payload) throws IOException;
+  }
 
   /**
-   * Extends the file with invalid pages if a small commit of {@code byteCount} after {@code extent}
+   * Extends the file with invalid pages if a small commit from {@code extent} to {@code endIndex}
    * would grow it. The following commits then overwrite, which writes no file system metadata.
    *
    * @return the number of pages that the file is known to have
    */
-  int preallocatePages(Extent extent, int byteCount, int knownPageCount) throws IOException {
-    int endIndex = extent.pageCount() + Math.ceilDiv(byteCount, Page.MAX_PAYLOAD_BYTES);
-    if (endIndex <= knownPageCount || byteCount >= MIN_AMORTIZED_COMMIT_BYTES) {
+  int preallocatePages(Extent extent, int endIndex, int knownPageCount) throws IOException {
+    if (endIndex <= knownPageCount || endIndex - extent.pageCount() >= MIN_AMORTIZED_PAGE_COUNT) {
       return knownPageCount;
     }
     int filePageCount = getFilePageCount();
@@ -92,10 +103,33 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
     return new Extent(endOffset, pageIndex, false);
   }
 
+  /**
+   * Skips one page, which stands for all bytes before {@code endOffset}, and syncs an empty page
+   * that records that length.
+   */
+  Extent commitHole(Extent extent, long endOffset) throws IOException {
+    int pageIndex = extent.pageCount() + 1;
+    writeEmptyPage(new Page(fileId, pageIndex, pageIndex, endOffset, 0));
+    file.sync();
+    return new Extent(endOffset, pageIndex + 1, true);
+  }
+
   void writeSummary(Extent extent) throws IOException {
-    ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES);
-    new Page(fileId, SUMMARY_PAGE_INDEX, extent.pageCount(), extent.length(), 0).encode(buffer, 0);
-    file.write(0, buffer);
+    writeEmptyPage(new Page(fileId, SUMMARY_PAGE_INDEX, extent.pageCount(), extent.length(), 0));
+  }
+
+  /**
+   * Makes {@code extent} the durable summary, so that corruption of its last commit is not taken
+   * for a torn write. Returns it.
+   */
+  Extent syncSummary(Extent extent) throws IOException {
+    writeSummary(extent);
+    file.sync();
+    return extent;
+  }
+
+  @Nullable Page readSummary() throws IOException {
+    return readPage(SUMMARY_PAGE_INDEX);
   }
 
   void truncateAfter(Extent extent) throws IOException {
@@ -104,7 +138,7 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
 
   /** Finds the extent of a replica that an earlier incarnation wrote, and makes it durable. */
   Extent recoverExtent() throws IOException {
-    Page summary = readPage(SUMMARY_PAGE_INDEX);
+    Page summary = readSummary();
     if (summary != null && readPage(summary.syncedPageCount()) == null) {
       int pageCount = summary.syncedPageCount();
       return new Extent(summary.offset(), pageCount, getFilePageCount() < pageCount);
@@ -112,10 +146,7 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
     Extent extent = scanExtent();
     // A killed process may have left its last commit unsynced.
     file.sync();
-    if (!extent.isDamaged()) {
-      writeSummary(extent);
-    }
-    return extent;
+    return extent.isDamaged() ? extent : syncSummary(extent);
   }
 
   /** Returns verified content from within {@code extent}, or throws {@code CORRUPTED}. */
@@ -157,23 +188,40 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
    * a restarted replica alone does not vouch for a length.
    */
   private Extent scanExtent() throws IOException {
-    Extent extent = Extent.EMPTY;
+    var extent = new AtomicReference<>(Extent.EMPTY);
+    scanPages((page, _) -> extent.updateAndGet(previous -> extendExtent(previous, page)));
+    return requireNonNull(extent.get());
+  }
+
+  /** Visits the valid content pages in order. */
+  void scanPages(PageVisitor visitor) throws IOException {
     int filePageCount = getFilePageCount();
     int pageIndex = FIRST_CONTENT_PAGE_INDEX;
-    int endIndex = Math.min(filePageCount, pageIndex + MAX_INVALID_PAGE_RUN);
-    while (pageIndex < endIndex) {
+    while (visitPages(pageIndex, Math.min(filePageCount, pageIndex + MAX_INVALID_PAGE_RUN), visitor)
+        > 0) {
+      pageIndex += MAX_INVALID_PAGE_RUN;
+    }
+  }
+
+  /**
+   * Visits the valid pages from {@code firstIndex} to before {@code endIndex}, and returns their
+   * number.
+   */
+  int visitPages(int firstIndex, int endIndex, PageVisitor visitor) throws IOException {
+    int validPageCount = 0;
+    for (int pageIndex = firstIndex; pageIndex < endIndex; ) {
       ByteBuffer buffer = readPages(pageIndex, endIndex - pageIndex);
       int position = 0;
       do {
         Page page = Page.decode(buffer, position, fileId, pageIndex++);
         if (page != null) {
-          extent = extendExtent(extent, page);
-          endIndex = Math.min(filePageCount, pageIndex + MAX_INVALID_PAGE_RUN);
+          validPageCount++;
+          visitor.visitPage(page, buffer.slice(position + Page.HEADER_BYTES, page.payloadLength()));
         }
         position += Page.BYTES;
       } while (position < buffer.limit());
     }
-    return extent;
+    return validPageCount;
   }
 
   private static Extent extendExtent(Extent extent, Page page) {
@@ -201,12 +249,18 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
     return low;
   }
 
+  private void writeEmptyPage(Page page) throws IOException {
+    ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES);
+    page.encode(buffer, 0);
+    file.write((long) page.index() * Page.BYTES, buffer);
+  }
+
   private @Nullable Page readPage(int pageIndex) throws IOException {
     return Page.decode(readPages(pageIndex, 1), 0, fileId, pageIndex);
   }
 
   /** Reads at most {@code pageCount} pages, as the file and the transfer buffer allow. */
-  private ByteBuffer readPages(int firstPageIndex, long pageCount) throws IOException {
+  ByteBuffer readPages(int firstPageIndex, long pageCount) throws IOException {
     ByteBuffer buffer = disk.getTransferBuffer();
     buffer.limit((int) Math.min(buffer.capacity(), pageCount * Page.BYTES));
     file.read((long) firstPageIndex * Page.BYTES, buffer);

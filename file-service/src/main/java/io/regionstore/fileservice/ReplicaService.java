@@ -104,7 +104,7 @@ final class ReplicaService {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, "fileId=%d is in use or is not positive".formatted(fileId));
     }
-    store.claimSpace(request.getIsLogSegment(), Page.BYTES);
+    store.getSpace().claimSpace(request.getIsLogSegment(), Page.BYTES);
     return store.createForWriter(fileId, request.getIsLogSegment(), request.getExpectedLength());
   }
 
@@ -118,7 +118,7 @@ final class ReplicaService {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "the disk is overloaded: queuedBytes=" + queuedBytes);
     }
-    store.claimSpace(replica.isLogSegment(), length);
+    store.getSpace().claimSpace(replica.isLogSegment(), length);
     ByteBuf bytes = request.retainBytes();
     queuedBytes += length;
     return Futures.invoke(() -> replica.append(request.offset(), bytes.nioBuffer()))
@@ -232,12 +232,12 @@ final class ReplicaService {
         .setIncarnation(published.getIncarnation())
         .setFirstCurrentIncarnation(published.getFirstCurrentIncarnation())
         .setGeneration(published.getGeneration())
-        .setAcceptsLogSegments(acceptsReplicas && store.hasSpace(true))
-        .setAcceptsStoreFiles(acceptsReplicas && store.hasSpace(false))
+        .setAcceptsLogSegments(acceptsReplicas && store.getSpace().hasSpace(true))
+        .setAcceptsStoreFiles(acceptsReplicas && store.getSpace().hasSpace(false))
         .setIsDecommissioning(isDecommissioning)
         .setDiskFailure(diskFailure.orElse(""))
         .setReplicaCount(store.getReplicaCount())
-        .setFreeBytes(store.getFreeBytes())
+        .setFreeBytes(store.getSpace().getFreeDataBytes())
         .build();
   }
 

@@ -1,11 +1,11 @@
 package io.regionstore.fileservice;
 
+import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.Map;
@@ -17,37 +17,38 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas on one disk: their creation, replacement and deletion, and the disk's space. */
+/** The replicas of one file server: their creation, replacement and deletion. */
 final class ReplicaStore {
+  private final EventLoop loop;
   private final Disk disk;
   private final DiskScheduler scheduler;
+  private final DiskSpace space;
+  private final Journal journal;
   private final long incarnation;
-  private final long reservedBytes;
   private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
-  private final RecycledFiles recycledSegments;
-  private final RecycledFiles recycledStoreFiles;
+  private final RecycledFiles recycledFiles;
   private long nextSequence;
 
-  /** The last measurement, less the bytes admitted since. */
-  private long freeBytes;
-
-  /** Adopts the replicas among {@code fileNames}, and deletes temporary and superseded ones. */
+  /**
+   * Adopts the replicas in {@code journal} and among {@code fileNames}, and deletes temporary and
+   * superseded ones.
+   */
   ReplicaStore(
-      EventLoop loop,
+      ProcessContext context,
       Disk disk,
       DiskScheduler scheduler,
+      DiskSpace space,
+      Journal journal,
       long incarnation,
-      Settings settings,
       List<String> fileNames) {
+    this.loop = context.environment().getEventLoop();
     this.disk = disk;
     this.scheduler = scheduler;
+    this.space = space;
+    this.journal = journal;
     this.incarnation = incarnation;
-    this.reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);
-    long recycledBytes = settings.get(FileServiceSettings.RECYCLED_SPACE);
-    this.recycledSegments =
-        new RecycledFiles(
-            loop, disk, scheduler, RecycledFiles.Limits.forLogSegments(recycledBytes));
-    this.recycledStoreFiles =
+    long recycledBytes = context.settings().get(FileServiceSettings.RECYCLED_SPACE);
+    this.recycledFiles =
         new RecycledFiles(
             loop, disk, scheduler, RecycledFiles.Limits.forStoreFiles(2 * recycledBytes));
     fileNames.stream()
@@ -61,6 +62,9 @@ final class ReplicaStore {
                 adoptFile(name);
               }
             });
+    for (long fileId : journal.getIndex().listFileIds()) {
+      addJournalReplica(fileId, /* isNew= */ false, (FileReplica) replicas.get(fileId));
+    }
   }
 
   @Nullable Replica findReplica(long fileId) {
@@ -88,25 +92,22 @@ final class ReplicaStore {
         .toList();
   }
 
-  /** Registers a writable replica at once, and completes when its disk file is durable. */
+  /**
+   * Registers a writable replica at once, and completes when a store file's disk file is durable.
+   */
   CompletableFuture<Void> createForWriter(long fileId, boolean isLogSegment, long expectedLength) {
+    if (isLogSegment) {
+      // Nothing is stored, because an unknown file is reported as an empty replica.
+      addJournalReplica(fileId, /* isNew= */ true, null);
+      return Futures.completedVoid();
+    }
     ReplicaName name = createName(fileId, false);
-    Replica replica = Replica.forWriter(scheduler, new ReplicaFile(disk, name), isLogSegment);
+    FileReplica replica = FileReplica.forWriter(scheduler, disk, name);
     replicas.put(fileId, replica);
     // What a store file leaves unused is freed when it is finished.
-    String recycledFileName =
-        isLogSegment
-            ? recycledSegments.takeFile(Long.MAX_VALUE)
-            : recycledStoreFiles.takeFile(expectedLength + expectedLength / 8);
+    String recycledName = recycledFiles.takeFile(expectedLength + expectedLength / 8);
     return replica.createOnDisk(
-        () -> {
-          if (recycledFileName == null) {
-            disk.createFile(name.toString());
-          } else {
-            disk.renameFile(recycledFileName, name.toString());
-          }
-          disk.syncDirectory();
-        });
+        () -> RecycledFiles.createDurableFile(disk, name.toString(), recycledName));
   }
 
   /**
@@ -117,7 +118,7 @@ final class ReplicaStore {
       long fileId, Function<Replica, CompletableFuture<Void>> filler) {
     ReplicaName temporaryName = createName(fileId, true);
     ReplicaName name = temporaryName.withTemporary(false);
-    Replica replica = Replica.forCopy(scheduler, new ReplicaFile(disk, temporaryName));
+    FileReplica replica = FileReplica.forCopy(scheduler, disk, temporaryName);
     return replica
         .createOnDisk(() -> disk.createFile(temporaryName.toString()))
         .thenCompose(_ -> filler.apply(replica))
@@ -147,43 +148,39 @@ final class ReplicaStore {
     }
   }
 
-  boolean hasSpace(boolean isLogSegment) {
-    return freeBytes >= (isLogSegment ? reservedBytes / 4 : reservedBytes);
-  }
-
-  /** Accounts for a write of {@code byteCount}, or throws if the disk is too full for it. */
-  void claimSpace(boolean isLogSegment, long byteCount) {
-    if (!hasSpace(isLogSegment)) {
-      throw new StoreException(
-          ErrorCode.UNAVAILABLE,
-          "the disk is full: freeBytes=%d with %s=%d"
-              .formatted(freeBytes, FileServiceSettings.RESERVED_SPACE.key(), reservedBytes));
-    }
-    freeBytes -= byteCount;
-  }
-
   int getReplicaCount() {
     return replicas.size();
   }
 
-  long getFreeBytes() {
-    return freeBytes;
+  DiskSpace getSpace() {
+    return space;
   }
 
   CompletableFuture<Void> measureFreeSpace() {
-    return scheduler
-        .call(Priority.URGENT, disk::getFreeBytes)
-        .thenAccept(
-            measuredBytes -> {
-              freeBytes = measuredBytes;
-              recycledStoreFiles.deleteExpiredFiles();
-              if (freeBytes < 2 * reservedBytes) {
-                recycledStoreFiles.deleteAllFiles();
-              }
-              if (!hasSpace(false)) {
-                recycledSegments.deleteAllFiles();
+    return space
+        .measureFreeSpace()
+        .thenRun(
+            () -> {
+              recycledFiles.deleteExpiredFiles();
+              if (space.isDataDiskLow()) {
+                recycledFiles.deleteAllFiles();
               }
             });
+  }
+
+  private void addJournalReplica(long fileId, boolean isNew, @Nullable FileReplica prefix) {
+    // The name is chosen now, so that it precedes that of any rebuilt replica of this file.
+    ReplicaName prefixName = createName(fileId, false);
+    replicas.put(
+        fileId,
+        new JournalReplica(loop, journal, fileId, isNew, prefix, () -> createPrefix(prefixName)));
+  }
+
+  private CompletableFuture<FileReplica> createPrefix(ReplicaName name) {
+    return scheduler
+        .run(
+            Priority.BULK_WRITE, () -> RecycledFiles.createDurableFile(disk, name.toString(), null))
+        .thenApply(_ -> FileReplica.forCopy(scheduler, disk, name));
   }
 
   private ReplicaName createName(long fileId, boolean isTemporary) {
@@ -192,20 +189,20 @@ final class ReplicaStore {
 
   private void adoptFile(ReplicaName name) {
     deleteReplica(name.fileId());
-    replicas.put(name.fileId(), Replica.forExistingFile(scheduler, new ReplicaFile(disk, name)));
+    replicas.put(name.fileId(), FileReplica.forExistingFile(scheduler, disk, name));
   }
 
   private void discardReplica(Replica replica) {
-    String fileName = replica.getName().toString();
-    RecycledFiles recycledFiles = replica.isLogSegment() ? recycledSegments : recycledStoreFiles;
     Futures.logFailure(
         replica
             .retire()
-            .thenCompose(
-                _ ->
-                    replica.isRecyclable() && recycledFiles.acceptsSize(replica.getUsedBytes())
-                        ? recycledFiles.recycleFile(replica.getName(), replica.getUsedBytes())
-                        : scheduler.run(Priority.CLEANUP, () -> disk.deleteFile(fileName))),
-        "deleting replica " + fileName);
+            .thenCompose(file -> file.map(this::freeDiskFile).orElseGet(Futures::completedVoid)),
+        "deleting the replica of fileId=" + replica.getFileId());
+  }
+
+  private CompletableFuture<Void> freeDiskFile(FileReplica replica) {
+    return replica.isRecyclable() && recycledFiles.acceptsSize(replica.getUsedBytes())
+        ? recycledFiles.recycleFile(replica.getName(), replica.getUsedBytes())
+        : scheduler.run(Priority.CLEANUP, () -> disk.deleteFile(replica.getName().toString()));
   }
 }

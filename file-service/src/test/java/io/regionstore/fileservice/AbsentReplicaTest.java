@@ -105,7 +105,7 @@ class AbsentReplicaTest extends OpenSegmentFixture {
   void waitsIfDiskLosesItsTailAfterCleanShutdown() {
     owner.process().kill();
     cluster.nodes.forEach(Node::shutDown);
-    first.corruptPage(fileId, LAST_PAGE_INDEX);
+    first.corruptAppend(fileId, COMMIT_COUNT - 1);
     first.start();
     lagging.start();
 
@@ -240,7 +240,7 @@ class AbsentReplicaTest extends OpenSegmentFixture {
   }
 
   private void deleteReplicaOfFirst() {
-    first.disk.deleteFile(first.findReplicaName(fileId).orElseThrow());
+    first.deleteJournalFiles();
   }
 
   private void failWriterAndSecondAndRestartFirst() {

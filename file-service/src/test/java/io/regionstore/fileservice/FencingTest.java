@@ -80,6 +80,7 @@ class FencingTest {
   @Test
   void keepsFenceAcrossPowerLoss() {
     cluster.await(createReplica(1));
+    cluster.await(appendContent(1, 0));
     cluster.await(cluster.call(client, node, FileMethods.FENCE, FILE));
     node.restartAfter(node.disk::losePower);
     cluster.runForSeconds(1);

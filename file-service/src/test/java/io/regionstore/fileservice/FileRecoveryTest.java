@@ -7,7 +7,6 @@ import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.SimulatedCoordination;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,7 +37,7 @@ class FileRecoveryTest extends OpenSegmentFixture {
 
   @Test
   void waitsForThirdReplicaWhenRestartedOneMayHaveLostItsTail() {
-    first.restartAfter(() -> first.corruptPage(fileId, LAST_PAGE_INDEX));
+    first.restartAfter(() -> first.corruptAppend(fileId, COMMIT_COUNT - 1));
 
     assertWaitsForSecond(10);
   }
@@ -46,7 +45,7 @@ class FileRecoveryTest extends OpenSegmentFixture {
   @Test
   void waitsForThirdReplicaAfterRollbackWithinOneGeneration() {
     first.process.kill();
-    first.disk.deleteFile(first.findReplicaName(fileId).orElseThrow());
+    first.deleteJournalFiles();
     first.start();
 
     assertWaitsForSecond(10);
@@ -82,14 +81,14 @@ class FileRecoveryTest extends OpenSegmentFixture {
 
   @Test
   void neverTakesChecksumErrorForEndOfLog() {
-    first.restartAfter(() -> first.corruptPage(fileId, 2));
+    first.restartAfter(() -> first.corruptAppend(fileId, 1));
 
     assertNeedsSecond();
   }
 
   @Test
   void neverShortensLogWhenOnlyReachableCopyFailsItsChecksum() {
-    first.corruptPage(fileId, LAST_PAGE_INDEX);
+    first.corruptAppend(fileId, COMMIT_COUNT - 1);
 
     assertNeedsSecond();
   }
@@ -159,14 +158,5 @@ class FileRecoveryTest extends OpenSegmentFixture {
 
     second.process.resume();
     assertThat(cluster.await(length)).isEqualTo(CONTENT.length);
-  }
-
-  private void assertNeedsSecond() {
-    second.process.pause();
-    assertThat(cluster.awaitFailure(cluster.startClient().files().fenceAndSeal(fileId)))
-        .hasMessageContaining(second.name);
-
-    second.process.resume();
-    assertRecoversWithin(Duration.ofSeconds(3));
   }
 }

@@ -102,7 +102,8 @@ class FileRepairerTest {
     cluster.waitUntilHealthy(repairer);
     cluster.runForSeconds(15);
 
-    assertThat(target.findReplicaName(segment.getFileId())).isEmpty();
+    assertThat(cluster.listReplicas(client, target))
+        .noneMatch(replica -> replica.getFileId() == segment.getFileId());
     assertThat(cluster.getReplicaNodes(client, segment.getFileId()))
         .hasSize(3)
         .doesNotContain(target);

@@ -110,25 +110,6 @@ class FileServiceTest {
   }
 
   @Test
-  void ignoresOldPagesOfRecycledLogSegment() {
-    FileWriter first = cluster.createLogSegment(client);
-    cluster.append(first, CONTENT, 0, CONTENT.length);
-    cluster.await(first.seal());
-    cluster.await(client.files().deleteFile(first.getFileId()));
-    cluster.runForSeconds(1);
-    byte[] content = createContent(5, Page.MAX_PAYLOAD_BYTES);
-    FileWriter second = cluster.createLogSegment(client);
-    cluster.append(second, content, 0, content.length);
-    cluster.nodes.forEach(node -> node.restartAfter(node.disk::losePower));
-
-    Node node = cluster.nodes.getFirst();
-    assertThat(node.disk.getSizeBytes(node.findReplicaName(second.getFileId()).orElseThrow()))
-        .isGreaterThan(CONTENT.length);
-    assertThat(cluster.await(cluster.startClient().files().fenceAndSeal(second.getFileId())))
-        .isEqualTo(content.length);
-  }
-
-  @Test
   void removesCachedRecordsOfFilesThatListingLacks() {
     long keptFileId = cluster.writeStoreFile(client, CONTENT);
     long deletedFileId = cluster.writeStoreFile(client, CONTENT);
@@ -156,28 +137,6 @@ class FileServiceTest {
     cluster.simulation.getCoordination().setAvailable(false);
     cluster.assertContent(client, usedFileId, CONTENT, 100);
     cluster.assertContent(client, committedLaterFileId, CONTENT, 100);
-  }
-
-  @Test
-  void boundsSpaceOfRecycledLogSegments() {
-    Node node = cluster.nodes.getFirst();
-    node.settings = node.settings.withValue(FileServiceSettings.RECYCLED_SPACE, "3MiB");
-    node.restartAfter(() -> {});
-    cluster.runForSeconds(2);
-
-    writeAndDeleteLogSegments(/* segmentCount= */ 5, CONTENT.length);
-
-    assertThat(node.disk.getUsedBytes()).isBetween(2L * CONTENT.length, 3L << 20);
-  }
-
-  @Test
-  void deletesRecycledFileThatItsLastSegmentUsedLessThanHalfOf() {
-    writeAndDeleteLogSegments(/* segmentCount= */ 1, CONTENT.length);
-    assertThat(cluster.nodes).allMatch(node -> node.disk.getUsedBytes() > CONTENT.length);
-
-    writeAndDeleteLogSegments(/* segmentCount= */ 1, CONTENT.length / 3);
-
-    assertThat(cluster.nodes).allMatch(node -> node.disk.getUsedBytes() < CONTENT.length / 3);
   }
 
   @Test
@@ -434,17 +393,6 @@ class FileServiceTest {
 
     assertThat(cluster.awaitFailure(node.beginStart()).getCode())
         .isEqualTo(ErrorCode.INVALID_ARGUMENT);
-  }
-
-  private void writeAndDeleteLogSegments(int segmentCount, int length) {
-    for (FileWriter writer :
-        Stream.generate(() -> cluster.createLogSegment(client)).limit(segmentCount).toList()) {
-      cluster.append(writer, CONTENT, 0, length);
-      cluster.await(writer.seal());
-      cluster.runForSeconds(1);
-      cluster.await(client.files().deleteFile(writer.getFileId()));
-    }
-    cluster.runForSeconds(1);
   }
 
   private void assertRandomRanges(Client reader, long fileId, byte[] expectedContent) {

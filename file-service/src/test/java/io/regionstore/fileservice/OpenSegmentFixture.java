@@ -15,8 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
  */
 abstract class OpenSegmentFixture {
   static final int COMMIT_BYTES = 1000;
-  static final int LAST_PAGE_INDEX = 4;
-  static final byte[] CONTENT = createContent(1, LAST_PAGE_INDEX * COMMIT_BYTES);
+  static final int COMMIT_COUNT = 4;
+  static final byte[] CONTENT = createContent(1, COMMIT_COUNT * COMMIT_BYTES);
   static final Duration PROMPT_RECOVERY = Duration.ofMillis(100);
 
   final SimulatedFileCluster cluster = new SimulatedFileCluster(1, 3);
@@ -46,6 +46,15 @@ abstract class OpenSegmentFixture {
     for (int offset = COMMIT_BYTES; offset < CONTENT.length; offset += COMMIT_BYTES) {
       cluster.append(writer, CONTENT, offset, COMMIT_BYTES);
     }
+  }
+
+  void assertNeedsSecond() {
+    second.process.pause();
+    assertThat(cluster.awaitFailure(cluster.startClient().files().fenceAndSeal(fileId)))
+        .hasMessageContaining(second.name);
+
+    second.process.resume();
+    assertRecoversWithin(Duration.ofSeconds(3));
   }
 
   void assertRecoversWithin(Duration expectedMaximum) {

@@ -10,6 +10,7 @@ import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.SimulatedDisk;
 import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.Simulation;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -61,7 +63,14 @@ class RandomFaultTest {
     private final FileRepairer repairer;
 
     Scenario(long seed) {
-      cluster = new SimulatedFileCluster(seed, 3 + (int) (seed % 2));
+      cluster =
+          new SimulatedFileCluster(
+              seed,
+              3 + (int) (seed % 2),
+              new Settings(
+                  Map.of(
+                      FileServiceSettings.JOURNAL_FILE_SIZE.key(),
+                      seed % 3 == 0 ? "32MiB" : "64KiB")));
       simulation = cluster.simulation;
       random = simulation.getRandom();
       repairer = cluster.startRepairer();

@@ -63,7 +63,8 @@ class ReplicaPagesTest {
     int allocatedPageCount = 0;
     var fileSizes = new TreeSet<Long>();
     for (int commitIndex = 0; commitIndex < 200; commitIndex++) {
-      allocatedPageCount = sample.pages.preallocatePages(extent, 600, allocatedPageCount);
+      allocatedPageCount =
+          sample.pages.preallocatePages(extent, extent.pageCount() + 1, allocatedPageCount);
       extent = sample.commit(extent, 600);
       fileSizes.add(sample.pages.file().getSizeBytes());
     }

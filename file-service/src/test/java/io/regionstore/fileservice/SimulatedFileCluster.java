@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.InventoryRequest;
+import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ReplicaSummary;
+import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Setting;
@@ -12,6 +16,8 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedDisk;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +37,8 @@ final class SimulatedFileCluster {
     final String name;
     final Address address;
     final SimulatedDisk disk = new SimulatedDisk(simulation.getRandom());
-    Settings settings = new Settings(Map.of());
+    SimulatedDisk journalDisk = disk;
+    Settings settings = serverSettings;
     SimulatedProcess process;
     FileServer server;
 
@@ -42,7 +49,7 @@ final class SimulatedFileCluster {
 
     CompletableFuture<Void> beginStart() {
       process = simulation.startProcess(name, address, settings);
-      server = new FileServer(process.getContext(), disk);
+      server = new FileServer(process.getContext(), disk, journalDisk);
       return server.start();
     }
 
@@ -59,6 +66,7 @@ final class SimulatedFileCluster {
     void losePower() {
       process.kill();
       disk.losePower();
+      journalDisk.losePower();
     }
 
     void restartAfter(Runnable diskFault) {
@@ -72,6 +80,20 @@ final class SimulatedFileCluster {
       restartAfter(() -> {});
     }
 
+    /** Follows the steps of docs/file-service.md. */
+    void moveJournalToSeparateDisk() {
+      restartAfter(
+          () -> {
+            journalDisk = new SimulatedDisk(simulation.getRandom());
+            journalDisk.rollBack(disk.takeSnapshot());
+            disk.listFiles()
+                .forEach(
+                    fileName ->
+                        (fileName.startsWith("journal-") ? disk : journalDisk)
+                            .deleteFile(fileName));
+          });
+    }
+
     Optional<String> findReplicaName(long fileId) {
       return disk.listFiles().stream()
           .filter(fileName -> fileName.startsWith(fileId + "-") && fileName.endsWith(".replica"))
@@ -80,6 +102,43 @@ final class SimulatedFileCluster {
 
     void corruptPage(long fileId, int pageIndex) {
       disk.corruptByte(findReplicaName(fileId).orElseThrow(), pageIndex * (long) Page.BYTES + 100);
+    }
+
+    /** Returns the entries of a log segment that a restart would find in the journal. */
+    List<JournalEntry> findJournalEntries(long fileId) {
+      return readJournal().index().findEntries(fileId, 0, Long.MAX_VALUE);
+    }
+
+    /** Inverts the first byte of the segment's append at {@code appendIndex}. */
+    void corruptAppend(long fileId, int appendIndex) {
+      corruptEntry(findJournalEntries(fileId).get(appendIndex));
+    }
+
+    void corruptEntry(JournalEntry entry) {
+      journalDisk.corruptByte(
+          listJournalFiles().stream()
+              .filter(file -> file.getSequence() == entry.fileSequence())
+              .findAny()
+              .orElseThrow()
+              .getName(),
+          entry.position() + (entry.getFirstPageIndex() + 1L) * Page.HEADER_BYTES);
+    }
+
+    List<JournalFile> listJournalFiles() {
+      return readJournal().files();
+    }
+
+    /** Loses all commits but keeps the generation, as a rollback within one generation does. */
+    void deleteJournalFiles() {
+      listJournalFiles().forEach(file -> journalDisk.deleteFile(file.getName()));
+    }
+
+    private JournalRecovery.Result readJournal() {
+      try {
+        return JournalRecovery.recoverJournal(journalDisk);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
     }
 
     @Override
@@ -94,9 +153,15 @@ final class SimulatedFileCluster {
   final Simulation simulation;
   final List<Node> nodes = new ArrayList<>();
   Settings clientSettings = new Settings(Map.of());
+  private final Settings serverSettings;
   private int clientCount;
 
   SimulatedFileCluster(long seed, int serverCount) {
+    this(seed, serverCount, new Settings(Map.of()));
+  }
+
+  SimulatedFileCluster(long seed, int serverCount, Settings serverSettings) {
+    this.serverSettings = serverSettings;
     simulation = new Simulation(seed);
     for (int index = 0; index < serverCount; index++) {
       addNode();
@@ -192,6 +257,16 @@ final class SimulatedFileCluster {
   /** Calls one file server directly. */
   <Q, R> CompletableFuture<R> call(Client client, Node node, RpcMethod<Q, R> method, Q request) {
     return client.process().getContext().transport().call(node.address, method, request, TIMEOUT);
+  }
+
+  List<ReplicaSummary> listReplicas(Client client, Node node) {
+    return await(
+            call(client, node, FileMethods.LIST_REPLICAS, InventoryRequest.getDefaultInstance()))
+        .getReplicasList();
+  }
+
+  ServerStatus getStatus(Client client, Node node) {
+    return await(call(client, node, FileMethods.PROBE, NoContent.getDefaultInstance()));
   }
 
   /** Asserts that {@code node} alone can serve all of a file. */

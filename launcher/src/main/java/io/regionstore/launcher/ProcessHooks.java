@@ -4,12 +4,14 @@ import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
+import java.nio.file.Path;
 
 /**
  * Lets a test's own main class wrap everything that a role does I/O through. No setting or option
  * installs hooks, so a normal deployment cannot reach them.
  *
- * <p>Each method is called at most once per shard, in the order below, before the role starts.
+ * <p>Each method is called at most once per shard or disk, in the order below, before the role
+ * starts.
  */
 public interface ProcessHooks {
   ProcessHooks NONE = new ProcessHooks() {};
@@ -27,8 +29,10 @@ public interface ProcessHooks {
     return store;
   }
 
-  /** Called only for a file server. */
-  default Disk wrapDisk(Disk disk) {
+  /**
+   * Called only for a file server: for its data directory, and for a separate journal directory.
+   */
+  default Disk wrapDisk(Disk disk, Path directory) {
     return disk;
   }
 }

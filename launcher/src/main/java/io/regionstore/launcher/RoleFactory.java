@@ -5,6 +5,7 @@ import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.fileservice.FileServer;
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.LocalDisk;
 import io.regionstore.gateway.Gateway;
 import io.regionstore.master.Master;
@@ -15,11 +16,14 @@ import io.regionstore.operations.node.NodeServices;
 import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.NettyShard;
+import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import io.regionstore.security.AccessControl;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,10 +46,7 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
                   createContext(shard),
                   context -> createRegionServer(context, metricSources),
                   history);
-          case FILE_SERVER ->
-              new FileServer(
-                  createContext(shard),
-                  hooks.wrapDisk(LocalDisk.open(configuration.dataDirectory())));
+          case FILE_SERVER -> createFileServer(createContext(shard));
           case GATEWAY ->
               new Gateway(
                   settings,
@@ -135,4 +136,15 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
   }
 
   private record Shard(int index, Environment environment, MeteredTransport transport) {}
+
+  private FileServer createFileServer(ProcessContext context) throws IOException {
+    Path dataDirectory = configuration.dataDirectory();
+    Disk dataDisk = hooks.wrapDisk(LocalDisk.open(dataDirectory), dataDirectory);
+    Path journalDirectory =
+        dataDirectory.resolve(context.settings().get(FileServiceSettings.JOURNAL_DIRECTORY));
+    return Files.exists(journalDirectory) && Files.isSameFile(journalDirectory, dataDirectory)
+        ? new FileServer(context, dataDisk)
+        : new FileServer(
+            context, dataDisk, hooks.wrapDisk(LocalDisk.open(journalDirectory), journalDirectory));
+  }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.WallClockService;
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.launcher.ProcessHooks;
 import io.regionstore.launcher.Role;
 import io.regionstore.launcher.ServerConfiguration;
@@ -21,8 +22,10 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
@@ -35,6 +38,9 @@ public final class FaultyServer implements ProcessHooks {
   /** Appears in a master's log once for each server, or other master, that it replaces. */
   public static final String FAILOVER_MESSAGE = "Failover reached";
 
+  /** The subdirectory of a data directory that stands for a separate journal disk. */
+  public static final String JOURNAL_DIRECTORY_NAME = "journal";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultyServer.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final int POWER_LOSS_STATUS = 137;
@@ -44,7 +50,7 @@ public final class FaultyServer implements ProcessHooks {
   private volatile FaultPlan plan = FaultPlan.NONE;
   // Set by the main thread before the role starts.
   private volatile @Nullable FaultyNetwork network;
-  private volatile @Nullable FaultyDisk disk;
+  private final List<FaultyDisk> disks = new CopyOnWriteArrayList<>();
 
   private FaultyServer(ServerConfiguration configuration, Path clusterDirectory) {
     this.configuration = configuration;
@@ -55,7 +61,7 @@ public final class FaultyServer implements ProcessHooks {
   public static void main(String[] arguments) throws IOException {
     var server =
         new FaultyServer(
-            assignHostId(ServerConfiguration.parseArguments(arguments)), Path.of(".."));
+            adjustSettings(ServerConfiguration.parseArguments(arguments)), Path.of(".."));
     Thread.ofPlatform().name("fault-plan").daemon().start(server::pollPlan);
     JvmUsage.startReportsIfEnabled();
     ServerConfiguration configuration = server.configuration;
@@ -129,20 +135,28 @@ public final class FaultyServer implements ProcessHooks {
   }
 
   @Override
-  public Disk wrapDisk(Disk localDisk) {
-    var faultyDisk = new FaultyDisk(localDisk, configuration.dataDirectory(), this::findAmount);
-    disk = faultyDisk;
+  public Disk wrapDisk(Disk localDisk, Path directory) {
+    var faultyDisk = new FaultyDisk(localDisk, directory, this::findAmount);
+    disks.add(faultyDisk);
     return faultyDisk;
   }
 
-  /** Each process has a clock offset of its own, so it votes on cluster time as a separate host. */
-  private static ServerConfiguration assignHostId(ServerConfiguration original) {
+  /**
+   * Each process has a clock offset of its own, so it votes on cluster time as a separate host.
+   * Every other file server gets a journal directory.
+   */
+  private static ServerConfiguration adjustSettings(ServerConfiguration original) {
     return new ServerConfiguration(
         original.role(),
         original.name(),
         original.address(),
         original.dataDirectory(),
-        original.settings().withValue(WallClockService.HOST_ID, original.name()),
+        original
+            .settings()
+            .withValue(WallClockService.HOST_ID, original.name())
+            .withValue(
+                FileServiceSettings.JOURNAL_DIRECTORY,
+                original.name().hashCode() % 2 == 0 ? JOURNAL_DIRECTORY_NAME : ""),
         original.credential());
   }
 
@@ -189,9 +203,8 @@ public final class FaultyServer implements ProcessHooks {
   private void losePowerIfPlanned() throws IOException {
     OptionalLong seed = findAmount(FaultPlan.Effect.POWER_LOSS);
     if (seed.isPresent()) {
-      FaultyDisk currentDisk = disk;
-      if (currentDisk != null) {
-        currentDisk.losePower(new SplittableRandom(seed.getAsLong()));
+      for (FaultyDisk disk : disks) {
+        disk.losePower(new SplittableRandom(seed.getAsLong()));
       }
       Runtime.getRuntime().halt(POWER_LOSS_STATUS);
     }

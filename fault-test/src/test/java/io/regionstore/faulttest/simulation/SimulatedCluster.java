@@ -5,6 +5,7 @@ import io.regionstore.client.RegionStoreClient;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.StoredMessages;
 import io.regionstore.faulttest.simulation.Node.Role;
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.log.LogSettings;
 import io.regionstore.master.MasterSettings;
 import io.regionstore.protocol.MasterRecord;
@@ -144,6 +145,11 @@ final class SimulatedCluster {
   private Settings chooseSettings() {
     return new Settings(Map.of())
         .withValue(LogSettings.SEGMENT_SIZE, choose("4KiB", "16KiB", "64KiB"))
+        .withValue(
+            FileServiceSettings.JOURNAL_FILE_SIZE,
+            simulation.getSeed() % 4 == 0 ? "32MiB" : "128KiB")
+        .withValue(
+            FileServiceSettings.RECYCLED_SPACE, simulation.getSeed() % 3 == 0 ? "1GiB" : "512KiB")
         .withValue(RegionSettings.FLUSH_SIZE, choose("2KiB", "8KiB", "1MiB"))
         .withValue(RegionSettings.LOG_MAX_SIZE, choose("32KiB", "256KiB"))
         .withValue(StorageSettings.BLOCK_SIZE, choose("256B", "1KiB"))
