@@ -11,8 +11,8 @@ import java.lang.ref.Cleaner;
  */
 final class ZstdFrames {
   /**
-   * The library accesses heap arrays without a copy, and the JVM cannot reach a safepoint during
-   * such a call. A frame of this size takes about half a millisecond.
+   * The library accesses heap arrays without a copy, so a garbage collection may have to wait for
+   * the end of a call. A frame of this size takes about half a millisecond.
    */
   static final int MAX_FRAME_CONTENT_BYTES = 256 << 10;
 
