@@ -53,6 +53,11 @@
               <includeArtifactIds>protobuf-java</includeArtifactIds>
               <includes>google/protobuf/empty.proto</includes>
               <outputDirectory>${project.build.outputDirectory}/META-INF/regionstore</outputDirectory>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.MergeFileMapper>
+                  <targetName>LICENSE-protobuf.txt</targetName>
+                </org.codehaus.plexus.components.io.filemappers.MergeFileMapper>
+              </fileMappers>
             </configuration>
           </execution>
         </executions>
