@@ -22,6 +22,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [apply-before-durable](apply-before-durable.md) | Applying a write at once, and delaying the responses until it is durable |
 | [order-without-sequence-numbers](order-without-sequence-numbers.md) | Ordering mutations by source position, and receipts for every operation |
 | [storage-engine](storage-engine.md) | The memtable, store files and compaction |
+| [codecs](codecs.md) | zstd, LZ4 or no compression, and the block size |
 | [relaxed-retention](relaxed-retention.md) | Revealing no overwritten value when a retention rule is relaxed |
 | [large-rows](large-rows.md) | The row size limit, and the memory that large rows take |
 | [request-scheduling](request-scheduling.md) | The time budget of the event loop, and requests that took servers down |

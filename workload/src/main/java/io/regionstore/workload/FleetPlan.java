@@ -12,7 +12,7 @@ final class FleetPlan {
   /** One vehicle in this many, those read most, has an hour of history: 10,000 of 400,000. */
   private static final int VEHICLES_PER_LONG_HISTORY = 40;
 
-  /** Leaves a margin, so that a run of 20 s still has one split by size a second. */
+  /** Leaves a margin over one split by size a second, since they come unevenly. */
   private static final double TARGET_SPLITS_PER_SECOND = 1.4;
 
   private static final long MIN_REGION_SIZE_BYTES = 1 << 20;
