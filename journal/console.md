@@ -2,7 +2,7 @@
 
 The problem: with a region server, a file server, a coordinator and the standby master dead, the summary was all green, because it
 listed only the live region servers. With three of four file servers dead it said "all served". It had no history, counted a scan page as one
-row, and kept no trace of a hot key or a long scan. The fix may cost the fleet workload 2%, and must hold 600 servers and 40,000 regions.
+row, and kept no trace of a hot key or a long scan. The fix was to cost the fleet workload at most 2%, and must hold 600 servers and 40,000 regions.
 
 ## Decisions
 
@@ -27,6 +27,18 @@ used 65% of the cluster's CPU time. A profile omits the collector and the compil
 | Share of the region servers' CPU time samples | 136 of 7,690: 1.8% | 141 of 7,317: 1.9% |
 | The same, scaled to all servers | 1.2% | 1.2% |
 | Share of the samples in Java code alone | 3.9% | 3.2% |
+
+Whole runs disagree with the profile, and **miss the budget of 2%**. These are the servers' microseconds of CPU time per row from
+`bench local`, with 20 s of warm-up and 20 s measured, in the order without, with, without, with, with, without:
+
+| build | runs | mean |
+| --- | --- | --- |
+| Without the statistics | 19.45, 18.99, 18.95 | 19.13 |
+| With them (the last run tracks only large pages) | 20.24, 19.82, 19.92 | 19.99, or 4.5% more |
+
+One more run with them, beside a script that polled its output, gave 21.20. The cause of the difference from the profile is not known.
+Untested candidates: compilation of the new code within so short a run, changed inlining on the write path, and the four clock reads and
+the extra future per request. The next steps are a longer warm-up, and reusing the scheduler's clock reads.
 
 With generated reports, and the C1 compiler that masters use:
 
