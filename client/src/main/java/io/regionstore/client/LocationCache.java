@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,13 +56,6 @@ final class LocationCache {
   private final NavigableMap<byte[], Interval> intervalsByStartKey =
       new TreeMap<>(Arrays::compareUnsigned);
 
-  private static final boolean SHARES_CONNECTIONS =
-      Boolean.getBoolean("regionstore.shared-connections");
-  private static final AtomicInteger CACHE_COUNT = new AtomicInteger();
-
-  /** The shard that receives all of this table's requests to a process, modulo its shard count. */
-  private final int sharedShardIndex = CACHE_COUNT.getAndIncrement();
-
   LocationCache() {
     putInterval(new Interval(UNBOUNDED, UNBOUNDED, UNKNOWN_EPOCH, null));
   }
@@ -91,9 +83,7 @@ final class LocationCache {
             location.getEpoch(),
             location.getAddress().isEmpty()
                 ? null
-                : Address.parse(location.getAddress())
-                    .withShardIndex(
-                        SHARES_CONNECTIONS ? sharedShardIndex : location.getShardIndex()));
+                : Address.parse(location.getAddress()).withShardIndex(location.getShardIndex()));
     boolean hasChanged = false;
     byte[] position = added.startKey();
     while (added.endsAbove(position)) {

@@ -77,8 +77,6 @@ public final class ServerProcess {
       int shardCount =
           ShardSettings.selectShardCount(settings, Runtime.getRuntime().availableProcessors());
       IntStream.range(1, shardCount).forEach(_ -> runtime.addShard());
-      IntStream.range(0, Integer.getInteger("regionstore.io-threads", 0))
-          .forEach(_ -> runtime.addIoThread());
     }
     // Binding comes first, so that a second process with this configuration touches no data.
     Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);

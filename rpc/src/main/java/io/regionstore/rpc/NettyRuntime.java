@@ -106,15 +106,6 @@ public final class NettyRuntime implements AutoCloseable {
         new NettyShard(shardSockets, shardEnvironment, resolverExecutor, maxConnectionCount));
   }
 
-  /** Moves accepted connections to a further thread. Only for a process with one shard. */
-  public void addIoThread() {
-    shards
-        .get(0)
-        .server
-        .ioServers
-        .add(new RpcServer(new Sockets("io-" + threadNamePrefix).getLoop(), maxConnectionCount));
-  }
-
   /** Returns the shards in index order. The other getters return the parts of shard 0. */
   public List<NettyShard> getShards() {
     return List.copyOf(shards);

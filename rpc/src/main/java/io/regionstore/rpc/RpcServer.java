@@ -1,15 +1,12 @@
 package io.regionstore.rpc;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.EventLoop;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Futures;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +23,6 @@ final class RpcServer {
   record Endpoint<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
 
   private final EventLoop loop;
-
-  /** They read, decode, encode and write for this server, whose loop runs only the handlers. */
-  final List<RpcServer> ioServers = new ArrayList<>();
-
-  private int acceptedCount;
   private final int maxConnectionCount;
   private final Map<Integer, Endpoint<?, ?>> endpointsByMethodId = new ConcurrentHashMap<>();
   private final Set<ServerConnection> connections = new LinkedHashSet<>();
@@ -42,16 +34,6 @@ final class RpcServer {
 
   <Q, R> void addEndpoint(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
     endpointsByMethodId.put(method.id(), new Endpoint<>(method, handler));
-    for (RpcServer ioServer : ioServers) {
-      ioServer.addEndpoint(
-          method,
-          request -> {
-            var response = new CompletableFuture<R>();
-            loop.execute(
-                () -> Futures.forward(Futures.invoke(() -> handler.apply(request)), response));
-            return response;
-          });
-    }
   }
 
   @Nullable Endpoint<?, ?> findEndpoint(int methodId) {
@@ -65,12 +47,6 @@ final class RpcServer {
    */
   void acceptConnection(
       Channel channel, @Nullable ServerTls tls, IntFunction<RpcServer> serverByShardIndex) {
-    if (!ioServers.isEmpty()) {
-      RpcServer ioServer = ioServers.get(acceptedCount++ % ioServers.size());
-      channel.config().setAutoRead(false);
-      loop.execute(() -> ioServer.takeOverChannel(channel, tls, Unpooled.EMPTY_BUFFER));
-      return;
-    }
     ServerConnection connection = addConnection(channel, tls);
     ShardPrefix.Listener listener =
         (shardIndex, remainingInput) -> {
