@@ -4,7 +4,6 @@ import io.regionstore.client.ClientOptions;
 import io.regionstore.commandsupport.ClientArguments;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.workload.Benchmark;
-import io.regionstore.workload.ClusterDriver;
 import io.regionstore.workload.DebtBenchmark;
 import io.regionstore.workload.DebtOptions;
 import io.regionstore.workload.FleetBenchmark;
@@ -12,6 +11,10 @@ import io.regionstore.workload.FleetOptions;
 import io.regionstore.workload.MoveBenchmark;
 import io.regionstore.workload.MoveOptions;
 import io.regionstore.workload.Report;
+import io.regionstore.workload.Scenario;
+import io.regionstore.workload.ScenarioBenchmark;
+import io.regionstore.workload.ScenarioFault;
+import io.regionstore.workload.ScenarioOptions;
 import io.regionstore.workload.StampedeBenchmark;
 import io.regionstore.workload.StampedeOptions;
 import io.regionstore.workload.WorkloadBenchmark;
@@ -20,6 +23,7 @@ import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 /**
  * {@code regionstore bench}: benchmarks of a running cluster. A wrong answer gives exit status 1.
@@ -87,10 +91,29 @@ public final class BenchCommand {
         cluster, output, driver -> new MoveBenchmark(driver, options, output::printProgress));
   }
 
+  @Command(
+      name = "scenario",
+      description =
+          "Measure capacity, hold the fleet's load through an overload, heavy work or a fault, then audit every row. You cause a fault when prompted; 'bench local --scenario' causes it itself.",
+      footer = "%nExample:%n  regionstore bench scenario overload --load 3")
+  int runScenario(
+      @Parameters(paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
+          Scenario scenario,
+      @Mixin ScenarioOptions options,
+      @Mixin ClientArguments cluster,
+      @Mixin OutputArguments output)
+      throws InterruptedException {
+    var fault = ScenarioFault.createOperatorPrompt(scenario, output::printProgress);
+    return runBenchmark(
+        cluster,
+        output,
+        driver -> new ScenarioBenchmark(scenario, driver, fault, options, output::printProgress));
+  }
+
   private static int runBenchmark(
       ClientArguments cluster,
       OutputArguments output,
-      Function<ClusterDriver, Benchmark> benchmarkFactory)
+      Function<RegionStoreDriver, Benchmark> benchmarkFactory)
       throws InterruptedException {
     try (var driver =
         new RegionStoreDriver(

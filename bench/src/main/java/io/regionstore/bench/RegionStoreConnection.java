@@ -7,16 +7,18 @@ import io.regionstore.client.BatchResult;
 import io.regionstore.client.Cell;
 import io.regionstore.client.Condition;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.RowFilter;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
+import io.regionstore.client.Selection;
 import io.regionstore.workload.LazyList;
 import io.regionstore.workload.Row;
-import io.regionstore.workload.TableConnection;
+import io.regionstore.workload.ScenarioDriver.FilteringConnection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Translates the operations of a benchmark for one client, which it owns. */
-final class RegionStoreConnection implements TableConnection {
+final class RegionStoreConnection implements FilteringConnection {
   private static final byte[] FIRST_QUALIFIER = Row.encodeQualifier(0);
 
   private final RegionStoreClient client;
@@ -52,6 +54,14 @@ final class RegionStoreConnection implements TableConnection {
   @Override
   public CompletableFuture<List<Row>> scanNewestRows(byte[] prefix, int limit) {
     return runScan(Scan.forPrefix(prefix).withReverseOrder().withLimit(limit));
+  }
+
+  @Override
+  public CompletableFuture<List<Row>> scanMatchingRows(
+      byte[] startKey, byte[] endKey, String regex) {
+    return runScan(
+        Scan.forRange(startKey, endKey)
+            .withSelection(Selection.NEWEST.withFilter(RowFilter.matchValue(regex))));
   }
 
   @Override

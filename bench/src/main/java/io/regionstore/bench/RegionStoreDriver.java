@@ -12,7 +12,9 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.workload.ClusterDriver;
+import io.regionstore.workload.ScenarioDriver;
 import io.regionstore.workload.TableConnection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 
 /** Runs benchmarks on a regionstore cluster through the Java client. */
-public final class RegionStoreDriver implements ClusterDriver, AutoCloseable {
+public final class RegionStoreDriver implements ClusterDriver, ScenarioDriver, AutoCloseable {
   /** The only family of a benchmark table, which also marks the table as safe to replace. */
   static final String FAMILY = "regionstore_bench";
 
@@ -105,7 +107,13 @@ public final class RegionStoreDriver implements ClusterDriver, AutoCloseable {
   }
 
   @Override
-  public TableConnection openConnection(String tableName) {
+  public TableConnection openConnection(String tableName, Duration operationTimeout) {
+    return new RegionStoreConnection(
+        RegionStoreClient.connect(clientOptions.withOperationTimeout(operationTimeout)), tableName);
+  }
+
+  @Override
+  public FilteringConnection openConnection(String tableName) {
     return new RegionStoreConnection(RegionStoreClient.connect(clientOptions), tableName);
   }
 

@@ -1,11 +1,15 @@
 package io.regionstore.cli;
 
+import io.regionstore.bench.RegionStoreDriver;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
 import io.regionstore.workload.FleetOptions;
 import io.regionstore.workload.Report;
+import io.regionstore.workload.Scenario;
+import io.regionstore.workload.ScenarioBenchmark;
+import io.regionstore.workload.ScenarioOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,10 +18,13 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
@@ -37,27 +44,55 @@ final class LocalBenchCommand implements Callable<Integer> {
   @Mixin private ClusterArguments clusterArguments;
   @Mixin private OutputArguments output;
 
-  @Parameters(paramLabel = "FLEET_OPTION", description = "Options of 'bench fleet', after --.")
-  private List<String> fleetArguments = new ArrayList<>();
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      description =
+          "Run 'bench scenario NAME' instead, and cause its fault. One of: ${COMPLETION-CANDIDATES}.")
+  private @Nullable Scenario scenario;
+
+  @Parameters(
+      paramLabel = "BENCH_OPTION",
+      description = "Options of 'bench fleet' or 'bench scenario', after --.")
+  private List<String> benchArguments = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    checkFleetArguments();
+    checkBenchArguments();
     try (var temporaryCluster = new TemporaryCluster(output)) {
       LocalCluster cluster = temporaryCluster.start(clusterArguments);
-      List<ProcessStatus> processes = cluster.listProcesses();
-      var arguments = new ArrayList<>(fleetArguments);
-      processes.forEach(process -> arguments.add("--server-pids=" + process.pid().orElseThrow()));
-      Report report = temporaryCluster.runFleetBenchmark(arguments, output::printProgress);
-      addMemoryFigures(report, processes);
+      Report report =
+          scenario == null ? runFleet(temporaryCluster, cluster) : runScenario(scenario, cluster);
       output.printResult(report.getFields(), report::formatTable);
       return report.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }
 
-  private void checkFleetArguments() {
+  private Report runFleet(TemporaryCluster temporaryCluster, LocalCluster cluster)
+      throws InterruptedException {
+    List<ProcessStatus> processes = cluster.listProcesses();
+    var arguments = new ArrayList<>(benchArguments);
+    processes.forEach(process -> arguments.add("--server-pids=" + process.pid().orElseThrow()));
+    Report report = temporaryCluster.runFleetBenchmark(arguments, output::printProgress);
+    addMemoryFigures(report, processes);
+    return report;
+  }
+
+  private Report runScenario(Scenario selectedScenario, LocalCluster cluster)
+      throws InterruptedException {
+    var options = ScenarioOptions.parseArguments(benchArguments.toArray(String[]::new));
+    var fault = new LocalScenarioFault(selectedScenario, cluster);
+    try (var driver = new RegionStoreDriver(cluster.createClientOptions())) {
+      return new ScenarioBenchmark(selectedScenario, driver, fault, options, output::printProgress)
+          .run();
+    }
+  }
+
+  private void checkBenchArguments() {
     try {
-      FleetOptions.parseArguments(fleetArguments.toArray(String[]::new));
+      CommandLine.populateCommand(
+          scenario == null ? new FleetOptions() : new ScenarioOptions(),
+          benchArguments.toArray(String[]::new));
     } catch (ParameterException invalid) {
       throw new ParameterException(command.commandLine(), invalid.getMessage(), invalid);
     }

@@ -3,6 +3,7 @@ package io.regionstore.workload;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.workload.LoadGenerator.OutcomeListener;
 import io.regionstore.workload.LoadGenerator.Pacing;
 import io.regionstore.workload.ReadCheck.Query;
 import java.time.Duration;
@@ -41,6 +42,15 @@ final class BenchmarkRun implements AutoCloseable {
     long processRange(TableConnection connection, int start, int end);
   }
 
+  /** {@code sourceFactory} creates the operations of one sending thread. */
+  record Load(Pacing pacing, Function<SplittableRandom, OperationSource> sourceFactory) {}
+
+  record StartedLoad(LoadGenerator generator, List<Future<?>> senders) {
+    String formatProgress(String phaseName) {
+      return "%-10s %s".formatted(phaseName, generator.formatProgress());
+    }
+  }
+
   private final StoreDriver driver;
   private final TableOptions options;
   private final CheckedTable table;
@@ -49,6 +59,7 @@ final class BenchmarkRun implements AutoCloseable {
   private final SplittableRandom random;
   private final Report report = new Report();
   private final List<TableConnection> connections = new ArrayList<>();
+  private final List<LoadGenerator> startedGenerators = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool(BenchmarkRun::createDaemon);
   private final ExecutorService verifier;
 
@@ -225,6 +236,41 @@ final class BenchmarkRun implements AutoCloseable {
     generator.addPhaseFigures(report, phaseName);
   }
 
+  /** Starts senders that wait for {@code schedule}. The caller awaits them. */
+  StartedLoad startLoad(Schedule schedule, Load load, OutcomeListener outcomeListener) {
+    LoadGenerator generator = createGenerator(schedule, load.pacing());
+    generator.setOutcomeListener(outcomeListener);
+    startedGenerators.add(generator);
+    return new StartedLoad(generator, startSenders(generator, load.sourceFactory()));
+  }
+
+  /** Returns the number of operations of {@link #startLoad} that were due and never sent. */
+  long getUnsentCount() {
+    return startedGenerators.stream().mapToLong(LoadGenerator::getUnsentCount).sum();
+  }
+
+  /** Runs {@code load}, and returns its rate during the measurement. Throws if that is 0. */
+  double measureRowsPerSecond(String phaseName, Schedule schedule, Load load)
+      throws InterruptedException {
+    StartedLoad startedLoad = startLoad(schedule, load, OutcomeListener.NONE);
+    awaitTasks(phaseName, startedLoad.senders(), () -> startedLoad.formatProgress(phaseName));
+    long rowCount = startedLoad.generator().getMeasuredRowCount();
+    if (rowCount == 0) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "no operation on table %s succeeded in the %s s of the %s measurement"
+              .formatted(options.tableName, schedule.getMeasuredSeconds(), phaseName));
+    }
+    return rowCount / schedule.getMeasuredSeconds();
+  }
+
+  /** Closes each connection, and uses one from {@code connectionFactory} from now on. */
+  void replaceConnections(Supplier<TableConnection> connectionFactory) {
+    for (int index = 0; index < connections.size(); index++) {
+      connections.set(index, connectionFactory.get()).close();
+    }
+  }
+
   private LoadGenerator createGenerator(Schedule schedule, Pacing pacing) {
     int threadCount = Math.min(connections.size(), pacing.maxInFlightCount());
     return new LoadGenerator(schedule, pacing, threadCount, verifier, table.getViolations());
@@ -289,8 +335,7 @@ final class BenchmarkRun implements AutoCloseable {
   }
 
   /** Prints progress until all {@code tasks} have succeeded, and throws as soon as one fails. */
-  private void awaitTasks(
-      String phaseName, List<Future<?>> tasks, Supplier<String> progressSupplier)
+  void awaitTasks(String phaseName, List<Future<?>> tasks, Supplier<String> progressSupplier)
       throws InterruptedException {
     long progressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
     for (boolean isDone = false; !isDone; ) {

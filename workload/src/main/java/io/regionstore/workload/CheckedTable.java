@@ -11,14 +11,19 @@ import java.util.function.Supplier;
 /** Records writes in the ledger and checks reads against it. Thread-safe. */
 final class CheckedTable {
   /** Bounds the ledger, in which each row of unknown outcome stays for the rest of the run. */
-  private static final long MAX_UNKNOWN_ROW_COUNT = 2_000_000;
+  private static final long MAX_UNKNOWN_ROW_COUNT = 50_000_000;
 
   private final Ledger ledger;
   private final RowFormat format;
-  private final Violations violations = new Violations();
+  private final Violations violations;
   private final LongAdder unknownRowCount = new LongAdder();
 
   CheckedTable(int seriesCount, RowFormat format) {
+    this(seriesCount, format, new Violations());
+  }
+
+  CheckedTable(int seriesCount, RowFormat format, Violations violations) {
+    this.violations = violations;
     this.ledger = new Ledger(seriesCount);
     this.format = format;
   }

@@ -4,6 +4,7 @@ import io.regionstore.workload.ReadCheck.Query;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -57,10 +58,25 @@ final class FleetOperations implements OperationSource {
 
   @Override
   public CompletableFuture<Reply> startOperation(TableConnection connection) {
-    if (selectedKind == Kind.READ) {
-      return readHistory(
-          table, connection, readPopularity.sampleSeries(random), sampleHistoryLength());
+    return selectedKind == Kind.READ ? startRead(connection) : startWrite(connection);
+  }
+
+  /** Returns a source of only the operations of {@code kinds}, which is not empty. */
+  OperationSource selectKinds(Set<Kind> kinds) {
+    if (!kinds.contains(Kind.READ)) {
+      return OperationSource.repeatOperation(Kind.WRITE, this::startWrite);
     }
+    return kinds.contains(Kind.WRITE)
+        ? this
+        : OperationSource.repeatOperation(Kind.READ, this::startRead);
+  }
+
+  private CompletableFuture<Reply> startRead(TableConnection connection) {
+    return readHistory(
+        table, connection, readPopularity.sampleSeries(random), sampleHistoryLength());
+  }
+
+  private CompletableFuture<Reply> startWrite(TableConnection connection) {
     long[] positions = new long[batchSize];
     Arrays.setAll(positions, index -> selectUpload());
     return table.writeRows(connection, positions);

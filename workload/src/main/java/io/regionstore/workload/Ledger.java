@@ -70,7 +70,8 @@ final class Ledger {
     }
 
     boolean remove(long position) {
-      for (int index = 0; index < size; index++) {
+      // The rows in flight are last, after those of failed writes, which are never removed.
+      for (int index = size - 1; index >= 0; index--) {
         if (positions[index] == position) {
           positions[index] = positions[--size];
           return true;

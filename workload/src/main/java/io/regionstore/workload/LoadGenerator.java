@@ -2,6 +2,7 @@ package io.regionstore.workload;
 
 import io.regionstore.runtime.Futures;
 import io.regionstore.workload.OperationSource.Kind;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -29,8 +30,20 @@ final class LoadGenerator {
    * How fast to send.
    *
    * @param operationsPerSecond the rate of an open loop, or 0 for a closed loop
+   * @param maxSendDelay how long after its due time an unsent operation counts as failed
    */
-  record Pacing(double operationsPerSecond, int maxInFlightCount) {}
+  record Pacing(double operationsPerSecond, int maxInFlightCount, Duration maxSendDelay) {
+    Pacing(double operationsPerSecond, int maxInFlightCount) {
+      this(operationsPerSecond, maxInFlightCount, Duration.ofNanos(Long.MAX_VALUE));
+    }
+  }
+
+  /** Receives every outcome, on any thread. {@code reply} is null after a failure. */
+  interface OutcomeListener {
+    OutcomeListener NONE = (kind, dueNanos, endNanos, reply) -> {};
+
+    void recordOutcome(Kind kind, long dueNanos, long endNanos, @Nullable Reply reply);
+  }
 
   /** The totals of one kind of operation. */
   private static final class Totals {
@@ -57,6 +70,8 @@ final class LoadGenerator {
   private final Totals reads = new Totals();
   private final LongAdder failureCount = new LongAdder();
   private final AtomicReference<@Nullable Throwable> lastError = new AtomicReference<>();
+  private final LongAdder unsentCount = new LongAdder();
+  private volatile OutcomeListener outcomeListener = OutcomeListener.NONE;
   private volatile long stopNanos;
   private volatile boolean isStopped;
   private long lastProgressNanos = System.nanoTime();
@@ -68,6 +83,14 @@ final class LoadGenerator {
     this.threadCount = threadCount;
     this.verifier = verifier;
     this.violations = violations;
+  }
+
+  void setOutcomeListener(OutcomeListener outcomeListener) {
+    this.outcomeListener = outcomeListener;
+  }
+
+  long getUnsentCount() {
+    return unsentCount.sum();
   }
 
   int getThreadCount() {
@@ -93,7 +116,10 @@ final class LoadGenerator {
       }
       Schedule.sleepUntil(dueNanos);
       Kind kind = source.selectNextOperation();
-      long timeoutNanos = schedule.endNanos() + SEND_GRACE_NANOS - System.nanoTime();
+      long maxDelayNanos =
+          Math.min(
+              pacing.maxSendDelay().toNanos(), schedule.endNanos() + SEND_GRACE_NANOS - dueNanos);
+      long timeoutNanos = dueNanos + maxDelayNanos - System.nanoTime();
       if (timeoutNanos > 0 && permits.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS)) {
         long sendNanos = isOpenLoop ? dueNanos : System.nanoTime();
         var unused =
@@ -102,6 +128,7 @@ final class LoadGenerator {
                 .whenComplete(
                     (reply, error) -> finishOperation(kind, sendNanos, reply, error, permits));
       } else if (isOpenLoop) {
+        unsentCount.increment();
         recordFailure(kind, dueNanos);
       }
     }
@@ -133,6 +160,7 @@ final class LoadGenerator {
       return;
     }
     recordSuccess(kind, sendNanos, reply.rowCount());
+    outcomeListener.recordOutcome(kind, sendNanos, System.nanoTime(), reply);
     Runnable verification = reply.verification();
     if (verification == null) {
       permits.release();
@@ -166,6 +194,7 @@ final class LoadGenerator {
 
   private void recordFailure(Kind kind, long sendNanos) {
     failureCount.increment();
+    outcomeListener.recordOutcome(kind, sendNanos, System.nanoTime(), null);
     if (schedule.isMeasured(sendNanos)) {
       getTotals(kind).latencies.recordFailure();
     }

@@ -1,6 +1,7 @@
 package io.regionstore.workload;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The seeded operations of one load-generating thread, which is its only caller. */
 interface OperationSource {
@@ -14,4 +15,19 @@ interface OperationSource {
 
   /** Sends the selected operation. */
   CompletableFuture<Reply> startOperation(TableConnection connection);
+
+  static OperationSource repeatOperation(
+      Kind kind, Function<TableConnection, CompletableFuture<Reply>> operation) {
+    return new OperationSource() {
+      @Override
+      public Kind selectNextOperation() {
+        return kind;
+      }
+
+      @Override
+      public CompletableFuture<Reply> startOperation(TableConnection connection) {
+        return operation.apply(connection);
+      }
+    };
+  }
 }

@@ -2,9 +2,13 @@ package io.regionstore.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +17,8 @@ public final class Report {
   private static final String VIOLATION_COUNT = "violation_count";
 
   private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+
+  private final Map<String, String> formattedTables = new HashMap<>();
 
   Report() {}
 
@@ -25,12 +31,30 @@ public final class Report {
     return (Long) requireNonNull(fields.get(VIOLATION_COUNT));
   }
 
-  /** Returns one line for each field that was measured. */
+  /** Returns one line for each field that was measured, and for each row of a table. */
   public String formatTable() {
     return fields.entrySet().stream()
         .filter(field -> field.getValue() != null)
-        .map(field -> "%-36s %s".formatted(field.getKey(), field.getValue()))
+        .map(
+            field ->
+                formattedTables.getOrDefault(
+                    field.getKey(), "%-36s %s".formatted(field.getKey(), field.getValue())))
         .collect(Collectors.joining("\n"));
+  }
+
+  /** {@code rows} is not empty, and all of them have the same columns in the same order. */
+  void addTable(String name, List<Map<String, Object>> rows) {
+    fields.put(name, rows);
+    var lines = new StringJoiner("\n").add(formatCells(rows.get(0).keySet()));
+    rows.forEach(row -> lines.add(formatCells(row.values())));
+    formattedTables.put(name, lines.toString());
+  }
+
+  private static String formatCells(Collection<?> cells) {
+    return cells.stream()
+        .map(cell -> "  %-12s".formatted(cell))
+        .collect(Collectors.joining())
+        .stripTrailing();
   }
 
   void addText(String name, String text) {

@@ -12,6 +12,10 @@ record Schedule(long startNanos, long measurementStartNanos, long endNanos) {
         nowNanos, nowNanos + warmup.toNanos(), nowNanos + warmup.plus(duration).toNanos());
   }
 
+  static Schedule startAt(long startNanos, Duration duration) {
+    return new Schedule(startNanos, startNanos, startNanos + duration.toNanos());
+  }
+
   boolean isMeasured(long timeNanos) {
     return timeNanos - measurementStartNanos >= 0 && !hasEnded(timeNanos);
   }

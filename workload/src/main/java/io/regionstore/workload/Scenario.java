@@ -1,0 +1,33 @@
+package io.regionstore.workload;
+
+import java.util.Locale;
+
+/** An event that disturbs the fleet's load, with the default load as a multiple of capacity. */
+public enum Scenario {
+  OVERLOAD(1.5, "the load rises", "the load falls"),
+  BACKFILL(0.25, "a backfill starts", "the backfill ends"),
+  LARGE_PUTS(0.25, "16 MiB puts start", "the 16 MiB puts end"),
+  REGEX_SCANS(0.25, "regex scans start", "the regex scans end"),
+  FIRST_READS(0.25, "reads start", "reads continue"),
+  SERVER_RESTART(0.7, "kill a region server", "start the region server"),
+  SLOW_SERVER(0.5, "slow down a region server", "restore the region server's speed"),
+  MACHINE_LOSS(0.5, "power off or disconnect a machine", "restore the machine"),
+  MACHINE_PAUSE(0.5, "pause a machine", "resume the machine"),
+  CLUSTER_RESTART(0.9, "restart all machines", "leave the machines running");
+
+  final double defaultLoadFactor;
+  final String startDescription;
+  final String endDescription;
+
+  Scenario(double defaultLoadFactor, String startDescription, String endDescription) {
+    this.defaultLoadFactor = defaultLoadFactor;
+    this.startDescription = startDescription;
+    this.endDescription = endDescription;
+  }
+
+  /** Returns the name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
