@@ -83,4 +83,8 @@ The check also reproduced the early expiry above: three machines, `max-age=60s`,
 An acknowledged row was gone 23 s later, after the third machine's return. The checker wrote the 1% rule, with which that write is rejected.
 One case of `WrongClockTest` had required a server-assigned timestamp in such a state. It now requires the rejection, and writes its row with an explicit timestamp.
 
-The fault model had allowed any clock error, although a wrong majority expires cells. It now allows a minority, and so does the fault test's `clock-jump`.
+The fault model had allowed any clock error, although a wrong majority expires cells. Narrowing the model and the fault test's `clock-jump` to a minority was the wrong
+correction: operation ids and timestamps also use cluster time, and no real process saw it step any more. Removing that limit was not enough, because a round has three faults
+and there are now eight voters. So one `clock-jump` now steps any number of clocks, the history records the periods without a correct majority, and `ExpiryRules` allows only
+the expiry that their offsets explain. Dropping the age limit from the checked table would have been simpler, but would have lost the check that a minority expires no old cell.
+The simulation had not been narrowed: any number of its clocks step, by up to 2 hours.

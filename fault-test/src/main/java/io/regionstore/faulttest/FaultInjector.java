@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
@@ -51,7 +52,7 @@ final class FaultInjector {
       throws IOException, InterruptedException {
     ProcessStatus target = chooseTarget(kind, masterName);
     String name = target.name();
-    if (!target.isRunning() || isExempt.test(kind, target) || exceedsClockMinority(kind)) {
+    if (!target.isRunning() || isExempt.test(kind, target)) {
       return Optional.empty();
     }
     switch (kind) {
@@ -74,12 +75,9 @@ final class FaultInjector {
       case FULL_PARTITION, PARTIAL_PARTITION, ONE_WAY_PARTITION, SLOW_LINKS -> {
         return Optional.of(name + " " + degradeLinks(kind, target));
       }
-      case CLOCK_JUMP ->
-          // From a second to about 35 years, in either direction.
-          addProcessFault(
-              name,
-              Effect.CLOCK_OFFSET,
-              (random.nextBoolean() ? 1L : -1L) << random.nextInt(20, 51));
+      case CLOCK_JUMP -> {
+        return Optional.of(jumpClocks(target));
+      }
       case MINORITY_CLOCK_JUMP -> {
         return Optional.of(jumpMinorityClocks(name, chooseProcess(Role.REGION_SERVER).name()));
       }
@@ -190,20 +188,36 @@ final class FaultInjector {
     return target.map(name -> prefix + name + " at " + failpoint).or(() -> firstTarget);
   }
 
-  /** Returns whether {@code kind} could make half of the clocks wrong, beyond the fault model. */
-  private boolean exceedsClockMinority(FaultKind kind) {
-    if (kind != FaultKind.CLOCK_JUMP) {
-      return false;
-    }
-    long wrongClockCount =
+  /**
+   * Returns the offsets of the wrong clocks, in microseconds, if they can be half of the voters.
+   */
+  Optional<LongSummaryStatistics> findMajorityClockOffsets() {
+    LongSummaryStatistics offsets =
         cluster.getPlan().processFaults().values().stream()
             .filter(fault -> fault.effect() == Effect.CLOCK_OFFSET)
-            .count();
+            .mapToLong(FaultPlan.ProcessFault::amount)
+            .summaryStatistics();
     int voterCount =
         1
             + cluster.listProcesses(Role.REGION_SERVER).size()
             + cluster.listProcesses(Role.FILE_SERVER).size();
-    return 2 * (wrongClockCount + 1) >= voterCount;
+    return 2 * offsets.getCount() >= voterCount ? Optional.of(offsets) : Optional.empty();
+  }
+
+  /** Steps the clocks of {@code target} and of none, about half or all of the other voters. */
+  private String jumpClocks(ProcessStatus target) throws IOException {
+    // From a second to about 35 years, in either direction.
+    long offsetMicros = (random.nextBoolean() ? 1L : -1L) << random.nextInt(20, 51);
+    List<ProcessStatus> voters =
+        Stream.of(Role.MASTER, Role.REGION_SERVER, Role.FILE_SERVER)
+            .flatMap(role -> cluster.listProcesses(role).stream())
+            .filter(process -> !isExempt.test(FaultKind.CLOCK_JUMP, process))
+            .toList();
+    List<ProcessStatus> targets = addOtherTargets(target, voters);
+    for (ProcessStatus process : targets) {
+      addProcessFault(process.name(), Effect.CLOCK_OFFSET, offsetMicros);
+    }
+    return "%s by %d s".formatted(formatNames(targets), offsetMicros / 1_000_000);
   }
 
   /** Returns a description of the targets. */
@@ -266,8 +280,13 @@ final class FaultInjector {
   }
 
   private List<ProcessStatus> addOtherFileServers(ProcessStatus target) {
+    return addOtherTargets(target, cluster.listProcesses(Role.FILE_SERVER));
+  }
+
+  private List<ProcessStatus> addOtherTargets(
+      ProcessStatus target, List<ProcessStatus> candidates) {
     double probability = chooseElement(List.of(0.0, 0.0, 0.5, 1.0));
-    return cluster.listProcesses(Role.FILE_SERVER).stream()
+    return candidates.stream()
         .filter(server -> server.name().equals(target.name()) || random.nextDouble() < probability)
         .toList();
   }

@@ -20,6 +20,7 @@ enum FaultKind {
   PARTIAL_PARTITION(4),
   ONE_WAY_PARTITION(4),
   SLOW_LINKS(2),
+  /** The clocks of any number of masters, region servers and file servers jump. */
   CLOCK_JUMP(3),
   /**
    * The active master and one region server jump 200 days ahead, and the other region servers are

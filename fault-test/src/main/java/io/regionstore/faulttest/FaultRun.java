@@ -11,7 +11,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -31,6 +34,9 @@ final class FaultRun {
 
   /** One round in 30 lasts this long, which exceeds sessions and the delay before repair. */
   private static final Duration LONG_HOLD_TIME = Duration.ofSeconds(18);
+
+  /** Covers a new vote, its heartbeats, and the 5 s until the master stores the corrected time. */
+  private static final Duration CLOCK_CORRECTION_TIME = Duration.ofSeconds(7);
 
   /**
    * The faults that a run draws.
@@ -138,13 +144,18 @@ final class FaultRun {
     String masterName = runtime.getAdmin().getClusterStatus().masterName();
     checkForCrashes();
     var faults = new ArrayList<Event.Fault>();
+    var clockOffsetsByStartNanos = new TreeMap<Long, LongSummaryStatistics>();
     try {
       int faultCount = random.nextInt(MAX_FAULTS_PER_ROUND) + 1;
       for (int index = 0; index < faultCount; index++) {
         FaultKind kind = FaultKind.drawKind(kinds, random);
         if (index == 0 || !kind.mustBeFirst()) {
           Thread.sleep(index == 0 ? 0 : random.nextInt(MAX_FAULT_GAP_MILLIS));
+          long injectionNanos = history.getNanos();
           injectFault(kind, masterName).ifPresent(faults::add);
+          injector
+              .findMajorityClockOffsets()
+              .ifPresent(offsets -> clockOffsetsByStartNanos.put(injectionNanos, offsets));
         }
       }
       Thread.sleep(
@@ -163,7 +174,21 @@ final class FaultRun {
             new Event.Fault(
                 history.measureSince(fault.time().startNanos()), fault.kind(), fault.target()));
       }
+      recordWrongClocks(clockOffsetsByStartNanos);
     }
+  }
+
+  /** Ends the periods once cluster time must be correct again. Later expiry checks are strict. */
+  private void recordWrongClocks(Map<Long, LongSummaryStatistics> offsetsByStartNanos)
+      throws InterruptedException {
+    if (!offsetsByStartNanos.isEmpty()) {
+      Thread.sleep(CLOCK_CORRECTION_TIME);
+    }
+    offsetsByStartNanos.forEach(
+        (startNanos, offsets) ->
+            history.add(
+                new Event.WrongClocks(
+                    history.measureSince(startNanos), offsets.getMin(), offsets.getMax())));
   }
 
   private Optional<Event.Fault> injectFault(FaultKind kind, String masterName)

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -109,13 +110,24 @@ final class SoakCommand implements Callable<Integer> {
               cluster.listProcesses(Role.COORDINATOR).getFirst());
       var sampler = new ResourceSampler(sampled, directory.resolve("resources.csv"));
       sampler.sampleIfDue();
+      // A wrong majority would leave timestamps ahead, so the expiring table would grow like a
+      // leak.
+      var correctClockNames = new HashSet<String>();
+      for (Role role : List.of(Role.REGION_SERVER, Role.FILE_SERVER)) {
+        List<ProcessStatus> processes = cluster.listProcesses(role);
+        processes
+            .subList(0, Math.ceilDiv(processes.size(), 2))
+            .forEach(process -> correctClockNames.add(process.name()));
+      }
       // A restart would hide a leak, and so would a new term of the master.
       var faults =
           new FaultRun.Faults(
               KINDS,
               new SplittableRandom(harness.seed),
               (kind, target) ->
-                  sampled.contains(target) && (kind.endsProcess() || target.role() == Role.MASTER));
+                  (sampled.contains(target) && (kind.endsProcess() || target.role() == Role.MASTER))
+                      || (kind == FaultKind.CLOCK_JUMP
+                          && correctClockNames.contains(target.name())));
       var cycles = new ArrayList<CycleResult>();
       long endNanos = System.nanoTime() + duration.toNanos();
       do {

@@ -59,6 +59,21 @@ public sealed interface Event {
   /** A fault, from its injection until it was undone. */
   record Fault(Interval time, String kind, String target) implements Event {}
 
+  /**
+   * A period in which half of the clocks or more were wrong, until cluster time is correct again.
+   * The offsets are the extremes over all clocks.
+   */
+  record WrongClocks(Interval time, long minOffsetMicros, long maxOffsetMicros) implements Event {}
+
+  /**
+   * What {@link ExpiryProbe} read back.
+   *
+   * @param timestampErrorMicros how far the server-assigned timestamp is ahead, or 0 without its
+   *     cell
+   */
+  record ExpiryCheck(Interval time, List<String> qualifiers, long timestampErrorMicros)
+      implements Event {}
+
   /** The wait, after faults have ended, for all regions to be online and the journal empty. */
   record Settling(Interval time, boolean isSettled) implements Event {}
 

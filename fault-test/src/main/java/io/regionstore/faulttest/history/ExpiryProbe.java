@@ -15,7 +15,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class ExpiryProbe {
   /** Exceeds the 2 hours by which the simulation may step a majority of the clocks. */
-  private static final long TOLERANCE_MICROS = TimeUnit.HOURS.toMicros(3);
+  static final long TOLERANCE_MICROS = TimeUnit.HOURS.toMicros(3);
+
+  static final String ASSIGNED = "assigned";
+  static final String EXPIRED = "expired";
+  static final String LIVE = "live";
 
   private static final String KEY = "probe";
   private static final String FAMILY = "f";
@@ -36,29 +40,29 @@ final class ExpiryProbe {
     return TableDefinition.create(tableName).withFamily(FAMILY, RowFormat.limitAgeAndVersions(1));
   }
 
-  /** Records an anomaly if expiry or the assigned timestamp is outside the tolerance. */
+  /** Records the cells that are read back, for {@link ExpiryRules}. */
   CompletableFuture<Void> checkExpiry() {
-    long nowMicros = wallClockOffsetMicros + history.getNanos() / 1_000;
+    long startNanos = history.getNanos();
+    long nowMicros = wallClockOffsetMicros + startNanos / 1_000;
     long limitMicros = nowMicros - TimeUnit.MICROSECONDS.convert(RowFormat.MAX_AGE);
     return table
         .mutate(
             RowMutation.create(KEY)
-                .setCell(FAMILY, "assigned", "")
-                .setCell(FAMILY, "expired", limitMicros - TOLERANCE_MICROS, "")
-                .setCell(FAMILY, "live", limitMicros + TOLERANCE_MICROS, ""))
+                .setCell(FAMILY, ASSIGNED, "")
+                .setCell(FAMILY, EXPIRED, limitMicros - TOLERANCE_MICROS, "")
+                .setCell(FAMILY, LIVE, limitMicros + TOLERANCE_MICROS, ""))
         .thenCompose(_ -> table.get(KEY))
-        .thenAccept(row -> checkCells(row.isEmpty() ? List.of() : row.get().getCells(), nowMicros));
+        .thenAccept(
+            row ->
+                recordCells(
+                    row.isEmpty() ? List.of() : row.get().getCells(), startNanos, nowMicros));
   }
 
-  private void checkCells(List<Cell> cells, long nowMicros) {
+  private void recordCells(List<Cell> cells, long startNanos, long nowMicros) {
     List<String> qualifiers =
         cells.stream().map(cell -> RowFormat.decodeText(cell.qualifier())).toList();
-    if (!qualifiers.equals(List.of("assigned", "live"))) {
-      history.addAnomaly("wrong expiry: expected the cells [assigned, live], got " + qualifiers);
-    } else if (Math.abs(cells.getFirst().timestampMicros() - nowMicros) > TOLERANCE_MICROS) {
-      history.addAnomaly(
-          "a server assigned timestampMicros=%d at nowMicros=%d"
-              .formatted(cells.getFirst().timestampMicros(), nowMicros));
-    }
+    int index = qualifiers.indexOf(ASSIGNED);
+    long errorMicros = index < 0 ? 0 : cells.get(index).timestampMicros() - nowMicros;
+    history.add(new Event.ExpiryCheck(history.measureSince(startNanos), qualifiers, errorMicros));
   }
 }

@@ -44,15 +44,19 @@ public final class HistoryChecker {
   // From the latest check. A file or quorum returns with its servers; a lost one never does.
   private final List<String> outageViolations = new ArrayList<>();
 
-  private HistoryChecker() {}
+  private final ExpiryRules expiryRules;
+
+  private HistoryChecker(ExpiryRules expiryRules) {
+    this.expiryRules = expiryRules;
+  }
 
   /** {@code events} are in the order in which they ended. */
   public static Verdict checkHistory(List<Event> events) {
-    var checker = new HistoryChecker();
+    var checker = new HistoryChecker(new ExpiryRules(events));
     events.forEach(checker::checkEvent);
     checker.outageViolations.forEach(checker::addViolation);
     checker.operationsByKey.values().stream()
-        .map(RowLinearizer::findViolation)
+        .map(operations -> RowLinearizer.findViolation(operations, checker.expiryRules))
         .flatMap(Optional::stream)
         .forEach(description -> checker.addViolation("LINEARIZABLE: " + description));
     return checker.createVerdict(events);
@@ -87,7 +91,9 @@ public final class HistoryChecker {
       }
       case Event.Anomaly(var time, String description) ->
           addViolation("ANOMALY: at %d ms, %s".formatted(time.endNanos() / 1_000_000, description));
-      case Event.Move _, Event.Fault _ -> {}
+      case Event.ExpiryCheck check ->
+          expiryRules.findViolation(check).ifPresent(text -> addViolation("EXPIRY: " + text));
+      case Event.Move _, Event.Fault _, Event.WrongClocks _ -> {}
     }
   }
 

@@ -22,7 +22,7 @@ final class RowFormat {
   static final byte[] TEXT = encodeText("text");
   static final Selection ALL_VERSIONS = Selection.NEWEST.withAllVersions();
 
-  /** No cell reaches this age in a run, so the checker reports any expiry as a lost write. */
+  /** No cell reaches this age in a run, unless most clocks are wrong: see {@link ExpiryRules}. */
   static final Duration MAX_AGE = Duration.ofDays(100);
 
   private static final String VERSIONS_FAMILY = "versions";

@@ -37,14 +37,20 @@ final class RowLinearizer {
   private Set<Configuration> configurations =
       Set.of(new Configuration(RowState.ABSENT, new BitSet()));
 
-  private RowLinearizer() {}
+  private final List<RowOperation> operations;
+  private final ExpiryRules expiryRules;
 
-  /** Describes the first result that no order explains. The row is absent at the start. */
-  static Optional<String> findViolation(List<RowOperation> operations) {
-    return new RowLinearizer().replayOperations(operations);
+  private RowLinearizer(List<RowOperation> operations, ExpiryRules expiryRules) {
+    this.operations = operations;
+    this.expiryRules = expiryRules;
   }
 
-  private Optional<String> replayOperations(List<RowOperation> operations) {
+  /** Describes the first result that no order explains. The row is absent at the start. */
+  static Optional<String> findViolation(List<RowOperation> operations, ExpiryRules expiryRules) {
+    return new RowLinearizer(operations, expiryRules).replayOperations();
+  }
+
+  private Optional<String> replayOperations() {
     int[] slots = new int[operations.size()];
     for (Boundary boundary : listBoundaries(operations)) {
       int index = boundary.operationIndex();
@@ -53,7 +59,7 @@ final class RowLinearizer {
         usedSlots.set(slots[index]);
         openOperations.put(slots[index], operations.get(index));
       } else if (!tryCloseSlot(slots[index])) {
-        return Optional.of(describeViolation(operations, operations.get(index)));
+        return Optional.of(describeViolation(operations.get(index)));
       }
     }
     return Optional.empty();
@@ -113,11 +119,21 @@ final class RowLinearizer {
     openOperations.forEach(
         (slot, operation) -> {
           if (operation.action() instanceof Action.Read(RowState result)
-              && result.equals(configuration.state())) {
+              && matchesState(result, configuration.state(), operation.time().endNanos())) {
             slots.set(slot);
           }
         });
     return new Configuration(configuration.state(), slots);
+  }
+
+  private boolean matchesState(RowState result, RowState state, long readEndNanos) {
+    return result.equals(state)
+        || (result.equals(
+                new RowState(state.value(), result.versions(), state.counter(), state.text()))
+            && ExpiryRules.explainsVersions(
+                result.versions(),
+                state.versions(),
+                expiryRules.findExpirableValues(operations, readEndNanos)));
   }
 
   private static BitSet flipSlot(Configuration configuration, int slot) {
@@ -126,7 +142,7 @@ final class RowLinearizer {
     return slots;
   }
 
-  private String describeViolation(List<RowOperation> operations, RowOperation failed) {
+  private String describeViolation(RowOperation failed) {
     return "no order explains %s%n  possible states: %s%n  latest writes:%s"
         .formatted(
             failed,

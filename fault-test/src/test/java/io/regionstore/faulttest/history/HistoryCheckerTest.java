@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,54 @@ class HistoryCheckerTest {
     for (Event read : List.of(readPuts(4, 1), readPuts(4, 2, 1), readPuts(4, 1, 2, 2))) {
       assertThat(findInvariants(FIRST_PUT, secondPut, read)).containsExactly("LINEARIZABLE");
     }
+  }
+
+  @Test
+  void allowsExpiryOnlyOfVersionsThatWrongClocksCanAffect() {
+    Event jump = createClockJump(4, 5, 200);
+    Event expiredRead = readVersions(6, 1);
+    assertThat(findInvariants(FIRST_PUT, jump, expiredRead)).isEmpty();
+    assertThat(
+            List.of(
+                findInvariants(FIRST_PUT, createClockJump(4, 5, 99), expiredRead),
+                findInvariants(FIRST_PUT, createClockJump(4, 5, -200), expiredRead),
+                findInvariants(FIRST_PUT, readVersions(2, 1), jump),
+                findInvariants(FIRST_PUT, jump, readPuts(6)),
+                findInvariants(FIRST_PUT, jump, readVersions(6, 1, 1L, 1L)),
+                findInvariants(
+                    FIRST_PUT,
+                    createAcknowledged(2, 3, new Action.DeleteColumns()),
+                    jump,
+                    readPuts(6, 1)),
+                findInvariants(jump, createAcknowledged(6, 7, new Put(1)), readVersions(8, 1))))
+        .containsOnly(List.of("LINEARIZABLE"));
+  }
+
+  @Test
+  void allowsWrongExpiryOnlyDuringWrongClocksAndInTheirDirection() {
+    Event early = new Event.ExpiryCheck(createInterval(4, 5), List.of("assigned"), 0);
+    Event late =
+        new Event.ExpiryCheck(createInterval(4, 5), List.of("assigned", "expired", "live"), 0);
+    assertThat(findInvariants(FIRST_PUT, early, createClockJump(2, 6, 1))).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, late, createClockJump(2, 6, -1))).isEmpty();
+    assertThat(
+            List.of(
+                findInvariants(FIRST_PUT, early, createClockJump(2, 6, -1)),
+                findInvariants(FIRST_PUT, late, createClockJump(2, 6, 1)),
+                findInvariants(FIRST_PUT, createClockJump(2, 3, 1), early)))
+        .containsOnly(List.of("EXPIRY"));
+  }
+
+  @Test
+  void boundsAssignedTimestampByEarlierClockOffsets() {
+    Event check =
+        new Event.ExpiryCheck(
+            createInterval(4, 5), List.of("assigned", "live"), TimeUnit.DAYS.toMicros(2));
+    assertThat(findInvariants(FIRST_PUT, createClockJump(2, 3, 2), check)).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, createClockJump(2, 3, 1), check))
+        .containsExactly("EXPIRY");
+    assertThat(findInvariants(FIRST_PUT, check, createClockJump(6, 7, 2)))
+        .containsExactly("EXPIRY");
   }
 
   @Test
@@ -238,6 +287,17 @@ class HistoryCheckerTest {
 
   private static Event createFailed(Outcome outcome, Action action) {
     return new RowOperation(createInterval(2, 3), KEY, action, outcome, false);
+  }
+
+  private static Event createClockJump(long startMillis, long endMillis, long offsetDays) {
+    long offsetMicros = TimeUnit.DAYS.toMicros(offsetDays);
+    return new Event.WrongClocks(
+        createInterval(startMillis, endMillis), offsetMicros, offsetMicros);
+  }
+
+  private static Event readVersions(long startMillis, long value, Long... versions) {
+    return createAcknowledged(
+        startMillis, startMillis + 1, new Read(new RowState(value, List.of(versions), 0, "")));
   }
 
   private static Event readPuts(long startMillis, long... values) {
