@@ -8,10 +8,12 @@ import io.regionstore.runtime.ArrayPool;
  * Independent row entries for any regions of one table on one server. They are applied in order.
  *
  * @param entries holds the entries, as {@link RowEntryCursor} reads them, in its first {@code
- *     length} bytes. The handler of a request owns the array, and may release it to the {@link
- *     ArrayPool}.
+ *     length} bytes
+ * @param isPooled whether {@code entries} was acquired from the {@link ArrayPool}, as in a decoded
+ *     request
  */
-public record WriteRequest(long tableId, int schemaVersion, byte[] entries, int length) {
+public record WriteRequest(
+    long tableId, int schemaVersion, byte[] entries, int length, boolean isPooled) {
   static final Codec<WriteRequest> CODEC =
       new Codec<>() {
         @Override
@@ -27,7 +29,19 @@ public record WriteRequest(long tableId, int schemaVersion, byte[] entries, int 
           int length = input.readableBytes();
           byte[] entries = ArrayPool.acquireArray(length);
           input.readBytes(entries, 0, length);
-          return new WriteRequest(tableId, schemaVersion, entries, length);
+          return new WriteRequest(tableId, schemaVersion, entries, length, /* isPooled= */ true);
         }
       };
+
+  /** Creates a request whose {@code entries} stay the caller's, so that it can be retried. */
+  public WriteRequest(long tableId, int schemaVersion, byte[] entries, int length) {
+    this(tableId, schemaVersion, entries, length, /* isPooled= */ false);
+  }
+
+  /** Called at most once, by the handler, after which pooled entries are invalid. */
+  public void releaseEntries() {
+    if (isPooled) {
+      ArrayPool.releaseArray(entries);
+    }
+  }
 }

@@ -10,7 +10,6 @@ import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
-import io.regionstore.runtime.ArrayPool;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.BlockMissException;
@@ -67,7 +66,7 @@ final class WriteHandler {
     this.presorter = presorter;
   }
 
-  /** Takes ownership of the entries of {@code request}. */
+  /** Releases the entries of {@code request} once it has applied them. */
   CompletableFuture<WriteResponse> write(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
     if (heldBytes > maxHeldBytes) {
@@ -87,7 +86,7 @@ final class WriteHandler {
         .whenComplete((_, _) -> heldBytes -= length);
   }
 
-  /** As {@link #write}, but applies {@code request} without queueing or slicing it. */
+  /** Applies {@code request} without queueing or slicing it. */
   CompletableFuture<WriteResponse> writeImmediately(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
     return runner.runImmediately(new Batch(request, () -> false));
@@ -197,7 +196,7 @@ final class WriteHandler {
         resetPass();
         throw new BlockMissException(loads);
       }
-      ArrayPool.releaseArray(request.entries());
+      request.releaseEntries();
       WriteResponse response = createResponse(refusals.toList());
       if (refusals.hasInvalidRow()) {
         return applier.respondAsRead(response);
