@@ -38,6 +38,8 @@ final class JournalRecovery {
       boolean hasLostCommits) {}
 
   private final NavigableMap<Long, JournalManifest> manifestsByFirstCommit = new TreeMap<>();
+
+  /** The files without a footer. */
   private final Map<Long, FileScan> scansBySequence = new TreeMap<>();
 
   private JournalRecovery() {}
@@ -69,7 +71,9 @@ final class JournalRecovery {
       return List.of(footer.get());
     }
     var scan = new FileScan();
-    scansBySequence.put(file.fileSequence(), scan);
+    if (footer.isEmpty()) {
+      scansBySequence.put(file.fileSequence(), scan);
+    }
     var manifests = new ArrayList<JournalManifest>();
     file.pages().scanPages((page, payload) -> manifests.addAll(scan.addPage(page, payload)));
     // A killed process may have left its last commit unsynced.

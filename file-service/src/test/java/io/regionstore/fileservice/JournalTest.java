@@ -181,6 +181,37 @@ class JournalTest {
   }
 
   @Test
+  void failsAppendsThatAreQueuedBehindFailedCommit() {
+    FileWriter writer = cluster.createLogSegment(client);
+    cluster.append(writer, CONTENT, 0, 100);
+    cluster.simulation.runFor(Duration.ofMillis(10));
+    node.process.setDiskBlocked(true);
+    // This exceeds the size of one commit.
+    cluster.append(writer, CONTENT, 100, CONTENT.length - 100);
+    cluster.simulation.runFor(Duration.ofMillis(10));
+
+    // The process survives, so one sync fails.
+    node.disk.losePowerAtNextSync(() -> {});
+    node.process.setDiskBlocked(false);
+    cluster.runForSeconds(1);
+
+    assertReplicaAfterPowerLoss(writer.getFileId(), 100);
+  }
+
+  @Test
+  void findsCorruptManifestInNextFileThatHasFooter() {
+    long fileId = writeSegment(LARGE_APPEND_BYTES, LARGE_APPEND_BYTES);
+    node.restartAfter(() -> {});
+    cluster.runForSeconds(2);
+    writeBusySegment();
+
+    node.restartAfter(() -> node.corruptAppend(fileId, 0));
+
+    assertThat(node.findJournalEntries(fileId)).hasSize(1);
+    assertThat(cluster.getStatus(client, node).getFirstCurrentIncarnation()).isEqualTo(1);
+  }
+
+  @Test
   void keepsLengthOfRelocatedSegmentWhoseLastPageIsCorrupt() {
     long fileId = writeSegment(1000, 1000);
     deleteSegment(writeBusySegment());
