@@ -53,11 +53,6 @@
               <includeArtifactIds>protobuf-java</includeArtifactIds>
               <includes>google/protobuf/empty.proto</includes>
               <outputDirectory>${project.build.outputDirectory}/META-INF/regionstore</outputDirectory>
-              <fileMappers>
-                <org.codehaus.plexus.components.io.filemappers.MergeFileMapper>
-                  <targetName>LICENSE-protobuf.txt</targetName>
-                </org.codehaus.plexus.components.io.filemappers.MergeFileMapper>
-              </fileMappers>
             </configuration>
           </execution>
         </executions>
@@ -100,7 +95,7 @@
                   <artifact>*:*</artifact>
                   <excludes>
                     <exclude>**/module-info.*</exclude>
-                    <exclude>**/*.proto</exclude>
+                    <exclude>google/**</exclude>
                     <exclude>META-INF/INDEX.LIST</exclude>
                     <exclude>META-INF/io.netty.versions.properties</exclude>
                     <exclude>META-INF/native-image/**</exclude>
