@@ -106,3 +106,6 @@ The fleet benchmark assumed 155 stored bytes a row, which at 99 would have cut i
 preloaded table. The real size had been 173, so its target of 1.25 splits a second had in effect been 1.4. With the measured size, 1.25 gave
 only 20 or 21 splits by size in 20 s in the runs above, so the target is now 1.4. Very short runs can still fall below one a second, because splits
 that are requested during the warm-up replace splits by size: one run of 17 s with 100,000 vehicles had 13.
+
+The higher target at first broke the default job. Its limit fell just under a quarter of the largest preloaded region, where the plan used a much
+larger limit instead, and a run had 18 splits by size in 40 s. That threshold is now a fifth, and `FleetPlanTest` covers the default rate.

@@ -52,8 +52,8 @@ final class FleetPlan {
   /**
    * Returns a size limit at which regions split about once a second. Regions average ln 2 of the
    * limit, so every further ln 2 of it that is written causes one split. If that limit is so low
-   * that the preloaded regions would split more than twice over at once, the rate does not allow
-   * it, and the limit lies just above the largest of them.
+   * that the preloaded regions would be over five times as large, the rate does not allow it, and
+   * the limit lies just above the largest of them.
    *
    * @param storedRowBytes the mean size of a preloaded row in the store's files
    */
@@ -71,7 +71,7 @@ final class FleetPlan {
     double limitBytes = Math.min(steadyMeanBytes, finalMeanBytes) / Math.log(2);
     return Math.max(
         MIN_REGION_SIZE_BYTES,
-        (long) (limitBytes < largestRegionBytes / 4 ? 1.05 * largestRegionBytes : limitBytes));
+        (long) (limitBytes < largestRegionBytes / 5 ? 1.05 * largestRegionBytes : limitBytes));
   }
 
   Pacing getPacing() {
