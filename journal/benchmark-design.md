@@ -57,3 +57,13 @@ little headroom, so the default went from one client per three cores to one per 
   gave that message for a DataNode's exit too, and for a live process that it checked before the `exec`, because it
   identified processes by their command lines. It now uses their start times, names the process that exited, prints the end
   of its log, and tries again.
+
+## Overload and fault scenarios
+
+A fixed rate is an overload on one machine and idle on another, so each scenario first measures capacity and offers a multiple of it.
+All ten share one runner and one set of figures; an event is either a second generator or a fault.
+
+- One generator runs through all three phases. One for each phase would drop the backlog at the boundary, and hide a cluster that never catches up.
+- The fleet's limit of 200,000 rows in flight would turn an overload into a closed loop, and protect the store. The extra load has room for two timeouts of operations instead.
+- A failure counts as 120 s in each second's p99. Otherwise a store that rejects everything quickly would look recovered.
+- The first regex scans filtered 10,000 rows each. On three busy cores, 64 of them took about 50 s and none finished during the measurement. They now filter 500.

@@ -88,3 +88,5 @@ correction: operation ids and timestamps also use cluster time, and no real proc
 and there are now eight voters. So one `clock-jump` now steps any number of clocks, the history records the periods without a correct majority, and `ExpiryRules` allows only
 the expiry that their offsets explain. Dropping the age limit from the checked table would have been simpler, but would have lost the check that a minority expires no old cell.
 The simulation had not been narrowed: any number of its clocks step, by up to 2 hours.
+
+In 150 s of `fault-test --faults clock-jump --seed 1`, wrong majorities made 26 expiry checks see an early expiry and 2 a late one. The 58,387 acknowledged operations had no violation.

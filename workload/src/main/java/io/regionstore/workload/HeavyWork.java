@@ -23,7 +23,7 @@ final class HeavyWork implements AutoCloseable {
   private static final int LARGE_RECORD_COUNT = 6;
   private static final int LARGE_PUT_CONCURRENCY = 2;
   private static final int SCAN_CONCURRENCY = 64;
-  private static final int SCANNED_ROW_COUNT = 10_000;
+  private static final int SCANNED_ROW_COUNT = 500;
   private static final Pattern VALUE_PATTERN = Pattern.compile(".*[1-3]7[0-9]77.*");
 
   final BenchmarkRun run;

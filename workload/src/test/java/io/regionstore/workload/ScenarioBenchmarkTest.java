@@ -25,7 +25,7 @@ class ScenarioBenchmarkTest {
       implements ScenarioDriver, ScenarioDriver.FilteringConnection {
     private final Map<String, ScenarioStore> tablesByName = new ConcurrentHashMap<>();
     final List<Duration> operationTimeouts = new ArrayList<>();
-    volatile boolean ignoresFilter;
+    volatile boolean dropsMatches;
 
     @Override
     public ScenarioStore openConnection(String tableName) {
@@ -49,7 +49,7 @@ class ScenarioBenchmarkTest {
     @Override
     public CompletableFuture<List<Row>> scanMatchingRows(
         byte[] startKey, byte[] endKey, String regex) {
-      Predicate<String> filter = Pattern.compile(ignoresFilter ? ".*" : regex).asMatchPredicate();
+      Predicate<String> filter = Pattern.compile(dropsMatches ? "" : regex).asMatchPredicate();
       return CompletableFuture.completedFuture(
           rowsByKey.subMap(startKey, endKey).values().stream()
               .filter(row -> filter.test(new String(row.values().get(0), StandardCharsets.UTF_8)))
@@ -84,11 +84,11 @@ class ScenarioBenchmarkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void checksAnswersOfHeavyWork(boolean ignoresFilter) throws Exception {
-    store.openConnection("bench-heavy").ignoresFilter = ignoresFilter;
+  void checksAnswersOfHeavyWork(boolean dropsMatches) throws Exception {
+    store.openConnection("bench-heavy").dropsMatches = dropsMatches;
     Report report = runScenario(Scenario.REGEX_SCANS, duration -> {});
 
-    assertThat(report.getViolationCount() > 0).isEqualTo(ignoresFilter);
+    assertThat(report.getViolationCount() > 0).isEqualTo(dropsMatches);
     assertThat(report.getFields().get("heavy_rate_share")).isNotNull();
   }
 
