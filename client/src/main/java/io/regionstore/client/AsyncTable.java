@@ -1,6 +1,7 @@
 package io.regionstore.client;
 
 import io.regionstore.runtime.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,14 @@ import java.util.function.Supplier;
  */
 public interface AsyncTable {
   String getName();
+
+  /**
+   * Returns a view of this table with one deadline for all its operations except those of bulk
+   * writers, {@code timeout} from now. No attempt is sent after it, and servers discard the
+   * attempts that are still queued then. {@link ClientOptions#operationTimeout} still applies, and
+   * only it bounds when a future completes.
+   */
+  AsyncTable withDeadlineAfter(Duration timeout);
 
   /** Applies {@code mutation} atomically. Completes when it is durable. */
   CompletableFuture<Void> mutate(RowMutation mutation);

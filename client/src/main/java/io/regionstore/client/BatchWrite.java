@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +21,9 @@ final class BatchWrite implements OutcomeListener {
   }
 
   static CompletableFuture<BatchResult> start(
-      TableWriter writer, List<MutationSnapshot> mutations, BooleanSupplier cancellation) {
+      TableWriter writer, List<MutationSnapshot> mutations, CallerScope scope) {
     var batch = new BatchWrite(mutations.size());
-    var sequencer = new RowSequencer(writer, batch, cancellation);
+    var sequencer = new RowSequencer(writer, batch, scope);
     for (int index = 0; index < mutations.size(); index++) {
       sequencer.add(mutations.get(index), index);
     }

@@ -63,7 +63,7 @@ final class BufferedBulkWriter implements BulkWriter {
     this.caller = caller;
     this.maxBufferedBytes = maxBufferedBytes;
     this.failureListener = failureListener;
-    this.sequencer = new RowSequencer(writer, this::handleOutcome, /* cancellation= */ () -> false);
+    this.sequencer = new RowSequencer(writer, this::handleOutcome, CallerScope.UNLIMITED);
   }
 
   @Override

@@ -2,23 +2,52 @@ package io.regionstore.client;
 
 import io.regionstore.protocol.Refusal;
 import io.regionstore.rpc.Address;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One outstanding request, and the operations in it by row index. An operation belongs to the call
- * until it is released: by the response, by its deadline, or because its key has a new owner. So a
- * late response never affects an operation that has moved on.
+ * One queued or outstanding request, and the operations in it by row index. An operation belongs to
+ * the call until it is released: by the response, by its deadline, or because its key has a new
+ * owner. So a late response never affects an operation that has moved on.
  */
 final class Call<O extends Operation> {
-  final Address server;
-  final long sentNanos;
-  final List<O> operations;
+  /** What a request costs a server beside its rows, in bytes of rows that cost as much. */
+  private static final int OVERHEAD_BYTES = 2 << 10;
 
-  Call(Address server, long sentNanos, List<O> operations) {
+  final Address server;
+  final long createdNanos;
+
+  /** The call's share of a {@link SendWindow}. */
+  final long sizeBytes;
+
+  /** The latest deadline among the operations. */
+  final long deadlineNanos;
+
+  final long targetLatencyNanos;
+
+  /** Does not change once the call has been sent. */
+  List<O> operations;
+
+  boolean isSent;
+
+  /** The delay that an overloaded server stated when it rejected the whole request. */
+  @Nullable Duration overloadDelay;
+
+  Call(Address server, long createdNanos, List<O> operations, long payloadBytes) {
     this.server = server;
-    this.sentNanos = sentNanos;
+    this.createdNanos = createdNanos;
     this.operations = operations;
+    this.sizeBytes = OVERHEAD_BYTES + payloadBytes;
+    Operation latest = operations.get(0);
+    for (Operation operation : operations) {
+      if (operation.deadlineNanos - latest.deadlineNanos > 0) {
+        latest = operation;
+      }
+    }
+    this.deadlineNanos = latest.deadlineNanos;
+    this.targetLatencyNanos = RetryTiming.getTargetLatencyNanos(deadlineNanos - latest.startNanos);
   }
 
   @SuppressWarnings("ReferenceEquality") // A call has no value but its identity.

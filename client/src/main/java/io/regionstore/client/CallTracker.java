@@ -1,32 +1,46 @@
 package io.regionstore.client;
 
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
- * Sends a table's calls, and rescues those that wait for a server that has lost their keys.
+ * Sends a table's calls through a {@link SendQueue} per server and kind, and rescues those that
+ * wait for a server that has lost their keys.
  *
  * <p>Silence alone neither fails nor repeats anything, because a slow server looks the same as a
  * paused one. It starts lookups at other servers, and an operation is sent again only once the
  * location cache names another owner.
  */
 final class CallTracker {
+  /** A server may hold retries while their region opens, so they have a window of their own. */
+  private record CallKind(int methodId, Lane lane, boolean isRetry) {}
+
   private static final class ServerCalls {
+    /** Queued and outstanding calls, in the order in which they are checked for another owner. */
     final Set<Call<?>> calls = new LinkedHashSet<>();
+
+    final Map<CallKind, SendQueue> queuesByKind = new HashMap<>();
     long silentSinceNanos;
 
     ServerCalls(long silentSinceNanos) {
       this.silentSinceNanos = silentSinceNanos;
     }
   }
+
+  /** Bounds the work of one check on operations that stay with their server. */
+  private static final int MAX_CHECKED_OPERATIONS_PER_SERVER = 1_024;
 
   private final ClientContext context;
   private final TableRouter router;
@@ -37,62 +51,139 @@ final class CallTracker {
     this.router = router;
   }
 
-  /** Sends {@code request}. {@code responseHandler} must release each of {@code operations}. */
+  /**
+   * Sends a request when the window of {@code server} admits it.
+   *
+   * @param requestEncoder receives those of {@code operations} that are still to be sent then
+   * @param responseHandler must release each operation of the call
+   */
   <O extends Operation, Q, R> void sendCall(
       Address server,
       RpcMethod<Q, R> method,
-      Q request,
       List<O> operations,
+      long payloadBytes,
+      Function<List<O>, Q> requestEncoder,
       BiConsumer<Call<O>, R> responseHandler) {
     long nowNanos = context.loop.getMonotonicNanos();
-    var call = new Call<>(server, nowNanos, operations);
+    var call = new Call<>(server, nowNanos, operations, payloadBytes);
     for (O operation : operations) {
       operation.call = call;
     }
     ServerCalls serverCalls =
         callsByServer.computeIfAbsent(server, unused -> new ServerCalls(nowNanos));
     serverCalls.calls.add(call);
-    Duration timeout = context.timing.getAttemptTimeout(operations.get(0).startNanos);
-    Futures.handleOutcome(
-        context.transport.call(server, method, request, timeout),
-        response -> {
-          serverCalls.silentSinceNanos = context.loop.getMonotonicNanos();
-          removeCall(serverCalls, call);
-          responseHandler.accept(call, response);
-        },
-        failure -> {
-          removeCall(serverCalls, call);
-          router.retryPolicy.handleCallFailure(call, failure);
+    SendQueue queue =
+        serverCalls.queuesByKind.computeIfAbsent(
+            new CallKind(method.id(), method.lane(), operations.get(0).retryCause != null),
+            unused -> new SendQueue(context.loop, lateCall -> shedCall(serverCalls, lateCall)));
+    queue.submitCall(
+        call,
+        () -> {
+          if (!retainLiveOperations(call)) {
+            releaseCall(serverCalls, queue, call);
+            return;
+          }
+          Q request = requestEncoder.apply(call.operations);
+          call.isSent = true;
+          long sentNanos = context.loop.getMonotonicNanos();
+          Duration timeout =
+              context.timing.getAttemptTimeout(
+                  call.operations.get(0).startNanos, call.deadlineNanos);
+          Futures.handleOutcome(
+              context.transport.call(server, method, request, timeout),
+              response -> {
+                serverCalls.silentSinceNanos = context.loop.getMonotonicNanos();
+                try {
+                  responseHandler.accept(call, response);
+                } finally {
+                  finishCall(serverCalls, queue, call, sentNanos);
+                }
+              },
+              failure -> {
+                router.retryPolicy.handleCallFailure(call, failure);
+                finishCall(serverCalls, queue, call, sentNanos);
+              });
         });
   }
 
   /** Runs periodically while the table has unfinished operations. */
   void rerouteStalledCalls() {
-    for (ServerCalls serverCalls : List.copyOf(callsByServer.values())) {
-      boolean isSilent = hasStalled(serverCalls.silentSinceNanos);
-      serverCalls.calls.stream()
-          .takeWhile(call -> isSilent || hasStalled(call.sentNanos))
-          .toList()
-          .forEach(call -> rerouteCall(call, isSilent));
+    List.copyOf(callsByServer.values()).forEach(this::checkNextCalls);
+  }
+
+  /** Continues in round-robin order, so that the cost does not grow with the backlog. */
+  private void checkNextCalls(ServerCalls serverCalls) {
+    boolean isSilent = hasStalled(serverCalls.silentSinceNanos);
+    Set<Call<?>> calls = serverCalls.calls;
+    int budget = MAX_CHECKED_OPERATIONS_PER_SERVER;
+    for (int callCount = calls.size();
+        callCount > 0 && budget > 0 && !calls.isEmpty();
+        callCount--) {
+      Call<?> call = calls.iterator().next();
+      calls.remove(call);
+      calls.add(call);
+      budget -= isSilent || hasStalled(call.createdNanos) ? rerouteCall(call, isSilent) : 1;
     }
   }
 
-  private void rerouteCall(Call<?> call, boolean isServerSilent) {
+  /** Returns the number of operations that it checked, or 0 if it rerouted any. */
+  private int rerouteCall(Call<?> call, boolean isServerSilent) {
     if (isServerSilent) {
-      context.directory.demoteServer(call.server.withShardIndex(0));
+      context.directory.demoteServer(call.server);
     }
+    boolean hasRerouted = false;
     for (Operation operation : call.operations) {
       if (!call.holds(operation)) {
         continue;
       }
       if (router.locator.hasOtherOwner(operation, call.server)) {
         operation.call = null;
-        operation.isAmbiguous = true;
+        operation.isAmbiguous |= call.isSent;
         router.route(operation);
+        hasRerouted = true;
       } else if (isServerSilent) {
         router.locator.refreshLocation(operation);
       }
     }
+    return hasRerouted ? 0 : call.operations.size();
+  }
+
+  /** Drops the finished, rerouted and abandoned operations, and returns whether any remain. */
+  private <O extends Operation> boolean retainLiveOperations(Call<O> call) {
+    long nowNanos = context.loop.getMonotonicNanos();
+    var liveOperations = new ArrayList<O>(call.operations.size());
+    for (O operation : call.operations) {
+      if (call.holds(operation) && !router.failIfAbandoned(operation, nowNanos)) {
+        liveOperations.add(operation);
+      }
+    }
+    if (liveOperations.isEmpty()) {
+      return false;
+    }
+    call.operations = liveOperations;
+    return true;
+  }
+
+  private void shedCall(ServerCalls serverCalls, Call<?> call) {
+    call.operations.stream().filter(call::holds).forEach(router::failAsExpired);
+    removeCall(serverCalls, call);
+  }
+
+  private void finishCall(ServerCalls serverCalls, SendQueue queue, Call<?> call, long sentNanos) {
+    if (call.overloadDelay == null) {
+      queue.window.recordLatency(
+          call.sizeBytes, context.timing.getElapsedNanos(sentNanos), call.targetLatencyNanos);
+      releaseCall(serverCalls, queue, call);
+    } else {
+      // Rejections are fast, so a window limits their rate only if they occupy it for a while.
+      queue.window.recordRejection(call.sizeBytes);
+      context.loop.schedule(call.overloadDelay, () -> releaseCall(serverCalls, queue, call));
+    }
+  }
+
+  private void releaseCall(ServerCalls serverCalls, SendQueue queue, Call<?> call) {
+    removeCall(serverCalls, call);
+    queue.releaseCall(call);
   }
 
   private boolean hasStalled(long sinceNanos) {

@@ -4,12 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.runtime.Futures;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -19,12 +20,30 @@ final class DefaultAsyncTable implements AsyncTable {
   private final BlockingCaller caller;
   private final TableRouter router;
   private final TableWriter writer;
+  private final CallerScope tableScope;
 
   DefaultAsyncTable(String name, ClientContext context, BlockingCaller caller) {
     this.context = context;
     this.caller = caller;
     this.router = new TableRouter(name, context);
     this.writer = new TableWriter(router);
+    this.tableScope = CallerScope.UNLIMITED;
+  }
+
+  private DefaultAsyncTable(DefaultAsyncTable table, CallerScope tableScope) {
+    this.context = table.context;
+    this.caller = table.caller;
+    this.router = table.router;
+    this.writer = table.writer;
+    this.tableScope = tableScope;
+  }
+
+  @Override
+  public AsyncTable withDeadlineAfter(Duration timeout) {
+    long timeoutNanos =
+        Math.min(Long.MAX_VALUE / 2, Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
+    return new DefaultAsyncTable(
+        this, tableScope.withDeadline(context.loop.getMonotonicNanos() + timeoutNanos));
   }
 
   @Override
@@ -35,8 +54,7 @@ final class DefaultAsyncTable implements AsyncTable {
   @Override
   public CompletableFuture<Void> mutate(RowMutation mutation) {
     MutationSnapshot snapshot = mutation.takeSnapshot();
-    return submitWrite(
-        snapshot.estimateHeapBytes(), cancellation -> startWrite(snapshot, cancellation));
+    return submitWrite(snapshot.estimateHeapBytes(), scope -> startWrite(snapshot, scope));
   }
 
   @Override
@@ -51,7 +69,11 @@ final class DefaultAsyncTable implements AsyncTable {
     var result = new CompletableFuture<BatchResult>();
     Futures.forward(
         context
-            .submit(sizeBytes, () -> BatchWrite.start(writer, snapshots, result::isCancelled))
+            .submit(
+                sizeBytes,
+                () ->
+                    BatchWrite.start(
+                        writer, snapshots, tableScope.withCancellation(result::isCancelled)))
             .exceptionallyCompose(
                 failure ->
                     failure instanceof RequestRefusedException refusal
@@ -79,7 +101,7 @@ final class DefaultAsyncTable implements AsyncTable {
           List<byte[]> copies = keys.stream().map(Arguments::copyKey).toList();
           return context.submit(
               (long) copies.size() * ClientContext.OPERATION_OVERHEAD_BYTES,
-              () -> MultiGet.start(router, copies, selection));
+              () -> MultiGet.start(router, copies, selection, tableScope));
         });
   }
 
@@ -90,26 +112,26 @@ final class DefaultAsyncTable implements AsyncTable {
     MutationSnapshot falseSnapshot = ifFalse.takeSnapshot();
     return submitWrite(
         trueSnapshot.estimateHeapBytes() + falseSnapshot.estimateHeapBytes(),
-        cancellation ->
+        scope ->
             UpdateOperation.startCheckAndMutate(
-                router, condition, trueSnapshot, falseSnapshot, cancellation));
+                router, condition, trueSnapshot, falseSnapshot, scope));
   }
 
   @Override
   public CompletableFuture<Row> update(RowUpdate update) {
     return submitWrite(
         update.getPayloadBytes(),
-        cancellation -> UpdateOperation.startReadModifyWrite(router, update, cancellation));
+        scope -> UpdateOperation.startReadModifyWrite(router, update, scope));
   }
 
   @Override
   public AsyncScanner newScanner(Scan scan) {
-    return new PrefetchingScanner(context, new ScanCursor(router, scan));
+    return new PrefetchingScanner(context, new ScanCursor(router, scan, tableScope));
   }
 
   @Override
   public PageReader newPageReader(Scan scan) {
-    var cursor = new ScanCursor(router, scan);
+    var cursor = new ScanCursor(router, scan, tableScope);
     return () -> context.submit(0, cursor::readPage);
   }
 
@@ -121,12 +143,13 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public CompletableFuture<List<List<Row>>> scanAll(List<Scan> scans) {
-    return submitScans(scans, copies -> MultiScan.readAllRows(router, copies));
+    return submitScans(scans, copies -> MultiScan.readAllRows(router, copies, tableScope));
   }
 
   @Override
   public CompletableFuture<List<ScanPage>> readFirstPages(List<Scan> scans, int maxPageBytes) {
-    return submitScans(scans, copies -> MultiScan.readFirstPages(router, copies, maxPageBytes));
+    return submitScans(
+        scans, copies -> MultiScan.readFirstPages(router, copies, maxPageBytes, tableScope));
   }
 
   @Override
@@ -147,25 +170,27 @@ final class DefaultAsyncTable implements AsyncTable {
 
   /** Submits {@code action}, whose argument tells whether the returned future is cancelled. */
   private <T> CompletableFuture<T> submitWrite(
-      long payloadBytes, Function<BooleanSupplier, CompletableFuture<T>> action) {
+      long payloadBytes, Function<CallerScope, CompletableFuture<T>> action) {
     var result = new CompletableFuture<T>();
-    Futures.forward(context.submit(payloadBytes, () -> action.apply(result::isCancelled)), result);
+    Futures.forward(
+        context.submit(
+            payloadBytes, () -> action.apply(tableScope.withCancellation(result::isCancelled))),
+        result);
     return result;
   }
 
-  private CompletableFuture<Void> startWrite(
-      MutationSnapshot mutation, BooleanSupplier cancellation) {
+  private CompletableFuture<Void> startWrite(MutationSnapshot mutation, CallerScope scope) {
     var result = new CompletableFuture<Void>();
     TableWriter.OutcomeListener listener =
         (write, failure) ->
             Futures.forward(
                 failure == null ? Futures.completedVoid() : failedFuture(failure), result);
-    writer.createWrite(mutation, 0, listener, cancellation).start();
+    writer.createWrite(mutation, 0, listener, scope).start();
     return result;
   }
 
   private CompletableFuture<Void> consumePages(Scan scan, Consumer<List<Row>> consumer) {
-    var cursor = new ScanCursor(router, scan);
+    var cursor = new ScanCursor(router, scan, tableScope);
     return context.submit(
         0,
         () ->

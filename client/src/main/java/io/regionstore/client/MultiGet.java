@@ -18,8 +18,8 @@ final class MultiGet {
   private final class RowRead extends Operation {
     private final int index;
 
-    RowRead(byte[] key, int index) {
-      super(key, /* isReverse= */ false);
+    RowRead(byte[] key, int index, CallerScope scope) {
+      super(key, /* isReverse= */ false, scope);
       this.index = index;
     }
 
@@ -58,28 +58,33 @@ final class MultiGet {
   }
 
   static CompletableFuture<List<Optional<Row>>> start(
-      TableRouter router, List<byte[]> keys, Selection selection) {
+      TableRouter router, List<byte[]> keys, Selection selection, CallerScope scope) {
     var multiGet = new MultiGet(router, selection, keys.size());
     for (int index = 0; index < keys.size(); index++) {
-      router.start(multiGet.new RowRead(keys.get(index), index));
+      router.start(multiGet.new RowRead(keys.get(index), index, scope));
     }
     multiGet.completeIfFinished();
     return multiGet.result;
   }
 
   private void sendRequest(Schema schema, Address server, List<RowRead> reads, int sizeBytes) {
+    router.calls.sendCall(
+        server,
+        DataMethods.GET,
+        reads,
+        sizeBytes,
+        liveReads -> encodeRequest(schema, liveReads),
+        (call, response) -> handleResponse(schema, call, response));
+  }
+
+  private GetRequest encodeRequest(Schema schema, List<RowRead> reads) {
     GetRequest.Builder request =
         GetRequest.newBuilder()
             .setTableId(schema.getTableId())
             .setSchemaVersion(schema.getVersion())
             .setSelection(schema.encodeSelection(selection));
     reads.forEach(read -> request.addKeys(UnsafeByteOperations.unsafeWrap(read.key)));
-    router.calls.sendCall(
-        server,
-        DataMethods.GET,
-        request.build(),
-        reads,
-        (call, response) -> handleResponse(schema, call, response));
+    return request.build();
   }
 
   private void handleResponse(Schema schema, Call<RowRead> call, GetResponse response) {

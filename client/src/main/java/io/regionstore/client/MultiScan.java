@@ -24,25 +24,28 @@ final class MultiScan {
   private static final int ESTIMATED_PAGE_BYTES = 1 << 10;
 
   private final TableRouter router;
+  private final CallerScope scope;
   // 0 leaves the size of a page to the server.
   private final int maxPageBytes;
   private final Map<CellSelection, RequestGrouper<PageRead>> groupers = new HashMap<>();
   private boolean hasFailed;
 
-  private MultiScan(TableRouter router, int maxPageBytes) {
+  private MultiScan(TableRouter router, int maxPageBytes, CallerScope scope) {
     this.router = router;
+    this.scope = scope;
     this.maxPageBytes = maxPageBytes;
   }
 
-  static CompletableFuture<List<List<Row>>> readAllRows(TableRouter router, List<Scan> scans) {
-    var multiScan = new MultiScan(router, 0);
+  static CompletableFuture<List<List<Row>>> readAllRows(
+      TableRouter router, List<Scan> scans, CallerScope scope) {
+    var multiScan = new MultiScan(router, 0, scope);
     return multiScan.runScans(scans, multiScan::collectRows);
   }
 
   static CompletableFuture<List<ScanPage>> readFirstPages(
-      TableRouter router, List<Scan> scans, int maxPageBytes) {
+      TableRouter router, List<Scan> scans, int maxPageBytes, CallerScope scope) {
     Arguments.checkRange("maxPageBytes", maxPageBytes, 1, Integer.MAX_VALUE);
-    return new MultiScan(router, maxPageBytes).runScans(scans, ScanCursor::readPage);
+    return new MultiScan(router, maxPageBytes, scope).runScans(scans, ScanCursor::readPage);
   }
 
   void addRead(Schema schema, Address owner, CellSelection selection, PageRead read) {
@@ -55,7 +58,9 @@ final class MultiScan {
       List<Scan> scans, Function<ScanCursor, CompletableFuture<T>> reader) {
     var result = new CompletableFuture<List<T>>();
     List<CompletableFuture<T>> reads =
-        scans.stream().map(scan -> reader.apply(new ScanCursor(router, scan, this))).toList();
+        scans.stream()
+            .map(scan -> reader.apply(new ScanCursor(router, scan, scope, this)))
+            .toList();
     for (CompletableFuture<T> read : reads) {
       Futures.handleOutcome(
           read,
@@ -83,23 +88,25 @@ final class MultiScan {
   private RequestGrouper<PageRead> createGrouper(CellSelection selection) {
     return new RequestGrouper<>(
         router.context.loop,
-        (schema, server, reads, sizeBytes) -> sendRequest(schema, server, selection, reads));
+        (schema, server, reads, sizeBytes) ->
+            router.calls.sendCall(
+                server,
+                DataMethods.MULTI_SCAN,
+                reads,
+                sizeBytes,
+                liveReads -> encodeRequest(schema, selection, liveReads),
+                (call, response) -> handleResponse(schema, call, response)));
   }
 
-  private void sendRequest(
-      Schema schema, Address server, CellSelection selection, List<PageRead> reads) {
+  private MultiScanRequest encodeRequest(
+      Schema schema, CellSelection selection, List<PageRead> reads) {
     MultiScanRequest.Builder request =
         MultiScanRequest.newBuilder()
             .setTableId(schema.getTableId())
             .setSchemaVersion(schema.getVersion())
             .setSelection(selection);
     reads.forEach(read -> request.addScans(read.encodeRange().setMaxPageBytes(maxPageBytes)));
-    router.calls.sendCall(
-        server,
-        DataMethods.MULTI_SCAN,
-        request.build(),
-        reads,
-        (call, response) -> handleResponse(schema, call, response));
+    return request.build();
   }
 
   private void handleResponse(Schema schema, Call<PageRead> call, MultiScanResponse response) {

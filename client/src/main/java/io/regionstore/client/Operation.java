@@ -15,10 +15,13 @@ abstract class Operation {
   /** Whether the operation is for the keys just below {@link #key}. */
   final boolean isReverse;
 
+  final CallerScope scope;
+
   long startNanos;
+  long deadlineNanos;
   boolean isFinished;
 
-  /** The call whose response decides the present attempt, if one is outstanding. */
+  /** The call whose response decides the present attempt, if one is queued or outstanding. */
   @Nullable Call<?> call;
 
   /** Whether an earlier attempt may have been executed. */
@@ -36,9 +39,10 @@ abstract class Operation {
 
   private @Nullable OperationId id;
 
-  Operation(byte[] key, boolean isReverse) {
+  Operation(byte[] key, boolean isReverse, CallerScope scope) {
     this.key = key;
     this.isReverse = isReverse;
+    this.scope = scope;
   }
 
   /** Returns whether the operation changes the table. */
@@ -60,8 +64,8 @@ abstract class Operation {
   }
 
   /** Returns whether the caller has given up, so that no further attempt may be sent. */
-  boolean isCancelled() {
-    return false;
+  final boolean isCancelled() {
+    return scope.cancellation().getAsBoolean();
   }
 
   /** Returns whether the operation must fail instead of going to a new table of the same name. */
@@ -70,7 +74,7 @@ abstract class Operation {
   }
 
   final boolean mayHaveTakenEffect() {
-    return isWrite() && (isAmbiguous || call != null);
+    return isWrite() && (isAmbiguous || (call != null && call.isSent));
   }
 
   /** Returns the id that all attempts share. The first attempt generates it. */

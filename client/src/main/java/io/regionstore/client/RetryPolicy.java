@@ -29,7 +29,12 @@ final class RetryPolicy {
     switch (refusal.getReason()) {
       case NOT_SERVING -> operations.forEach(operation -> relocate(operation, call.server));
       case STALE_SCHEMA -> operations.forEach(router.locator::awaitLookup);
-      case OVERLOADED -> backOff(operations, refusal, RetryTiming.MAX_OVERLOAD_BACKOFF_NANOS);
+      case OVERLOADED -> {
+        if (operations.size() == call.operations.size()) {
+          call.overloadDelay = getStatedDelay(refusal);
+        }
+        backOff(operations, refusal, RetryTiming.MAX_OVERLOAD_BACKOFF_NANOS);
+      }
       case INVALID ->
           operations.forEach(
               operation ->
@@ -48,6 +53,10 @@ final class RetryPolicy {
   void handleCallFailure(Call<?> call, Throwable failure) {
     ErrorCode code = StoreException.getCode(failure);
     String cause = Failures.getMessage(failure);
+    long nowNanos = context.loop.getMonotonicNanos();
+    call.operations.stream()
+        .filter(call::holds)
+        .forEach(operation -> router.failIfAbandoned(operation, nowNanos));
     for (Operation operation : call.releaseRemaining()) {
       operation.isAmbiguous |= Failures.isAmbiguous(code);
       operation.retryCause = cause;
@@ -87,14 +96,17 @@ final class RetryPolicy {
     }
   }
 
+  private static Duration getStatedDelay(Refusal refusal) {
+    return Duration.ofNanos(1000 * Integer.toUnsignedLong(refusal.getRetryDelayMicros()));
+  }
+
   private void backOff(
       List<? extends Operation> operations, Refusal refusal, long maxBackoffNanos) {
     if (operations.isEmpty()) {
       return;
     }
     Duration backoff = context.timing.drawBackoff(operations.get(0).startNanos, maxBackoffNanos);
-    Duration statedDelay =
-        Duration.ofNanos(1000 * Integer.toUnsignedLong(refusal.getRetryDelayMicros()));
+    Duration statedDelay = getStatedDelay(refusal);
     // Half of the backoff is added to the stated delay as jitter.
     Duration delay = Collections.max(List.of(backoff, statedDelay.plus(backoff.dividedBy(2))));
     context.loop.schedule(delay, () -> operations.forEach(router::route));

@@ -21,12 +21,23 @@ final class RetryTiming {
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final long MIN_TARGET_LATENCY_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long MAX_TARGET_LATENCY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int TARGET_LATENCIES_PER_TIMEOUT = 8;
+
   private final EventLoop loop;
   private final RandomGenerator random;
 
   RetryTiming(EventLoop loop, RandomGenerator random) {
     this.loop = loop;
     this.random = random;
+  }
+
+  /** Returns the latency of calls above which a {@link SendWindow} shrinks. */
+  static long getTargetLatencyNanos(long operationTimeoutNanos) {
+    return Math.max(
+        MIN_TARGET_LATENCY_NANOS,
+        Math.min(MAX_TARGET_LATENCY_NANOS, operationTimeoutNanos / TARGET_LATENCIES_PER_TIMEOUT));
   }
 
   long getElapsedNanos(long startNanos) {
@@ -43,5 +54,13 @@ final class RetryTiming {
   /** Returns the timeout of an attempt. It matters only if a message is lost to a live owner. */
   Duration getAttemptTimeout(long startNanos) {
     return Duration.ofNanos(Math.max(MIN_ATTEMPT_TIMEOUT_NANOS, getElapsedNanos(startNanos)));
+  }
+
+  /**
+   * Limits the timeout to {@code deadlineNanos}, after which the server does not start the attempt.
+   */
+  Duration getAttemptTimeout(long startNanos, long deadlineNanos) {
+    long timeoutNanos = getAttemptTimeout(startNanos).toNanos();
+    return Duration.ofNanos(Math.min(timeoutNanos, deadlineNanos - loop.getMonotonicNanos()));
   }
 }

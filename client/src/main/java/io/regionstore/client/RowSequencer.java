@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +20,20 @@ import org.jspecify.annotations.Nullable;
 final class RowSequencer implements OutcomeListener {
   private final TableWriter writer;
   private final OutcomeListener listener;
-  private final BooleanSupplier cancellation;
+  private final CallerScope scope;
   private final Map<ByteBuffer, RowWrite> lastWritesByKey = new HashMap<>();
 
   /** The successors that may start. The first stays here while it starts. */
   private final Queue<RowWrite> startableWrites = new ArrayDeque<>();
 
-  RowSequencer(TableWriter writer, OutcomeListener listener, BooleanSupplier cancellation) {
+  RowSequencer(TableWriter writer, OutcomeListener listener, CallerScope scope) {
     this.writer = writer;
     this.listener = listener;
-    this.cancellation = cancellation;
+    this.scope = scope;
   }
 
   void add(MutationSnapshot mutation, long index) {
-    RowWrite write = writer.createWrite(mutation, index, this, cancellation);
+    RowWrite write = writer.createWrite(mutation, index, this, scope);
     RowWrite predecessor = lastWritesByKey.put(ByteBuffer.wrap(write.key), write);
     if (predecessor == null) {
       write.start();

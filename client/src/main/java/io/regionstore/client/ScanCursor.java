@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ScanCursor {
   private final TableRouter router;
   private final Scan scan;
+  private final CallerScope scope;
   private final @Nullable MultiScan multiScan;
   private KeyRange remainingRange;
   private long remainingRowCount;
@@ -32,15 +33,16 @@ final class ScanCursor {
   /** The schema of the latest page. All pages come from the same table. */
   private @Nullable Schema pageSchema;
 
-  ScanCursor(TableRouter router, Scan scan) {
-    this(router, scan, null);
+  ScanCursor(TableRouter router, Scan scan, CallerScope scope) {
+    this(router, scan, scope, null);
   }
 
   /** Sends its page reads through {@code multiScan}, or without one as requests of their own. */
-  ScanCursor(TableRouter router, Scan scan, @Nullable MultiScan multiScan) {
+  ScanCursor(TableRouter router, Scan scan, CallerScope scope, @Nullable MultiScan multiScan) {
     this.router = router;
     this.multiScan = multiScan;
     this.scan = scan;
+    this.scope = scope;
     this.remainingRange = scan.range;
     this.remainingRowCount = scan.maxRowCount;
   }
@@ -125,7 +127,7 @@ final class ScanCursor {
     private final CompletableFuture<Void> result;
 
     PageRead(Predicate<List<Row>> consumer, CompletableFuture<Void> result) {
-      super(getResumeKey().toByteArray(), scan.isReverse);
+      super(getResumeKey().toByteArray(), scan.isReverse, ScanCursor.this.scope);
       this.consumer = consumer;
       this.result = result;
       this.attemptSchema = pageSchema;
@@ -157,8 +159,9 @@ final class ScanCursor {
       router.calls.sendCall(
           owner,
           DataMethods.SCAN,
-          request,
           List.of(this),
+          request.getSerializedSize(),
+          unused -> request,
           (call, response) -> handleResponse(schema, call, response));
     }
 

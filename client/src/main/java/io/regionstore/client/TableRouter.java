@@ -14,6 +14,7 @@ import java.time.Duration;
  */
 final class TableRouter {
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final String CANCELLED_MESSAGE = "the operation was cancelled";
 
   final String tableName;
   final ClientContext context;
@@ -23,12 +24,14 @@ final class TableRouter {
   final SettlementReporter settlementReporter;
 
   private final OperationList unfinishedOperations = new OperationList();
+  private final TimeoutFailures timeoutFailures;
   private final long timeoutNanos;
 
   TableRouter(String tableName, ClientContext context) {
     this.tableName = tableName;
     this.context = context;
     this.timeoutNanos = context.options.operationTimeout().toNanos();
+    this.timeoutFailures = new TimeoutFailures(tableName, context.directory);
     this.locator = new TableLocator(context, this);
     this.calls = new CallTracker(context, this);
     this.retryPolicy = new RetryPolicy(context, this);
@@ -37,6 +40,7 @@ final class TableRouter {
 
   void start(Operation operation) {
     operation.startNanos = context.loop.getMonotonicNanos();
+    operation.deadlineNanos = operation.scope.limitDeadline(operation.startNanos + timeoutNanos);
     unfinishedOperations.add(operation);
     route(operation);
     scheduleCheck();
@@ -52,7 +56,10 @@ final class TableRouter {
     if (context.isClosed()) {
       fail(operation, ErrorCode.UNAVAILABLE, ClientContext.CLOSED_MESSAGE);
     } else if (operation.isCancelled()) {
-      fail(operation, ErrorCode.UNAVAILABLE, "the operation was cancelled");
+      fail(operation, ErrorCode.UNAVAILABLE, CANCELLED_MESSAGE);
+    } else if (operation.scope.deadlineNanos().isPresent()
+        && context.timing.getElapsedNanos(operation.deadlineNanos) >= 0) {
+      failAsExpired(operation);
     } else if (schema == null || owner == null) {
       locator.awaitLookup(operation);
     } else if (operation.attemptSchema != null
@@ -96,6 +103,23 @@ final class TableRouter {
     }
   }
 
+  /** Fails {@code operation} if its caller no longer waits, and returns whether it did so. */
+  boolean failIfAbandoned(Operation operation, long nowNanos) {
+    if (operation.isCancelled()) {
+      fail(operation, ErrorCode.UNAVAILABLE, CANCELLED_MESSAGE);
+    } else if (nowNanos - operation.deadlineNanos >= 0) {
+      failAsExpired(operation);
+    }
+    return operation.isFinished;
+  }
+
+  /** Ends the unfinished {@code operation}, which cannot complete by its deadline. */
+  void failAsExpired(Operation operation) {
+    RegionStoreException failure = timeoutFailures.getFailure(operation);
+    finish(operation);
+    operation.reportFailure(failure);
+  }
+
   /** Fails every unfinished operation. The client has been closed. */
   void abortOperations() {
     for (Operation oldest; (oldest = unfinishedOperations.getOldest()) != null; ) {
@@ -128,7 +152,7 @@ final class TableRouter {
   private void checkOperations() {
     for (Operation oldest;
         (oldest = unfinishedOperations.getOldest()) != null && getRemainingNanos(oldest) <= 0; ) {
-      fail(oldest, ErrorCode.UNAVAILABLE, describeTimeout(oldest));
+      failAsExpired(oldest);
     }
     calls.rerouteStalledCalls();
     context.activeRouters.remove(this);
@@ -137,16 +161,5 @@ final class TableRouter {
 
   private long getRemainingNanos(Operation operation) {
     return timeoutNanos - context.timing.getElapsedNanos(operation.startNanos);
-  }
-
-  private String describeTimeout(Operation operation) {
-    String cause = operation.retryCause;
-    if (operation.call != null) {
-      cause = "no response from " + operation.call.server + (cause == null ? "" : "; " + cause);
-    } else if (cause == null) {
-      cause = "no owner of the key is known from " + context.directory.listServers();
-    }
-    return "the operation on table '%s' exceeded its timeout of %d ms: %s"
-        .formatted(tableName, context.options.operationTimeout().toMillis(), cause);
   }
 }

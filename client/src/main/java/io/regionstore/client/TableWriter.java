@@ -13,7 +13,6 @@ import io.regionstore.rpc.Address;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a table's row mutations. Those for one server in one turn of the loop share a request. */
@@ -33,20 +32,15 @@ final class TableWriter {
     @Nullable RowWrite successor;
 
     private final OutcomeListener listener;
-    private final BooleanSupplier cancellation;
     private @Nullable ByteBuffer encodedMutations;
     private OptionalLong enqueueNanos = OptionalLong.empty();
 
     private RowWrite(
-        MutationSnapshot mutation,
-        long index,
-        OutcomeListener listener,
-        BooleanSupplier cancellation) {
-      super(mutation.key(), /* isReverse= */ false);
+        MutationSnapshot mutation, long index, OutcomeListener listener, CallerScope scope) {
+      super(mutation.key(), /* isReverse= */ false, scope);
       this.mutation = mutation;
       this.index = index;
       this.listener = listener;
-      this.cancellation = cancellation;
     }
 
     void start() {
@@ -66,11 +60,6 @@ final class TableWriter {
     @Override
     boolean isWrite() {
       return true;
-    }
-
-    @Override
-    boolean isCancelled() {
-      return cancellation.getAsBoolean();
     }
 
     @Override
@@ -101,14 +90,22 @@ final class TableWriter {
   }
 
   RowWrite createWrite(
-      MutationSnapshot mutation,
-      long index,
-      OutcomeListener listener,
-      BooleanSupplier cancellation) {
-    return new RowWrite(mutation, index, listener, cancellation);
+      MutationSnapshot mutation, long index, OutcomeListener listener, CallerScope scope) {
+    return new RowWrite(mutation, index, listener, scope);
   }
 
   private void sendRequest(Schema schema, Address server, List<RowWrite> writes, int sizeBytes) {
+    router.calls.sendCall(
+        server,
+        sizeBytes < DataMethods.LARGE_WRITE_BYTES ? DataMethods.WRITE : DataMethods.LARGE_WRITE,
+        writes,
+        sizeBytes,
+        liveWrites -> encodeRequest(schema, liveWrites, sizeBytes),
+        this::handleResponse);
+    router.settlementReporter.recordWrites(server, schema.getTableId(), writes.size());
+  }
+
+  private WriteRequest encodeRequest(Schema schema, List<RowWrite> writes, int sizeBytes) {
     var entries = new ByteWriter(sizeBytes);
     for (RowWrite write : writes) {
       OperationId id = write.getOrGenerateId(router.context.operationIds);
@@ -116,11 +113,8 @@ final class TableWriter {
       RowEntryCursor.writeEntry(
           entries, write.key, id.clientId(), id.timeNanos(), NO_RESULT, mutations);
     }
-    var request =
-        new WriteRequest(
-            schema.getTableId(), schema.getVersion(), entries.getArray(), entries.getLength());
-    router.calls.sendCall(server, DataMethods.WRITE, request, writes, this::handleResponse);
-    router.settlementReporter.recordWrites(server, schema.getTableId(), writes.size());
+    return new WriteRequest(
+        schema.getTableId(), schema.getVersion(), entries.getArray(), entries.getLength());
   }
 
   private void handleResponse(Call<RowWrite> call, WriteResponse response) {

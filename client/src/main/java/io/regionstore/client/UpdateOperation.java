@@ -17,25 +17,22 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 
 /** A check-and-mutate or a read-modify-write of one row, with a result of type {@code T}. */
 final class UpdateOperation<T> extends Operation {
   private final TableRouter router;
   private final BiConsumer<Schema, UpdateRequest.Builder> updateEncoder;
   private final BiFunction<Schema, ByteString, T> resultDecoder;
-  private final BooleanSupplier cancellation;
   private final CompletableFuture<T> result = new CompletableFuture<>();
 
   private UpdateOperation(
       TableRouter router,
       byte[] key,
-      BooleanSupplier cancellation,
+      CallerScope scope,
       BiConsumer<Schema, UpdateRequest.Builder> updateEncoder,
       BiFunction<Schema, ByteString, T> resultDecoder) {
-    super(key, /* isReverse= */ false);
+    super(key, /* isReverse= */ false, scope);
     this.router = router;
-    this.cancellation = cancellation;
     this.updateEncoder = updateEncoder;
     this.resultDecoder = resultDecoder;
   }
@@ -45,7 +42,7 @@ final class UpdateOperation<T> extends Operation {
       Condition condition,
       MutationSnapshot ifTrue,
       MutationSnapshot ifFalse,
-      BooleanSupplier cancellation) {
+      CallerScope scope) {
     if (!Arrays.equals(ifTrue.key(), ifFalse.key())) {
       throw new InvalidRequestException(
           "ifTrue is for row '%s' and ifFalse for row '%s', expected the same row"
@@ -57,7 +54,7 @@ final class UpdateOperation<T> extends Operation {
     return new UpdateOperation<Boolean>(
             router,
             ifTrue.key(),
-            cancellation,
+            scope,
             (schema, request) ->
                 request.setCheckAndMutate(
                     encodeCondition(schema, condition)
@@ -68,7 +65,7 @@ final class UpdateOperation<T> extends Operation {
   }
 
   static CompletableFuture<Row> startReadModifyWrite(
-      TableRouter router, RowUpdate update, BooleanSupplier cancellation) {
+      TableRouter router, RowUpdate update, CallerScope scope) {
     if (update.rules.isEmpty()) {
       throw new InvalidRequestException(
           "the update of row '" + ByteText.format(update.key) + "' has no increment or append");
@@ -77,7 +74,7 @@ final class UpdateOperation<T> extends Operation {
     return new UpdateOperation<Row>(
             router,
             update.key,
-            cancellation,
+            scope,
             (schema, request) -> request.setReadModifyWrite(encodeRules(schema, update)),
             (schema, encoded) -> schema.decodeRow(update.key, encoded))
         .start();
@@ -86,11 +83,6 @@ final class UpdateOperation<T> extends Operation {
   @Override
   boolean isWrite() {
     return true;
-  }
-
-  @Override
-  boolean isCancelled() {
-    return cancellation.getAsBoolean();
   }
 
   @Override
@@ -104,11 +96,13 @@ final class UpdateOperation<T> extends Operation {
             .setClientId(id.clientId())
             .setOperationTimeNanos(id.timeNanos());
     updateEncoder.accept(schema, request);
+    UpdateRequest builtRequest = request.build();
     router.calls.sendCall(
         owner,
         DataMethods.UPDATE,
-        request.build(),
         List.of(this),
+        builtRequest.getSerializedSize(),
+        unused -> builtRequest,
         (call, response) -> handleResponse(schema, call, response));
     router.settlementReporter.recordWrites(owner, schema.getTableId(), 1);
   }

@@ -25,16 +25,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The health endpoints and metrics of one process, and the console if it is a master. Handlers run
- * on HTTP threads, and copy what they need on the event loop. Until a request arrives, nothing
- * runs, and neither Micrometer nor Jackson is loaded.
+ * on HTTP threads, and copy what they need on the event loop. Until a request arrives, only the
+ * {@link PauseMonitor} runs, and neither Micrometer nor Jackson is loaded.
  */
 public final class Monitoring {
   private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(3);
@@ -61,9 +65,18 @@ public final class Monitoring {
   public record MetricSource(EventLoop loop, Consumer<MetricSink> reporter) {}
 
   private final Target target;
+  private final PauseMonitor pauseMonitor;
 
   private Monitoring(Target target) {
     this.target = target;
+    this.pauseMonitor =
+        new PauseMonitor(
+            Stream.concat(
+                    Stream.of(target.loop()),
+                    target.shardMetrics().stream().map(MetricSource::loop))
+                .distinct()
+                .toList(),
+            System::nanoTime);
   }
 
   /**
@@ -73,7 +86,22 @@ public final class Monitoring {
    */
   public static AutoCloseable serve(
       Address address, Target target, @Nullable AccessControl accessControl) {
-    return new HttpEndpoint(address, new Monitoring(target).createRoutes(), accessControl);
+    var monitoring = new Monitoring(target);
+    AutoCloseable endpoint = new HttpEndpoint(address, monitoring.createRoutes(), accessControl);
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("pause-monitor").daemon().factory());
+    Future<?> probes =
+        timer.scheduleWithFixedDelay(
+            monitoring.pauseMonitor::sendProbes,
+            0,
+            PauseMonitor.PROBE_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
+    return () -> {
+      probes.cancel(false);
+      timer.close();
+      endpoint.close();
+    };
   }
 
   private List<Route> createRoutes() {
@@ -139,6 +167,7 @@ public final class Monitoring {
         "role",
         target.role());
     NodeWaits.reportMetrics(target.service(), scrape);
+    pauseMonitor.reportMetrics(scrape);
     target.transport().reportMetrics(scrape);
     target.service().reportMetrics(scrape);
     return scrape;

@@ -15,6 +15,9 @@ public final class DataMethods {
 
   public static final long METADATA_TABLE_ID = 0;
 
+  /** A write request of this size is bulk work, which small operations do not wait behind. */
+  public static final int LARGE_WRITE_BYTES = 128 << 10;
+
   /** Served by every region server and master, active or not. Also a probe for liveness. */
   public static final RpcMethod<Empty, ClusterInfo> GET_CLUSTER_INFO =
       defineMethod(1, "GetClusterInfo", Empty.parser(), Empty::getDescriptor, ClusterInfo.parser());
@@ -31,6 +34,12 @@ public final class DataMethods {
   public static final RpcMethod<WriteRequest, WriteResponse> WRITE =
       new RpcMethod<>(
           3, "Write", Lane.DATA, WriteRequest.CODEC, Codec.forProtobuf(WriteResponse.parser()));
+
+  /** {@link #WRITE} on a connection of its own, for at least {@link #LARGE_WRITE_BYTES}. */
+  public static final RpcMethod<WriteRequest, WriteResponse> LARGE_WRITE =
+      new RpcMethod<>(
+          WRITE.id(), WRITE.name(), Lane.LARGE_WRITE, WRITE.requestCodec(), WRITE.responseCodec());
+
   public static final RpcMethod<UpdateRequest, UpdateResponse> UPDATE =
       defineMethod(
           4,

@@ -169,7 +169,7 @@ final class ShardRouter implements Transport {
     ShardRouter target = routers.get(targetIndex);
     var response = new CompletableFuture<R>();
     target.loop.execute(
-        CurrentCaller.propagateDescription(
+        CurrentCaller.propagateCaller(
             () ->
                 Futures.handleOutcome(
                     Futures.invoke(() -> target.handleLocally(method, request)),

@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.storage.CompactionPlan;
 import java.time.Duration;
 import java.util.Comparator;
@@ -80,6 +81,13 @@ final class CompactionScheduler {
   void start() {
     host.regions().addRemovalListener(this::forgetRegion);
     host.repeatWhileRunning(CHECK_INTERVAL, this::startCompactions);
+  }
+
+  void reportMetrics(MetricSink sink) {
+    sink.addGauge(
+        "compaction.backlog.bytes",
+        "The input of running, due and deferred compactions",
+        (double) (compactor.getRunningInputBytes() + dueInputBytes + deferrableInputBytes));
   }
 
   private void startCompactions() {

@@ -47,6 +47,8 @@ final class MultiScanHandler {
             : ReadHandler.getFirstBound(request.getScans(0));
     return runner.runScheduled(
         host.statistics().startTrace(SlowRequest.Kind.MULTI_SCAN, request.getTableId(), firstKey),
+        request.getScansCount() > ReadHandler.MAX_SMALL_ROW_COUNT
+            || request.getSelection().hasFilter(),
         request::getSerializedSize,
         rejection -> MultiScanResponse.newBuilder().addRefusals(rejection).build(),
         new ReadStep(request, host.log().awaitReadBarrier()));

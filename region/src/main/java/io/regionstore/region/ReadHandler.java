@@ -33,6 +33,9 @@ final class ReadHandler {
   private static final int GET_RESPONSE_TARGET_BYTES = 1 << 20;
   private static final int MAX_KEYS_PER_GET_RESPONSE = 1_000;
 
+  /** A read of more rows is bulk work. */
+  static final int MAX_SMALL_ROW_COUNT = 256;
+
   private final HostContext host;
   private final long maxHeldBytes;
   private final RequestRouter router;
@@ -51,6 +54,7 @@ final class ReadHandler {
     ByteString firstKey = request.getKeysCount() == 0 ? ByteString.EMPTY : request.getKeys(0);
     return runner.runScheduled(
         host.statistics().startTrace(SlowRequest.Kind.GET, request.getTableId(), firstKey),
+        request.getKeysCount() > MAX_SMALL_ROW_COUNT,
         request::getSerializedSize,
         rejection -> GetResponse.newBuilder().addRefusals(rejection).build(),
         context -> {
@@ -66,6 +70,7 @@ final class ReadHandler {
     return runner.runScheduled(
         host.statistics()
             .startTrace(SlowRequest.Kind.SCAN, request.getTableId(), getFirstBound(request)),
+        isBulkScan(request),
         request::getSerializedSize,
         rejection -> ScanResponse.newBuilder().setRefusal(rejection).build(),
         context -> {
@@ -145,6 +150,13 @@ final class ReadHandler {
     return page;
   }
 
+  /** A filter can make a scan examine any number of rows, whatever its limit. */
+  private static boolean isBulkScan(ScanRequest request) {
+    return request.getMaxRowCount() <= 0
+        || request.getMaxRowCount() > MAX_SMALL_ROW_COUNT
+        || request.getSelection().hasFilter();
+  }
+
   static ByteString getFirstBound(ScanRequest request) {
     return request.getIsReverse() ? request.getEndKey() : request.getStartKey();
   }
@@ -177,6 +189,6 @@ final class ReadHandler {
   }
 
   private static Refusal createOverloadRefusal() {
-    return Refusals.createOverloaded("too many reads are waiting for the log");
+    return Refusals.createOverloaded(OverloadCause.PENDING_READS);
   }
 }

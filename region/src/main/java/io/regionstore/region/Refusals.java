@@ -67,6 +67,10 @@ final class Refusals {
     return refusal.getMessage().equals(OPENING.getMessage());
   }
 
+  static Refusal createOverloaded(OverloadCause cause) {
+    return createOverloaded(cause.getMessage());
+  }
+
   static Refusal createOverloaded(String cause) {
     return create(Refusal.Reason.OVERLOADED, cause).toBuilder()
         .setRetryDelayMicros(OVERLOAD_DELAY_MICROS)

@@ -63,6 +63,7 @@ public final class RegionHost {
   private final Splitter splitter;
   private final Flusher flusher;
   private final Compactor compactor;
+  private final CompactionScheduler compactionScheduler;
 
   public RegionHost(
       ProcessContext process,
@@ -91,7 +92,8 @@ public final class RegionHost {
     scheduler =
         new RequestScheduler(
             process.environment().getEventLoop(),
-            host.getShardLimitBytes(RequestScheduler.MAX_QUEUED_BYTES));
+            host.getShardLimitBytes(RequestScheduler.MAX_QUEUED_BYTES),
+            log::getPendingBytes);
     announcer = new LongStepAnnouncer(process.environment().getEventLoop());
     var runner =
         new RequestRunner(engine, scheduler, host.statistics(), announcer::announceLongStep);
@@ -118,7 +120,8 @@ public final class RegionHost {
 
     Futures.logFailure(log.awaitFenced().thenRun(engine::releaseCache), "Freeing the cache");
     new FlushScheduler(host, flusher).start();
-    new CompactionScheduler(host, compactor).start();
+    compactionScheduler = new CompactionScheduler(host, compactor);
+    compactionScheduler.start();
     new SizeSplitScheduler(host, splitter).start();
     new LoadSplitScheduler(host, splitter).start();
   }
@@ -279,6 +282,9 @@ public final class RegionHost {
     sink.addGauge("running.compactions", "Running compactions", compactor.getRunningCount());
     splitter.getTracker().reportMetrics(sink);
     scheduler.reportMetrics(sink);
+    host.statistics().reportMetrics(sink);
+    host.engine().reportMetrics(sink);
+    compactionScheduler.reportMetrics(sink);
   }
 
   /** Closes the log, which stops the host. */

@@ -49,10 +49,11 @@ final class RequestRunner {
   /** Runs a client's request. {@code createRejection} builds the response of an overload. */
   <T> CompletableFuture<T> runScheduled(
       RequestTrace trace,
+      boolean isBulk,
       IntSupplier sizeBytes,
       Function<Refusal, T> createRejection,
       Step<T> step) {
-    var execution = new ScheduledExecution<>(trace, sizeBytes, createRejection, step);
+    var execution = new ScheduledExecution<>(trace, isBulk, sizeBytes, createRejection, step);
     scheduler.startRequest(execution);
     return execution.result.whenComplete(
         (response, failure) -> statistics.finishTrace(trace, response, failure));
@@ -135,16 +136,19 @@ final class RequestRunner {
   private final class ScheduledExecution<T> extends Execution<T>
       implements RequestScheduler.Request {
     private final RequestTrace trace;
+    private final boolean isBulk;
     private final IntSupplier sizeBytes;
     private final Function<Refusal, T> createRejection;
 
     ScheduledExecution(
         RequestTrace trace,
+        boolean isBulk,
         IntSupplier sizeBytes,
         Function<Refusal, T> createRejection,
         Step<T> step) {
       super(step);
       this.trace = trace;
+      this.isBulk = isBulk;
       this.sizeBytes = sizeBytes;
       this.createRejection = createRejection;
     }
@@ -152,6 +156,26 @@ final class RequestRunner {
     @Override
     public long getTableId() {
       return trace.getTableId();
+    }
+
+    @Override
+    public String getClient() {
+      return trace.getCaller().description();
+    }
+
+    @Override
+    public boolean isBulk() {
+      return isBulk;
+    }
+
+    @Override
+    public boolean isWrite() {
+      return trace.isWrite();
+    }
+
+    @Override
+    public boolean isExpired(long nowNanos) {
+      return nowNanos - trace.getStartNanos() >= trace.getCaller().timeoutNanos();
     }
 
     @Override
@@ -171,7 +195,7 @@ final class RequestRunner {
     }
 
     @Override
-    public void reject(String cause) {
+    public void reject(OverloadCause cause) {
       result.complete(createRejection.apply(Refusals.createOverloaded(cause)));
     }
 

@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.LatencyHistogram;
 import io.regionstore.runtime.MetricSink;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,6 +10,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when client requests get the event loop. Control traffic, such as heartbeats, log
@@ -16,10 +19,11 @@ import java.util.PriorityQueue;
  * never for the queue.
  *
  * <p>A request runs as one or more steps. A step runs inline while the turn has budget left and no
- * step is queued. Otherwise it joins the FIFO queue of its table, and the table that has used the
- * least time runs next. The event loop polls its sockets between turns.
+ * step is queued. Otherwise it joins one of its table's queues: for small requests, bulk reads or
+ * bulk writes. The queue that has used the least time runs next, and serves its clients in
+ * round-robin order. The event loop polls its sockets between turns.
  *
- * <p>Confined to the event loop. See journal/request-scheduling.md.
+ * <p>Confined to the event loop. See journal/request-scheduling.md and journal/overload.md.
  */
 final class RequestScheduler {
   static final Duration TURN_BUDGET = Duration.ofMillis(4);
@@ -31,6 +35,24 @@ final class RequestScheduler {
   static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(3);
 
   /** For all shards of a process. One table may fill half of the part of a shard. */
+  /** A queue that has not been empty for this long holds no burst, but an overload. */
+  static final Duration OVERLOAD_INTERVAL = Duration.ofSeconds(1);
+
+  /** Replaces {@link #MAX_QUEUE_DELAY} for small requests during an overload. */
+  static final Duration MAX_OVERLOAD_QUEUE_DELAY = Duration.ofMillis(250);
+
+  /** Bulk work yields to small requests for this long after one has arrived. */
+  static final Duration CONTENTION_INTERVAL = Duration.ofMillis(250);
+
+  /** The step and turn budget of yielding bulk work. A small request needs several polls. */
+  static final Duration BULK_BUDGET = Duration.ofMillis(1);
+
+  /** Yielding bulk writes wait above this log backlog, which a small write would wait behind. */
+  static final long MAX_BULK_LOG_BYTES = 1 << 20;
+
+  /** Guarantees progress to bulk writes, whatever the log's backlog. */
+  static final Duration MAX_BULK_DEFERRAL = Duration.ofMillis(20);
+
   static final long MAX_QUEUED_BYTES = 128 << 20;
 
   private static final long OVERHEAD_BYTES_PER_STEP = 1 << 10;
@@ -49,20 +71,39 @@ final class RequestScheduler {
   interface Request {
     long getTableId();
 
+    /** Identifies the connection on which the request arrived. */
+    String getClient();
+
+    /** Returns whether the request is a long scan or a large batch. */
+    boolean isBulk();
+
+    boolean isWrite();
+
+    /** Returns whether the client has stopped waiting for the response. */
+    boolean isExpired(long nowNanos);
+
     /** Returns the encoded size of the request. */
     int getSizeBytes();
 
     /** Runs the next step, which should end once {@link #isStepBudgetSpent} is true. */
     void runStep();
 
-    /** Responds that the server is overloaded. It is called only instead of the first step. */
-    void reject(String cause);
+    /** Responds that the server is overloaded. No step of a write has run then. */
+    void reject(OverloadCause cause);
   }
 
   private record QueuedStep(Request request, boolean isFirst, long sizeBytes, long enqueuedNanos) {}
 
+  private record QueueKey(long tableId, boolean isBulk, boolean isBulkWrite) {
+    QueueKey(Request request) {
+      this(request.getTableId(), request.isBulk(), request.isBulk() && request.isWrite());
+    }
+  }
+
   private static final class TableQueue {
-    final ArrayDeque<QueuedStep> steps = new ArrayDeque<>();
+    final QueueKey key;
+    final long createdNanos;
+    final RoundRobinQueue<QueuedStep> steps = new RoundRobinQueue<>();
 
     /** These run first: they hold the blocks or results that they waited for. */
     final ArrayDeque<QueuedStep> unblockedSteps = new ArrayDeque<>();
@@ -74,13 +115,23 @@ final class RequestScheduler {
 
     /** The time of its steps since the last {@link #LONG_STEP}. */
     long nanosSinceLongStep = LONG_STEP.toNanos();
+
+    long lastStepNanos;
+
+    TableQueue(QueueKey key, long createdNanos) {
+      this.key = key;
+      this.createdNanos = createdNanos;
+      this.lastStepNanos = createdNanos;
+    }
   }
 
   private final EventLoop loop;
   private final long maxQueuedBytes;
-  private final Map<Long, TableQueue> queuesByTableId = new HashMap<>();
+  private final LongSupplier pendingLogBytes;
+  private final LatencyHistogram queueDelays = new LatencyHistogram();
+  private final Map<QueueKey, TableQueue> queuesByKey = new HashMap<>();
 
-  /** The queues of {@link #queuesByTableId}, except those that are running or paused. */
+  /** The queues of {@link #queuesByKey}, except those that are running or paused. */
   private final PriorityQueue<TableQueue> readyQueues =
       new PriorityQueue<>(Comparator.comparingLong(queue -> queue.virtualNanos));
 
@@ -88,50 +139,66 @@ final class RequestScheduler {
    * The virtual time at which a table's last costly step ended. Without it, a table that sends one
    * costly request at a time would start each as a new queue, ahead of all others.
    */
-  private final LinkedHashMap<Long, Long> finishNanosByTableId = new LinkedHashMap<>();
+  private final LinkedHashMap<QueueKey, Long> finishNanosByKey = new LinkedHashMap<>();
 
   private long virtualNanos;
   private long queuedBytes;
   private long turnNanos;
   private long stepStartNanos;
+  private long stepBudgetNanos;
+  private long contentionEndNanos;
   private boolean isStepRunning;
   private boolean isTurnScheduled;
   private long queuedStepCount;
   private long rejectionCount;
 
-  RequestScheduler(EventLoop loop, long maxQueuedBytes) {
+  RequestScheduler(EventLoop loop, long maxQueuedBytes, LongSupplier pendingLogBytes) {
     this.maxQueuedBytes = maxQueuedBytes;
     this.loop = loop;
+    this.pendingLogBytes = pendingLogBytes;
+    this.contentionEndNanos = loop.getMonotonicNanos();
   }
 
   /** Runs or queues the first step of {@code request}, or rejects it. */
   void startRequest(Request request) {
-    if (tryRunInline(request)) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (!request.isBulk()) {
+      contentionEndNanos = nowNanos + CONTENTION_INTERVAL.toNanos();
+    }
+    if (request.isExpired(nowNanos)) {
+      rejectRequest(request, OverloadCause.DEADLINE);
       return;
     }
-    if (isQueueFull(request.getTableId())) {
-      rejectRequest(request, "the request queue is full");
+    if (tryRunInline(request, nowNanos)) {
+      return;
+    }
+    if (isQueueFull(new QueueKey(request))) {
+      rejectRequest(request, OverloadCause.QUEUE_FULL);
     } else {
       enqueueStep(request, /* isFirst= */ true);
     }
   }
 
   /**
-   * Runs or queues a further step. It is never rejected, since an earlier one may have applied
-   * rows.
+   * Runs or queues a further step. That of a write is never rejected, since an earlier one may have
+   * applied rows.
    */
   void resumeRequest(Request request) {
-    if (!tryRunInline(request)) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (!request.isWrite() && request.isExpired(nowNanos)) {
+      rejectRequest(request, OverloadCause.DEADLINE);
+    } else if (!tryRunInline(request, nowNanos)) {
       enqueueStep(request, /* isFirst= */ false);
     }
   }
 
-  /** Returns whether the running step has taken {@link #STEP_BUDGET}. */
+  /** Returns whether the running step has taken {@link #STEP_BUDGET} or {@link #BULK_BUDGET}. */
   boolean isStepBudgetSpent() {
-    return loop.getMonotonicNanos() - stepStartNanos >= STEP_BUDGET.toNanos();
+    return loop.getMonotonicNanos() - stepStartNanos >= stepBudgetNanos;
   }
 
   void reportMetrics(MetricSink sink) {
+    sink.addHistogram("request.queue.delay.seconds", "How long queued steps waited", queueDelays);
     sink.addGauge(
         "request.queue.bytes", "Requests that wait for the event loop", (double) queuedBytes);
     sink.addCounter(
@@ -142,37 +209,59 @@ final class RequestScheduler {
         (double) rejectionCount);
   }
 
-  private boolean tryRunInline(Request request) {
-    if (!queuesByTableId.isEmpty() || isStepRunning || isTurnBudgetSpent()) {
+  private boolean tryRunInline(Request request, long nowNanos) {
+    if (!queuesByKey.isEmpty()
+        || (request.isBulk() && request.isWrite() && isLogContended(nowNanos))
+        || isStepRunning
+        || isTurnBudgetSpent()) {
       return false;
     }
-    runTimedStep(request);
+    runTimedStep(request, nowNanos);
     scheduleTurnIfNeeded();
     return true;
+  }
+
+  private boolean isContended(long nowNanos) {
+    return contentionEndNanos - nowNanos > 0;
+  }
+
+  private boolean isLogContended(long nowNanos) {
+    return isContended(nowNanos) && pendingLogBytes.getAsLong() > MAX_BULK_LOG_BYTES;
+  }
+
+  private boolean mustWaitForLog(TableQueue queue, long nowNanos) {
+    return queue.key.isBulkWrite()
+        && isLogContended(nowNanos)
+        && nowNanos - queue.lastStepNanos < MAX_BULK_DEFERRAL.toNanos();
   }
 
   private boolean isTurnBudgetSpent() {
     return turnNanos >= TURN_BUDGET.toNanos();
   }
 
-  private boolean isQueueFull(long tableId) {
-    TableQueue queue = queuesByTableId.get(tableId);
+  private boolean isQueueFull(QueueKey key) {
+    TableQueue queue = queuesByKey.get(key);
     return queuedBytes >= maxQueuedBytes
         || (queue != null && queue.sizeBytes >= maxQueuedBytes / 2);
   }
 
   private void enqueueStep(Request request, boolean isFirst) {
-    TableQueue queue = queuesByTableId.get(request.getTableId());
+    long nowNanos = loop.getMonotonicNanos();
+    var key = new QueueKey(request);
+    TableQueue queue = queuesByKey.get(key);
     if (queue == null) {
-      queue = new TableQueue();
-      queue.virtualNanos =
-          Math.max(virtualNanos, finishNanosByTableId.getOrDefault(request.getTableId(), 0L));
-      queuesByTableId.put(request.getTableId(), queue);
+      queue = new TableQueue(key, nowNanos);
+      queue.virtualNanos = Math.max(virtualNanos, finishNanosByKey.getOrDefault(key, 0L));
+      queuesByKey.put(key, queue);
       readyQueues.add(queue);
     }
     long sizeBytes = OVERHEAD_BYTES_PER_STEP + request.getSizeBytes();
-    var step = new QueuedStep(request, isFirst, sizeBytes, loop.getMonotonicNanos());
-    (isFirst || isStepRunning ? queue.steps : queue.unblockedSteps).add(step);
+    var step = new QueuedStep(request, isFirst, sizeBytes, nowNanos);
+    if (isFirst || isStepRunning) {
+      queue.steps.addElement(request.getClient(), step, /* isUrgent= */ !isFirst);
+    } else {
+      queue.unblockedSteps.add(step);
+    }
     queue.sizeBytes += sizeBytes;
     queuedBytes += sizeBytes;
     queuedStepCount++;
@@ -200,35 +289,53 @@ final class RequestScheduler {
   }
 
   private void runNextStep(TableQueue queue) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (mustWaitForLog(queue, nowNanos)) {
+      loop.schedule(BULK_BUDGET, () -> releaseQueue(queue));
+      return;
+    }
+    queue.lastStepNanos = nowNanos;
     QueuedStep step =
-        (queue.unblockedSteps.isEmpty() ? queue.steps : queue.unblockedSteps).remove();
+        queue.unblockedSteps.isEmpty() ? queue.steps.removeNext() : queue.unblockedSteps.remove();
     queue.sizeBytes -= step.sizeBytes;
     queuedBytes -= step.sizeBytes;
     virtualNanos = queue.virtualNanos;
     long stepNanos = 0;
-    if (step.isFirst && loop.getMonotonicNanos() - step.enqueuedNanos > MAX_QUEUE_DELAY.toNanos()) {
-      rejectRequest(
-          step.request, "the request was queued for over " + MAX_QUEUE_DELAY.toSeconds() + " s");
+    queueDelays.recordNanos(nowNanos - step.enqueuedNanos);
+    OverloadCause cause = findRejectionCause(queue, step, nowNanos);
+    if (cause != null) {
+      rejectRequest(step.request, cause);
     } else {
-      stepNanos = runTimedStep(step.request);
+      stepNanos = runTimedStep(step.request, nowNanos);
     }
-    long tableId = step.request.getTableId();
     boolean isLong = stepNanos > LONG_STEP.toNanos();
     boolean needsPause = isLong && queue.nanosSinceLongStep < LONG_STEP.toNanos();
     queue.virtualNanos += stepNanos;
     queue.nanosSinceLongStep = isLong ? 0 : queue.nanosSinceLongStep + stepNanos;
     if (needsPause) {
       loop.schedule(
-          Duration.ofNanos(Math.min(stepNanos, MAX_PAUSE.toNanos())),
-          () -> releaseQueue(tableId, queue));
+          Duration.ofNanos(Math.min(stepNanos, MAX_PAUSE.toNanos())), () -> releaseQueue(queue));
     } else {
-      releaseQueue(tableId, queue);
+      releaseQueue(queue);
     }
   }
 
-  private void releaseQueue(long tableId, TableQueue queue) {
+  private static @Nullable OverloadCause findRejectionCause(
+      TableQueue queue, QueuedStep step, long nowNanos) {
+    if ((step.isFirst || !step.request.isWrite()) && step.request.isExpired(nowNanos)) {
+      return OverloadCause.DEADLINE;
+    }
+    boolean isOverloaded =
+        !queue.key.isBulk() && nowNanos - queue.createdNanos > OVERLOAD_INTERVAL.toNanos();
+    Duration maxDelay = isOverloaded ? MAX_OVERLOAD_QUEUE_DELAY : MAX_QUEUE_DELAY;
+    return step.isFirst && nowNanos - step.enqueuedNanos > maxDelay.toNanos()
+        ? OverloadCause.QUEUE_DELAY
+        : null;
+  }
+
+  private void releaseQueue(TableQueue queue) {
     if (queue.steps.isEmpty() && queue.unblockedSteps.isEmpty()) {
-      queuesByTableId.remove(tableId);
+      queuesByKey.remove(queue.key);
     } else {
       queue.virtualNanos = Math.max(queue.virtualNanos, virtualNanos);
       readyQueues.add(queue);
@@ -237,8 +344,11 @@ final class RequestScheduler {
   }
 
   /** Returns the duration of the step in nanoseconds. */
-  private long runTimedStep(Request request) {
-    stepStartNanos = loop.getMonotonicNanos();
+  private long runTimedStep(Request request, long nowNanos) {
+    boolean isYielding = request.isBulk() && isContended(nowNanos);
+    stepStartNanos = nowNanos;
+    // A read that ends early costs its client a round trip.
+    stepBudgetNanos = (isYielding && request.isWrite() ? BULK_BUDGET : STEP_BUDGET).toNanos();
     isStepRunning = true;
     try {
       request.runStep();
@@ -246,17 +356,17 @@ final class RequestScheduler {
       isStepRunning = false;
     }
     long stepNanos = loop.getMonotonicNanos() - stepStartNanos;
-    turnNanos += stepNanos;
+    turnNanos += isYielding ? stepNanos * TURN_BUDGET.toNanos() / BULK_BUDGET.toNanos() : stepNanos;
     if (stepNanos >= TURN_BUDGET.toNanos()) {
-      finishNanosByTableId.putLast(request.getTableId(), virtualNanos + stepNanos);
-      if (finishNanosByTableId.size() > MAX_FINISH_TIME_COUNT) {
-        finishNanosByTableId.pollFirstEntry();
+      finishNanosByKey.putLast(new QueueKey(request), virtualNanos + stepNanos);
+      if (finishNanosByKey.size() > MAX_FINISH_TIME_COUNT) {
+        finishNanosByKey.pollFirstEntry();
       }
     }
     return stepNanos;
   }
 
-  private void rejectRequest(Request request, String cause) {
+  private void rejectRequest(Request request, OverloadCause cause) {
     rejectionCount++;
     request.reject(cause);
   }

@@ -18,6 +18,7 @@ import io.regionstore.protocol.WriteResponse;
 import io.regionstore.region.RequestTrace.Phase;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.LatencyHistogram;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,6 +71,7 @@ final class RequestStatistics {
   private final SplittableRandom random;
 
   private final ScanTracker scans = new ScanTracker();
+  private final RejectionCounter rejections = new RejectionCounter();
 
   /** Null while the host is idle. */
   private @Nullable Interval interval;
@@ -141,8 +143,12 @@ final class RequestStatistics {
   void finishTrace(RequestTrace trace, @Nullable Object response, @Nullable Throwable failure) {
     long nowNanos = loop.getMonotonicNanos();
     long durationNanos = nowNanos - trace.getStartNanos();
-    String error =
-        failure == null ? getRejectionReason(response) : StoreException.getCode(failure).name();
+    Refusal rejection = findRejection(response);
+    String error = failure == null ? "" : StoreException.getCode(failure).name();
+    if (rejection != null) {
+      rejections.recordRejection(rejection);
+      error = rejection.getReason().name();
+    }
     Counters counters = trace.isWrite() ? getInterval().writes : getInterval().reads;
     counters.latency.recordNanos(durationNanos);
     counters.rowCount += failure == null ? trace.getRowCount() : 0;
@@ -164,6 +170,10 @@ final class RequestStatistics {
     if (isReportedAsSlow(request.getDurationNanos())) {
       getInterval().slowRequests.addRequest(request.build());
     }
+  }
+
+  void reportMetrics(MetricSink sink) {
+    rejections.reportMetrics(sink);
   }
 
   /** Returns the measurements since the previous call. */
@@ -226,18 +236,16 @@ final class RequestStatistics {
     return interval;
   }
 
-  /** Returns the reason of the first rejection in {@code response}, or an empty string. */
-  private static String getRejectionReason(@Nullable Object response) {
-    Refusal rejection =
-        switch (response) {
-          case WriteResponse write when write.getRefusalsCount() > 0 -> write.getRefusals(0);
-          case GetResponse get when get.getRefusalsCount() > 0 -> get.getRefusals(0);
-          case ScanResponse scan when scan.hasRefusal() -> scan.getRefusal();
+  /** Returns the first rejection in {@code response}, or null. */
+  private static @Nullable Refusal findRejection(@Nullable Object response) {
+    return switch (response) {
+      case WriteResponse write when write.getRefusalsCount() > 0 -> write.getRefusals(0);
+      case GetResponse get when get.getRefusalsCount() > 0 -> get.getRefusals(0);
+      case ScanResponse scan when scan.hasRefusal() -> scan.getRefusal();
 
-          case MultiScanResponse scan when scan.getRefusalsCount() > 0 -> scan.getRefusals(0);
-          case UpdateResponse update when update.hasRefusal() -> update.getRefusal();
-          case null, default -> null;
-        };
-    return rejection == null ? "" : rejection.getReason().name();
+      case MultiScanResponse scan when scan.getRefusalsCount() > 0 -> scan.getRefusals(0);
+      case UpdateResponse update when update.hasRefusal() -> update.getRefusal();
+      case null, default -> null;
+    };
   }
 }

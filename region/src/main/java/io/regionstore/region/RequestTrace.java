@@ -18,7 +18,7 @@ final class RequestTrace {
 
   private static final int PHASE_COUNT = Phase.values().length;
 
-  private final String client = CurrentCaller.getDescription();
+  private final CurrentCaller caller = CurrentCaller.getCaller();
   private final Kind kind;
   private final long tableId;
   private final ByteString firstKey;
@@ -52,6 +52,10 @@ final class RequestTrace {
     return kind == Kind.WRITE || kind == Kind.UPDATE;
   }
 
+  CurrentCaller getCaller() {
+    return caller;
+  }
+
   long getTableId() {
     return tableId;
   }
@@ -69,7 +73,7 @@ final class RequestTrace {
     enterPhase(phase, nowNanos);
     return SlowRequest.newBuilder()
         .setKind(kind)
-        .setClient(client)
+        .setClient(caller.description())
         .setTableId(tableId)
         .setFirstKey(firstKey)
         .setRowCount(rowCount)

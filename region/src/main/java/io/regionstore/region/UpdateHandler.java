@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.SlowRequest;
@@ -64,6 +65,7 @@ final class UpdateHandler {
     byte[] key = request.getKey().toByteArray();
     return runner.runScheduled(
         trace,
+        request.getSerializedSize() >= DataMethods.LARGE_WRITE_BYTES,
         request::getSerializedSize,
         rejection -> createResponse().setRefusal(rejection).build(),
         context -> attemptUpdate(request, key, context));

@@ -26,13 +26,13 @@ final class WriteAdmission {
   /** Returns why the host takes no write now, or null. */
   @Nullable Refusal checkHost() {
     if (host.log().getPendingBytes() > maxPendingLogBytes) {
-      return Refusals.createOverloaded("the file servers are not keeping up with the log");
+      return Refusals.createOverloaded(OverloadCause.LOG_BACKLOG);
     }
     if (host.engine().getMemtableBytes() > maxMemtableBytes) {
-      return Refusals.createOverloaded("the memtables exceed region.memtable-memory");
+      return Refusals.createOverloaded(OverloadCause.MEMTABLE_MEMORY);
     }
     if (host.log().getRetainedBytes() > maxLogBytes) {
-      return Refusals.createOverloaded("flushes are not keeping up with region.log-max-size");
+      return Refusals.createOverloaded(OverloadCause.LOG_SIZE);
     }
     return null;
   }
@@ -47,7 +47,7 @@ final class WriteAdmission {
           .build();
     }
     if (hasTooManyFiles(region)) {
-      return Refusals.createOverloaded("the region has more than region.max-file-count files");
+      return Refusals.createOverloaded(OverloadCause.FILE_COUNT);
     }
     return null;
   }

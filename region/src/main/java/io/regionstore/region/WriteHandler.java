@@ -3,6 +3,7 @@ package io.regionstore.region;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RowEntryCursor;
@@ -71,8 +72,7 @@ final class WriteHandler {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
     if (heldBytes > maxHeldBytes) {
       return completedFuture(
-          createRejection(
-              Refusals.createOverloaded("too many writes are waiting for blocks or for the log")));
+          createRejection(Refusals.createOverloaded(OverloadCause.PENDING_WRITES)));
     }
     boolean needsSort = inspectEntries(request);
     RequestTrace trace =
@@ -109,6 +109,7 @@ final class WriteHandler {
   private CompletableFuture<WriteResponse> scheduleWrite(WriteRequest request, RequestTrace trace) {
     return runner.runScheduled(
         trace,
+        request.length() >= DataMethods.LARGE_WRITE_BYTES,
         request::length,
         this::createRejection,
         new Batch(request, runner::isStepBudgetSpent));

@@ -7,14 +7,16 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class RequestSchedulerTest {
   private static final Duration HALF_TURN = RequestScheduler.TURN_BUDGET.dividedBy(2);
 
   private final ManualLoop loop = new ManualLoop();
+  private long pendingLogBytes;
   private final RequestScheduler scheduler =
-      new RequestScheduler(loop, RequestScheduler.MAX_QUEUED_BYTES);
+      new RequestScheduler(loop, RequestScheduler.MAX_QUEUED_BYTES, () -> pendingLogBytes);
   private final List<String> executedNames = new ArrayList<>();
   private final List<String> rejectedNames = new ArrayList<>();
 
@@ -119,6 +121,72 @@ class RequestSchedulerTest {
     assertThat(rejectedNames).containsExactly("a1");
   }
 
+  @Test
+  void executesNothingAfterItsDeadlineExceptAStartedWrite() {
+    startRequests("a", 1, 2, RequestScheduler.TURN_BUDGET, 0);
+    Consumer<FakeRequest> setDeadline = request -> request.deadlineNanos = loop.nowNanos + 1;
+    scheduler.startRequest(createRequest("newWrite", setDeadline));
+    scheduler.resumeRequest(createRequest("startedWrite", setDeadline));
+    scheduler.resumeRequest(
+        createRequest("startedRead", setDeadline.andThen(request -> request.isWrite = false)));
+    loop.runAllTimers();
+
+    assertThat(executedNames).containsExactly("a0", "startedWrite", "a1");
+    assertThat(rejectedNames).containsExactly("startedRead", "newWrite");
+  }
+
+  @Test
+  void servesTheClientsOfATableInRoundRobinOrder() {
+    startRequests("a", 1, 4, RequestScheduler.TURN_BUDGET, 0);
+    scheduler.startRequest(createRequest("b", request -> request.client = "other"));
+    loop.runAllTimers();
+
+    assertThat(executedNames).containsExactly("a0", "a1", "b", "a2", "a3");
+  }
+
+  @Test
+  void runsASmallRequestAheadOfTheBulkBacklogOfItsTableAndClient() {
+    for (int index = 0; index < 64; index++) {
+      scheduler.startRequest(createRequest("bulk", request -> request.isBulk = true));
+    }
+    loop.runNextTimer();
+    executedNames.clear();
+    startRequests("small", 1, 1, HALF_TURN, 0);
+    loop.runAllTimers();
+
+    assertThat(executedNames).startsWith("small0").hasSize(61);
+  }
+
+  @Test
+  void defersABulkWriteForTheLogOnlyBesideSmallRequests() {
+    pendingLogBytes = RequestScheduler.MAX_BULK_LOG_BYTES + 1;
+    scheduler.startRequest(createRequest("alone", request -> request.isBulk = true));
+    startRequests("before", 1, 1, Duration.ZERO, 0);
+    scheduler.startRequest(createRequest("deferred", request -> request.isBulk = true));
+    loop.runNextTimer();
+    startRequests("after", 1, 1, Duration.ZERO, 0);
+    loop.runAllTimers();
+
+    assertThat(executedNames).containsExactly("alone", "before0", "after0", "deferred");
+  }
+
+  @Test
+  void absorbsABurstButRejectsAStandingQueue() {
+    startRequests("burst", 1, 450, HALF_TURN, 0);
+    loop.runAllTimers();
+    assertThat(rejectedNames).isEmpty();
+
+    startRequests("overload", 1, 1_000, HALF_TURN, 0);
+    loop.runAllTimers();
+    assertThat(rejectedNames).hasSizeBetween(495, 500);
+  }
+
+  private FakeRequest createRequest(String name, Consumer<FakeRequest> customizer) {
+    var request = new FakeRequest(name, 1, HALF_TURN, 0);
+    customizer.accept(request);
+    return request;
+  }
+
   private void startRequests(
       String prefix, long tableId, int requestCount, Duration cost, int sizeBytes) {
     for (int index = 0; index < requestCount; index++) {
@@ -131,6 +199,10 @@ class RequestSchedulerTest {
     private final long tableId;
     private final Duration cost;
     private final int sizeBytes;
+    String client = "";
+    boolean isBulk;
+    boolean isWrite = true;
+    long deadlineNanos = Long.MAX_VALUE;
 
     FakeRequest(String name, long tableId, Duration cost, int sizeBytes) {
       this.name = name;
@@ -145,6 +217,26 @@ class RequestSchedulerTest {
     }
 
     @Override
+    public String getClient() {
+      return client;
+    }
+
+    @Override
+    public boolean isBulk() {
+      return isBulk;
+    }
+
+    @Override
+    public boolean isWrite() {
+      return isWrite;
+    }
+
+    @Override
+    public boolean isExpired(long nowNanos) {
+      return nowNanos >= deadlineNanos;
+    }
+
+    @Override
     public int getSizeBytes() {
       return sizeBytes;
     }
@@ -156,7 +248,7 @@ class RequestSchedulerTest {
     }
 
     @Override
-    public void reject(String cause) {
+    public void reject(OverloadCause cause) {
       rejectedNames.add(name);
     }
   }

@@ -60,7 +60,7 @@ final class ClientConnection extends Connection {
   private final Map<Long, PendingCall<?>> callsById = new LinkedHashMap<>();
   private final long connectDeadlineNanos;
   private State state = State.CONNECTING;
-  private long lastCallId;
+  private long callCount;
 
   /** At or before every deadline of this connection. */
   private long earliestDeadlineNanos;
@@ -123,15 +123,15 @@ final class ClientConnection extends Connection {
           new RpcException(
               ErrorCode.UNAVAILABLE, "the request queue to " + route.address() + " is full"));
     }
+    long callId = WireFormat.encodeCallId(++callCount, timeout);
     try {
-      writer.writeFrame(
-          WireFormat.REQUEST, method.id(), ++lastCallId, method.requestCodec(), request);
+      writer.writeFrame(WireFormat.REQUEST, method.id(), callId, method.requestCodec(), request);
     } catch (RuntimeException exception) {
       return failedFuture(exception);
     }
     long deadlineNanos = nowNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), NEVER / 2);
     var result = new CompletableFuture<R>();
-    callsById.put(lastCallId, new PendingCall<>(method, timeout, deadlineNanos, result));
+    callsById.put(callId, new PendingCall<>(method, timeout, deadlineNanos, result));
     earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
     silentSinceNanos = Math.min(silentSinceNanos, nowNanos);
     idleSeconds = 0;

@@ -2,32 +2,44 @@ package io.regionstore.rpc;
 
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.Objects;
+import java.util.function.Supplier;
 
-/** Describes the peer whose request the current thread is passing to a handler, for diagnostics. */
-public final class CurrentCaller {
-  private static final FastThreadLocal<String> DESCRIPTION = new FastThreadLocal<>();
+/**
+ * The peer whose request the current thread is passing to a handler.
+ *
+ * @param description {@code [NAME@]HOST:PORT}, which identifies the connection
+ * @param timeoutNanos how long the peer waits for the response, or {@link #NO_TIMEOUT}
+ */
+public record CurrentCaller(String description, long timeoutNanos) {
+  public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
-  private CurrentCaller() {}
+  private static final CurrentCaller NONE = new CurrentCaller("", NO_TIMEOUT);
+  private static final FastThreadLocal<CurrentCaller> CURRENT = new FastThreadLocal<>();
 
-  /** Returns {@code [NAME@]HOST:PORT}, or an empty string once the handler has returned. */
-  public static String getDescription() {
-    return Objects.requireNonNullElse(DESCRIPTION.getIfExists(), "");
+  /** Outside a handler, the result has an empty description and no timeout. */
+  public static CurrentCaller getCaller() {
+    return Objects.requireNonNullElse(CURRENT.getIfExists(), NONE);
   }
 
-  /** Returns {@code action}, made to see the present description on whichever thread runs it. */
-  public static Runnable propagateDescription(Runnable action) {
-    String description = getDescription();
-    return () -> {
-      setDescription(description);
-      try {
-        action.run();
-      } finally {
-        setDescription("");
-      }
-    };
+  /** Returns {@code action}, made to see the present caller on whichever thread runs it. */
+  public static Runnable propagateCaller(Runnable action) {
+    CurrentCaller caller = getCaller();
+    return () ->
+        caller.invokeHandler(
+            () -> {
+              action.run();
+              return caller;
+            });
   }
 
-  static void setDescription(String description) {
-    DESCRIPTION.set(description);
+  /** Invokes {@code handler} with this as the current caller. */
+  public <T> T invokeHandler(Supplier<T> handler) {
+    CurrentCaller previous = getCaller();
+    CURRENT.set(this);
+    try {
+      return handler.get();
+    } finally {
+      CURRENT.set(previous);
+    }
   }
 }

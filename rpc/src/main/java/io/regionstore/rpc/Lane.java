@@ -6,6 +6,8 @@ public enum Lane {
   CONTROL,
   /** Reads, writes and log appends. */
   DATA,
+  /** A client's large write requests. */
+  LARGE_WRITE,
   /** Flush, compaction and repair transfers. */
   BULK,
   /** Reads of a log that offline ranges wait for. */

@@ -157,14 +157,12 @@ final class ServerConnection extends Connection {
     }
     runningCallCount++;
     try {
-      CurrentCaller.setDescription(describeCaller());
-      requireNonNull(guard)
-          .invokeHandler(method, request, endpoint.handler())
+      new CurrentCaller(describeCaller(), WireFormat.decodeTimeoutNanos(callId))
+          .invokeHandler(
+              () -> requireNonNull(guard).invokeHandler(method, request, endpoint.handler()))
           .whenComplete((response, failure) -> finishCall(method, callId, response, failure));
     } catch (RuntimeException | Error failure) {
       finishCall(method, callId, null, failure);
-    } finally {
-      CurrentCaller.setDescription("");
     }
   }
 

@@ -2,6 +2,8 @@ package io.regionstore.rpc;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The wire format. Numbers are big-endian.
@@ -10,6 +12,7 @@ import java.nio.charset.StandardCharsets;
  * stream   = preamble frame*                   in each direction
  * preamble = magic:"RGST" version:int32
  * frame    = bodyLength:int32 type:uint16 subject:uint16 callId:int64 body
+ * callId   = hasTimeout:1 timeoutMillis:23 sequence:40     bits, most significant first
  *
  * type        sender  subject       body
  * 1 REQUEST   client  method id     the encoded request
@@ -19,8 +22,10 @@ import java.nio.charset.StandardCharsets;
  *
  * A {@link ShardPrefix} may precede the client's stream.
  *
- * <p>A client numbers its calls from 1. An error with call id 0 is the last frame of a connection,
- * and its code is {@code UNAVAILABLE} only if the server handled none of the connection's requests.
+ * <p>A client numbers its calls from 1, and the server echoes the whole call id. The timeout is how
+ * long the client waits for the response. Version 0.1 neither sets nor reads it. An error with call
+ * id 0 is the last frame of a connection, and its code is {@code UNAVAILABLE} only if the server
+ * handled none of the connection's requests.
  *
  * <p>Inside TLS, the server sends its preamble when it has accepted the client's certificate, and
  * the client sends nothing before that. So a failed handshake leaves no call with an unknown
@@ -53,5 +58,26 @@ final class WireFormat {
         }
       };
 
+  private static final int SEQUENCE_BITS = 40;
+  private static final long MAX_SEQUENCE = (1L << SEQUENCE_BITS) - 1;
+  private static final long MAX_TIMEOUT_MILLIS = Long.MAX_VALUE >> SEQUENCE_BITS;
+  private static final long HAS_TIMEOUT_FLAG = Long.MIN_VALUE;
+
   private WireFormat() {}
+
+  /** Rounds {@code timeout} up, and omits one of over 2.3 hours. {@code callNumber} is positive. */
+  static long encodeCallId(long callNumber, Duration timeout) {
+    long sequence = (callNumber - 1) % MAX_SEQUENCE + 1;
+    long timeoutMillis =
+        TimeUnit.NANOSECONDS.toMillis(Math.max(1, TimeUnit.NANOSECONDS.convert(timeout)) - 1) + 1;
+    return timeoutMillis > MAX_TIMEOUT_MILLIS
+        ? sequence
+        : HAS_TIMEOUT_FLAG | (timeoutMillis << SEQUENCE_BITS) | sequence;
+  }
+
+  static long decodeTimeoutNanos(long callId) {
+    return (callId & HAS_TIMEOUT_FLAG) == 0
+        ? CurrentCaller.NO_TIMEOUT
+        : TimeUnit.MILLISECONDS.toNanos((callId >> SEQUENCE_BITS) & MAX_TIMEOUT_MILLIS);
+  }
 }

@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -29,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -229,6 +231,23 @@ class NettyRuntimeTest {
   }
 
   @Test
+  void passesTheTimeoutOfACallToItsHandler() {
+    var timeoutNanos = new AtomicLong();
+    server
+        .getTransport()
+        .serve(
+            ECHO,
+            request -> {
+              timeoutNanos.set(CurrentCaller.getCaller().timeoutNanos());
+              return completedFuture(request);
+            });
+    sendCall(address, ECHO, PAYLOAD, LONG_TIMEOUT).join();
+    assertThat(timeoutNanos).hasValue(LONG_TIMEOUT.toNanos());
+    sendCall(address, ECHO, PAYLOAD, Duration.ofDays(1)).join();
+    assertThat(timeoutNanos).hasValue(CurrentCaller.NO_TIMEOUT);
+  }
+
+  @Test
   void discountsAPauseOfTheCallersLoop() {
     assertEchoSucceeds();
     var response =
@@ -365,7 +384,10 @@ class NettyRuntimeTest {
   }
 
   private static void sendEmptyResponse(Socket socket) throws IOException {
-    ByteBuf response = createPreamble().writeInt(0).writeShort(2).writeShort(0).writeLong(1);
+    var input = new DataInputStream(socket.getInputStream());
+    input.skipNBytes(WireFormat.PREAMBLE_BYTES + WireFormat.CALL_ID_OFFSET);
+    ByteBuf response =
+        createPreamble().writeInt(0).writeShort(2).writeShort(0).writeLong(input.readLong());
     socket.getOutputStream().write(ByteBufUtil.getBytes(response));
   }
 

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Codec;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +113,7 @@ final class Connection {
   private final class Call<Q, R> {
     private final RpcMethod<Q, R> method;
     private final CompletableFuture<R> result;
+    private final CurrentCaller caller;
     private final EventLoop.ScheduledTask timer;
     private boolean isRequestInFlight;
     private boolean isDelayedByRule;
@@ -118,6 +121,8 @@ final class Connection {
     Call(RpcMethod<Q, R> method, Duration timeout, CompletableFuture<R> result) {
       this.method = method;
       this.result = result;
+      this.caller =
+          new CurrentCaller(client.getAddress().toString(), TimeUnit.NANOSECONDS.convert(timeout));
       this.timer = simulation.schedule(timeout, () -> client.deliverTask(() -> expire(timeout)));
     }
 
@@ -186,10 +191,12 @@ final class Connection {
                   readBuffer(
                       request,
                       input ->
-                          receiver
-                              .getTransport()
-                              .getHandler(shardIndex, method)
-                              .apply(method.requestCodec().decode(input))))
+                          caller.invokeHandler(
+                              () ->
+                                  receiver
+                                      .getTransport()
+                                      .getHandler(shardIndex, method)
+                                      .apply(method.requestCodec().decode(input)))))
           .thenApply(response -> encode(method.responseCodec(), response))
           .whenComplete(
               (response, failure) ->

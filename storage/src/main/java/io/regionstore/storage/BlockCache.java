@@ -1,6 +1,7 @@
 package io.regionstore.storage;
 
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.MetricSink;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ final class BlockCache {
   private final DecodedBlockCache decodedBlocks;
   private final CompressedBlockCache compressedBlocks;
   private final MemoryBudget largeValueBudget = new MemoryBudget(LARGE_VALUE_BUDGET_BYTES);
+  private long hitCount;
+  private long missCount;
 
   /**
    * While misses are frequent, the compressed tier grows the cache by up to {@code growthFactor}.
@@ -38,7 +41,14 @@ final class BlockCache {
 
   /** Counts a read of the file service that a request waits for. */
   void recordMiss() {
+    missCount++;
     missRate.recordMiss();
+  }
+
+  void reportMetrics(MetricSink sink) {
+    sink.addCounter("block.cache.hits", "Block lookups that the cache served", (double) hitCount);
+    sink.addCounter(
+        "block.cache.misses", "File reads that requests waited for", (double) missCount);
   }
 
   /** Evicts every block, and frees all slabs but one permanently. */
@@ -53,13 +63,15 @@ final class BlockCache {
   }
 
   boolean containsBlock(BlockId id) {
-    return findDecodedBlock(id.fileId(), id.offset(), /* countsAsUse= */ false) != null
+    return decodedBlocks.findBlock(id.fileId(), id.offset(), /* countsAsUse= */ false) != null
         || compressedBlocks.containsBlock(id.fileId(), id.offset());
   }
 
   /** Returns a block, or null. A block that {@code countsAsUse} stays in the cache for longer. */
   @Nullable Cacheable findDecodedBlock(long fileId, long offset, boolean countsAsUse) {
-    return decodedBlocks.findBlock(fileId, offset, countsAsUse);
+    Cacheable block = decodedBlocks.findBlock(fileId, offset, countsAsUse);
+    hitCount += block == null ? 0 : 1;
+    return block;
   }
 
   DecodedBlockCache.@Nullable Entry findDecodedEntry(long fileId, long offset) {
@@ -73,6 +85,7 @@ final class BlockCache {
     if (hit == null) {
       return null;
     }
+    hitCount++;
     Cacheable block = BlockCodec.decodeBlock(hit.array(), hit.offset(), id.fileId());
     byte kind = BlockCodec.getKind(hit.array(), hit.offset());
     if ((kind != BlockCodec.DATA_KIND && kind != BlockCodec.VALUE_KIND)

@@ -11,6 +11,7 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.BackgroundQueue;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.Throttle;
 import java.time.Duration;
@@ -87,6 +88,11 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public long getMemtableBytes() {
     return chunkPool.getUsedBytes();
+  }
+
+  @Override
+  public void reportMetrics(MetricSink sink) {
+    jobResources.cache().reportMetrics(sink);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Throttle;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,8 @@ public interface StorageEngine {
 
   /** Returns the memory of all memtables that have a holder. */
   long getMemtableBytes();
+
+  void reportMetrics(MetricSink sink);
 
   /**
    * Empties the block cache, and frees its slabs on and off the heap. Timers keep an engine

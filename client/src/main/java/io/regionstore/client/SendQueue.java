@@ -1,0 +1,75 @@
+package io.regionstore.client;
+
+import io.regionstore.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * The calls that wait for one {@link SendWindow}, in FIFO order.
+ *
+ * <p>A call is shed when it has waited so long that its response would probably be late. For this
+ * test its deadline is rounded down to the start of a time slot. So the queues of all servers send
+ * a prefix of each slot, and a batch that spans servers mostly succeeds or fails as a whole. See
+ * journal/overload.md.
+ */
+final class SendQueue {
+  /** The time that a delayed call must have left, as a multiple of its target latency. */
+  private static final int DEADLINE_MARGIN_FACTOR = 3;
+
+  private record Entry(Call<?> call, Runnable sender) {}
+
+  final SendWindow window = new SendWindow();
+
+  private final EventLoop loop;
+  private final Consumer<Call<?>> shedListener;
+  private final Queue<Entry> entries = new ArrayDeque<>(1);
+  private boolean isDraining;
+
+  SendQueue(EventLoop loop, Consumer<Call<?>> shedListener) {
+    this.loop = loop;
+    this.shedListener = shedListener;
+  }
+
+  /** Sheds {@code call}, or acquires its bytes and runs {@code sender}, now or later. */
+  void submitCall(Call<?> call, Runnable sender) {
+    entries.add(new Entry(call, sender));
+    drainEntries();
+  }
+
+  /** Releases the bytes of a call whose sender has run. */
+  void releaseCall(Call<?> call) {
+    window.releaseBytes(call.sizeBytes);
+    drainEntries();
+  }
+
+  /** A sender can release its call at once, so recursion could overflow the stack. */
+  private void drainEntries() {
+    if (isDraining) {
+      return;
+    }
+    isDraining = true;
+    try {
+      while (!entries.isEmpty() && window.hasCapacity()) {
+        Call<?> call = entries.element().call();
+        if (isTooLate(call)) {
+          shedListener.accept(entries.remove().call());
+        } else {
+          window.acquireBytes(call.sizeBytes);
+          entries.remove().sender().run();
+        }
+      }
+    } finally {
+      isDraining = false;
+    }
+  }
+
+  private boolean isTooLate(Call<?> call) {
+    long nowNanos = loop.getMonotonicNanos();
+    long marginNanos = DEADLINE_MARGIN_FACTOR * call.targetLatencyNanos;
+    // A power of two, so that calls with similar timeouts have the same slots.
+    long slotStartNanos = call.deadlineNanos & -Long.highestOneBit(marginNanos);
+    return nowNanos - call.createdNanos > call.targetLatencyNanos
+        && slotStartNanos - nowNanos < marginNanos;
+  }
+}

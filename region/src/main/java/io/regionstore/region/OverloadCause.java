@@ -1,0 +1,24 @@
+package io.regionstore.region;
+
+/** Why a host rejects work with {@code OVERLOADED}. The lowercase name is a metric's label. */
+enum OverloadCause {
+  DEADLINE("the request's timeout expired before its execution"),
+  QUEUE_DELAY("the request queue is too slow"),
+  QUEUE_FULL("the request queue is full"),
+  PENDING_WRITES("too many writes are waiting for blocks or for the log"),
+  PENDING_READS("too many reads are waiting for the log"),
+  LOG_BACKLOG("the file servers are not keeping up with the log"),
+  MEMTABLE_MEMORY("the memtables exceed region.memtable-memory"),
+  LOG_SIZE("flushes are not keeping up with region.log-max-size"),
+  FILE_COUNT("the region has more than region.max-file-count files");
+
+  private final String message;
+
+  OverloadCause(String message) {
+    this.message = message;
+  }
+
+  String getMessage() {
+    return message;
+  }
+}
