@@ -172,7 +172,7 @@ class OverloadTest extends SimulatedClientTest {
     long batchCount = Math.round(loadFactor * CAPACITY_BATCHES_PER_SECOND * durationSeconds);
     for (long index = 0; index < batchCount; index++) {
       long startNanos = simulation.getNowNanos();
-      var unused = table.mutateBatch(BATCH).thenAccept(result -> recordResult(result, startNanos));
+      var _ = table.mutateBatch(BATCH).thenAccept(result -> recordResult(result, startNanos));
       simulation.runFor(Duration.ofSeconds(durationSeconds).dividedBy(batchCount));
     }
     return List.copyOf(latencies);
