@@ -34,7 +34,6 @@ final class RequestScheduler {
   /** Below the client's attempt timeout, so that a request and its retry are not both executed. */
   static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(3);
 
-  /** For all shards of a process. One table may fill half of the part of a shard. */
   /** A queue that has not been empty for this long holds no burst, but an overload. */
   static final Duration OVERLOAD_INTERVAL = Duration.ofSeconds(1);
 
@@ -53,6 +52,7 @@ final class RequestScheduler {
   /** Guarantees progress to bulk writes, whatever the log's backlog. */
   static final Duration MAX_BULK_DEFERRAL = Duration.ofMillis(20);
 
+  /** For all shards of a process. One table may fill half of the part of a shard. */
   static final long MAX_QUEUED_BYTES = 128 << 20;
 
   private static final long OVERHEAD_BYTES_PER_STEP = 1 << 10;
