@@ -203,7 +203,7 @@ class JournalTest {
     long fileId = writeSegment(LARGE_APPEND_BYTES, LARGE_APPEND_BYTES);
     node.restartAfter(() -> {});
     cluster.runForSeconds(2);
-    writeBusySegment();
+    writeSegment(15 * LARGE_APPEND_BYTES, LARGE_APPEND_BYTES);
 
     node.restartAfter(() -> node.corruptAppend(fileId, 0));
 
