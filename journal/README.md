@@ -11,6 +11,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [coordination-reads-and-failover](coordination-reads-and-failover.md) | Linearizable reads and fast failover on ZooKeeper |
 | [coordinator-disk-guard](coordinator-disk-guard.md) | Keeping a coordinator with an empty or old disk from voting, the wait for an absent one, and moving one |
 | [replica-format](replica-format.md) | Pages, checksums and disk I/O of a replica |
+| [shared-journal](shared-journal.md) | One group-committed journal for all logs on a file server |
 | [absent-replicas](absent-replicas.md) | Why a seal waits for an absent replica, and the evidence that avoids the wait |
 | [file-fencing](file-fencing.md) | Fencing, sealing and repair of replicated files |
 | [continuous-repair](continuous-repair.md) | Failed disks, the order of repair, and false reports of loss |

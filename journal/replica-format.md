@@ -1,5 +1,7 @@
 # Replica format and disk I/O
 
+Log segments have since moved to [a shared journal](shared-journal.md), which keeps these pages.
+
 ## Problem
 
 A log commit must cost one write and one sync, a torn write must not damage an acknowledged append,

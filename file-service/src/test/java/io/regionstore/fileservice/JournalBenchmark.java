@@ -36,7 +36,7 @@ final class JournalBenchmark {
           Stream.generate(() -> owner.run(() -> owner.files().createFile(FileKind.LOG_SEGMENT, 1)))
               .limit(logCount)
               .toList();
-      long storedBytes = (long) FileRecords.REPLICA_COUNT * logCount * length;
+      double storedBytes = (double) FileRecords.REPLICA_COUNT * logCount * length;
       measureStep(
           "write",
           storedBytes,

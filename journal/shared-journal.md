@@ -1,0 +1,62 @@
+# One journal per file server
+
+## Problem
+
+Each log segment was a disk file, so each append paid for a padded page, a sync and two thread hand-offs on each of three servers. With 100 region servers on one disk,
+20,000 rows/s made 57,000 disk writes a second, and write p50 was 31 ms, against 6.6 ms on tmpfs. At 200,000 rows/s, the file servers' event loops and disk threads
+took 5.8 µs a row. About 60% of their profile was the write and sync calls, sleeping and waking.
+
+## Design
+
+Appends of all logs form one group commit in one sequence of recycled files. An index in memory maps a segment's offsets to the journal.
+The files keep the [page format](replica-format.md), with a random file id, so its rules for torn writes and recycled pages carry over.
+
+| question | choice | rejected, and not built |
+| --- | --- | --- |
+| Where do segments live? | In the journal, as in raft-engine | A second copy in per-segment files, as in BookKeeper: it doubles a busy log's bytes |
+| Where do bytes go that pin a file? | To an ordinary replica file, which holds the segment's prefix. A segment of format version 1 is just such a file | Back into the journal: they would be copied on every cycle, and a small journal device would have no overflow |
+| In which order are files freed? | Oldest first, each with a directory sync, so that commit numbers have no gap unless something is lost | Emptiest first: it needs a stored list of files |
+| Whose bytes did a corrupt page hold? | Each commit repeats the previous commit's manifest, at 24 bytes an append. If both copies are lost, the disk counts as old | Counting it as old for any corrupt page: one bad page on each of two servers would block every seal |
+| What does creating a segment write? | Nothing. A fence already reports an unknown file as empty | A record and its sync |
+| What follows a failed or torn commit? | A new file, with the same commit number | Overwriting: a second tear could combine valid pages of both commits |
+| How is a separate device checked? | It has its own identity file and probe. The identity exists even in the data directory, so removing the setting is detected as an empty disk | |
+
+One disk task commits until the queue is empty, so under load no commit waits for a hand-off. Committing on the event loop would save the remaining two,
+but a hanging disk would then stop barriers and fences.
+
+Relocation is lazy: the journal may hold twice its live bytes plus 512 MiB. An eager rule, such as relocating a file that is an eighth live, would copy the last of ten busy logs just before its deletion.
+
+## Replays and starts
+
+Interleaving does nothing for a replay: a 500-byte append still costs a 4 KiB read. So short appends stay in memory, and are packed into the prefix every 254 KiB.
+`JournalBenchmark` wrote logs in lockstep to three servers in one JVM, with no file to recycle, on a busy machine. Each cell is one run of 0.1.0, then one with the journal.
+Bytes are the device's, as multiples of the payload.
+
+| logs × append | writing, s | bytes written | replay, bytes read | the same after a restart | three starts, ms |
+| --- | --- | --- | --- | --- | --- |
+| 75 × 500 B | 20.4; 3.9 | 16.8; 2.9 | 8.7; 0.8 | 8.7; 3.7 | 118; 263 |
+| 3 × 4 KB | 8.8; 5.3 | 2.1; **2.7** | 2.0; **4.1** | 2.2; **4.1** | 114; 194 |
+| 12 × 4 KB | 12.4; 6.1 | 2.1; 2.1 | 2.2; 2.1 | 2.2; 2.2 | 113; 160 |
+| 9 × 30 KB | 5.0; 3.0 | 2.1; 1.6 | 2.1; 1.1 | 2.3; 1.1 | 114; 183 |
+
+The 3.7 is the unpacked last fifth of a 1 MB log. The 4.1 is deliberate: a read passes over gaps of up to four pages instead of making a new request. That replay of 24 MB took 89 ms, against 160 ms.
+
+## What failed
+
+Three variants took turns with the plain code every 2 s, five times each, in one run at 200,000 rows/s. None is distinguishable from the noise, so none was kept.
+
+| variant | disk threads, ms of CPU a second: median (range) |
+| --- | --- |
+| Plain | 362 (330–502) |
+| The most recently idle disk thread takes the next task, so that its stack and buffer are in the cache | 388 (289–515) |
+| That, and full chunks of store files are not synced at all, which bounds the gain of syncing less often | 381 (367–497) |
+| That, and at least 1 ms between commits | 404 (280–513) |
+
+Store files' writes and syncs are only 5% of the two thread kinds' profile. What remains is per commit: the write, the flush, and waking two threads.
+Submitting both from the event loop through io_uring would remove one thread and its wake-ups. That was not built.
+
+## Bugs that tests found
+
+- **Wrong guess:** that the summary page suffices to record a hole at the end of a prefix. `JournalModelTest` corrupted that page too, and the segment looked empty. A hole now ends with a valid, empty page.
+- If the oldest file had lost all its manifests, the numbers had no gap. A manifest now names the file of its predecessor.
+- The mutant for that rule survived, because another bug gave the same verdict: a file that was scanned although it had a footer showed its last commit twice, which counted as a gap.
