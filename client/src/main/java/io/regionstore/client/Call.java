@@ -18,6 +18,7 @@ final class Call<O extends Operation> {
 
   final Address server;
   final long createdNanos;
+  final boolean isWrite;
 
   /** The call's share of a {@link SendWindow}. */
   final long sizeBytes;
@@ -39,6 +40,7 @@ final class Call<O extends Operation> {
     this.server = server;
     this.createdNanos = createdNanos;
     this.operations = operations;
+    this.isWrite = operations.get(0).isWrite();
     this.sizeBytes = OVERHEAD_BYTES + payloadBytes;
     Operation latest = operations.get(0);
     for (Operation operation : operations) {

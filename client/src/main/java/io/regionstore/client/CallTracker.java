@@ -33,6 +33,8 @@ final class CallTracker {
 
     final Map<CallKind, SendQueue> queuesByKind = new HashMap<>();
     long silentSinceNanos;
+    int writeCallCount;
+    long lastWriteNanos;
 
     ServerCalls(long silentSinceNanos) {
       this.silentSinceNanos = silentSinceNanos;
@@ -41,6 +43,11 @@ final class CallTracker {
 
   /** Bounds the work of one check on operations that stay with their server. */
   private static final int MAX_CHECKED_OPERATIONS_PER_SERVER = 1_024;
+
+  /** Half of a server's group commit interval, for which a write to a busy log waits anyway. */
+  private static final long MIN_WRITE_INTERVAL_NANOS = 500_000;
+
+  private static final int MAX_UNPACED_WRITE_CALLS = 3;
 
   private final ClientContext context;
   private final TableRouter router;
@@ -72,6 +79,10 @@ final class CallTracker {
     ServerCalls serverCalls =
         callsByServer.computeIfAbsent(server, unused -> new ServerCalls(nowNanos));
     serverCalls.calls.add(call);
+    if (call.isWrite) {
+      serverCalls.writeCallCount++;
+      serverCalls.lastWriteNanos = nowNanos;
+    }
     SendQueue queue =
         serverCalls.queuesByKind.computeIfAbsent(
             new CallKind(method.id(), method.lane(), operations.get(0).retryCause != null),
@@ -104,6 +115,17 @@ final class CallTracker {
                 finishCall(serverCalls, queue, call, sentNanos);
               });
         });
+  }
+
+  /**
+   * Returns how long a small write to {@code server} should wait for further rows. It is positive
+   * only while several writes are unanswered. See journal/write-linger.md.
+   */
+  long getWriteLingerNanos(Address server) {
+    ServerCalls serverCalls = callsByServer.get(server);
+    return serverCalls == null || serverCalls.writeCallCount < MAX_UNPACED_WRITE_CALLS
+        ? 0
+        : MIN_WRITE_INTERVAL_NANOS - context.timing.getElapsedNanos(serverCalls.lastWriteNanos);
   }
 
   /** Runs periodically while the table has unfinished operations. */
@@ -191,6 +213,9 @@ final class CallTracker {
   }
 
   private void removeCall(ServerCalls serverCalls, Call<?> call) {
+    if (call.isWrite) {
+      serverCalls.writeCallCount--;
+    }
     if (serverCalls.calls.remove(call) && serverCalls.calls.isEmpty()) {
       callsByServer.remove(call.server);
     }

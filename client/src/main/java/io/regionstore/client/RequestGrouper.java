@@ -2,10 +2,12 @@ package io.regionstore.client;
 
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * Collects the operations of one turn of the event loop into bounded requests, per server. Retries
@@ -20,6 +22,9 @@ final class RequestGrouper<O extends Operation> {
   /** Keeps one request from occupying a server's event loop for long. One row may exceed it. */
   static final int MAX_REQUEST_BYTES = 512 << 10;
 
+  /** Below this size, a request's system calls cost more than its rows. */
+  private static final int SMALL_REQUEST_BYTES = 4 << 10;
+
   private final class Group {
     final Schema schema;
     final List<O> operations = new ArrayList<>();
@@ -32,10 +37,18 @@ final class RequestGrouper<O extends Operation> {
 
   private final EventLoop loop;
   private final RequestSender<O> sender;
+  private final ToLongFunction<Address> lingerNanosByServer;
   private final Map<Address, Group> firstAttemptGroups = new LinkedHashMap<>();
   private final Map<Address, Group> retryGroups = new LinkedHashMap<>();
 
   RequestGrouper(EventLoop loop, RequestSender<O> sender) {
+    this(loop, sender, server -> 0);
+  }
+
+  /** A small request first waits for {@code lingerNanosByServer}, and takes further operations. */
+  RequestGrouper(
+      EventLoop loop, RequestSender<O> sender, ToLongFunction<Address> lingerNanosByServer) {
+    this.lingerNanosByServer = lingerNanosByServer;
     this.loop = loop;
     this.sender = sender;
   }
@@ -50,18 +63,25 @@ final class RequestGrouper<O extends Operation> {
         || group.sizeBytes + sizeBytes > MAX_REQUEST_BYTES) {
       var newGroup = new Group(schema);
       openGroups.put(server, newGroup);
-      loop.execute(
-          () -> {
-            openGroups.remove(server, newGroup);
-            sendGroup(server, newGroup);
-          });
+      loop.execute(() -> sendOrLinger(openGroups, server, newGroup));
       group = newGroup;
     }
     group.operations.add(operation);
     group.sizeBytes += sizeBytes;
   }
 
-  private void sendGroup(Address server, Group group) {
+  private void sendOrLinger(Map<Address, Group> openGroups, Address server, Group group) {
+    long lingerNanos =
+        group.sizeBytes < SMALL_REQUEST_BYTES ? lingerNanosByServer.applyAsLong(server) : 0;
+    if (lingerNanos > 0) {
+      loop.schedule(Duration.ofNanos(lingerNanos), () -> sendGroup(openGroups, server, group));
+    } else {
+      sendGroup(openGroups, server, group);
+    }
+  }
+
+  private void sendGroup(Map<Address, Group> openGroups, Address server, Group group) {
+    openGroups.remove(server, group);
     // An operation that has been reported as refused meanwhile must not be sent.
     group.operations.removeIf(operation -> operation.isFinished);
     if (!group.operations.isEmpty()) {

@@ -86,7 +86,9 @@ final class TableWriter {
 
   TableWriter(TableRouter router) {
     this.router = router;
-    this.grouper = new RequestGrouper<>(router.context.loop, this::sendRequest);
+    this.grouper =
+        new RequestGrouper<>(
+            router.context.loop, this::sendRequest, router.calls::getWriteLingerNanos);
   }
 
   RowWrite createWrite(

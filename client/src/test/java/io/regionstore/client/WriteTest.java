@@ -3,8 +3,12 @@ package io.regionstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.WriteRequest;
 import io.regionstore.runtime.Futures;
+import io.regionstore.simulation.NetworkRule;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +30,26 @@ class WriteTest extends SimulatedClientTest {
             IntStream.range(0, 20).mapToObj(index -> putValue(formatKey(index), "v")).toList()));
     assertThat(cluster.servers).map(server -> server.writeRequests.size()).containsExactly(1, 1, 0);
     assertThat(cluster.cellsByKey).hasSize(20);
+  }
+
+  @Test
+  void combinesFrequentWritesOnlyWhileThreeRequestsAreUnanswered() {
+    await(putValue("first", "v"));
+    network.delayMessages(NetworkRule.matchReplies(DataMethods.WRITE), Duration.ofMillis(20));
+    firstServer.writeRequests.clear();
+
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    for (int index = 0; index < 100; index++) {
+      writes.add(putValue(formatKey(index), "v"));
+      simulation.runFor(Duration.ofNanos(50_000));
+    }
+    await(Futures.awaitAll(writes));
+    // Three at once, and then one for each 0.5 ms of the 5 ms.
+    assertThat(firstServer.writeRequests).hasSize(13);
+    assertThat(cluster.cellsByKey).hasSize(101);
+    assertThat(firstServer.writeRequests.subList(0, 3))
+        .map(WriteRequest::length)
+        .containsOnly(firstServer.writeRequests.get(0).length());
   }
 
   @Test
