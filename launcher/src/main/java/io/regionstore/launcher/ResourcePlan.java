@@ -42,6 +42,15 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
    */
   private static final long LARGE_HEAP_BYTES = 2048 * MIB;
 
+  /**
+   * Generational Shenandoah compares its soft limit with the young generation alone. A low limit
+   * leaves the room for an overload untouched, and so not resident. See journal/heap-sizing.md.
+   */
+  private static final int REGION_SOFT_LIMIT_DIVISOR = 4;
+
+  /** A collection starts at the latest when this much of the heap is free. */
+  private static final int MIN_FREE_HEAP_PERCENT = 10;
+
   static ResourcePlan createForMachine(ClusterDefinition cluster) {
     return new ResourcePlan(
         cluster.cpuList().countCpus(),
@@ -112,9 +121,10 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           case REGION_SERVER ->
               isLean(role)
                   ? List.of("-XX:+UseSerialGC", "-Xmn32m", "-XX:TieredStopAtLevel=1")
-                  : getLowPauseCollectorOptions(heapBytes);
+                  : getLowPauseCollectorOptions(heapBytes, REGION_SOFT_LIMIT_DIVISOR);
           // Queued appends can fill the heap in a burst. It returns to the smaller size afterwards.
-          case FILE_SERVER -> getLowPauseCollectorOptions(FILE_SERVER_USUAL_HEAP_BYTES);
+          case FILE_SERVER ->
+              getLowPauseCollectorOptions(FILE_SERVER_USUAL_HEAP_BYTES, /* softLimitDivisor= */ 1);
           case GATEWAY -> List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn128m");
           case MASTER, COORDINATOR ->
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
@@ -135,11 +145,14 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     return role == Role.REGION_SERVER && regionServerCount > MAX_FULL_SERVERS_PER_CPU * cpuCount;
   }
 
-  private static List<String> getLowPauseCollectorOptions(long usualHeapBytes) {
+  private static List<String> getLowPauseCollectorOptions(
+      long usualHeapBytes, int softLimitDivisor) {
     var options = new ArrayList<>(List.of("-Xms" + usualHeapBytes / MIB + "m"));
     if (hasShenandoah()) {
-      options.add("-XX:SoftMaxHeapSize=" + usualHeapBytes / MIB + "m");
+      options.add("-XX:SoftMaxHeapSize=" + usualHeapBytes / softLimitDivisor / MIB + "m");
       options.addAll(JvmOptionFile.SHENANDOAH.readOptions());
+      // The option is a percentage of the soft limit.
+      options.add("-XX:ShenandoahMinFreeThreshold=" + MIN_FREE_HEAP_PERCENT * softLimitDivisor);
       if (usualHeapBytes > LARGE_HEAP_BYTES) {
         options.add("-XX:ShenandoahGuaranteedYoungGCInterval=1000");
       }
