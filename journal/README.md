@@ -39,6 +39,8 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [cpu-scheduling](cpu-scheduling.md) | Work taken off the event loop, scheduling groups, a CPU for each loop, and shorter turns |
 | [settled-receipts](settled-receipts.md) | Leaving out the receipts that no retry can need |
 | [store-file-recycling](store-file-recycling.md) | Why freeing disk blocks delayed commits |
+| [buffers](buffers.md) | Pooled buffers, their ownership, and cheaper memtable inserts |
+| [write-linger](write-linger.md) | Combining a busy client's single-row writes |
 | [heap-sizing](heap-sizing.md) | A region server that ran out of heap, and the room that it has now |
 | [series-index](series-index.md) | Why a dashboard read opened every file, and bounds for each series |
 | [metadata-commits](metadata-commits.md) | Validating and group-committing changes to the metadata table |
