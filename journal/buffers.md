@@ -21,9 +21,9 @@ Separately, 300 concurrent appends to a 1 MiB cell ended a region server with `O
 | --- | --- |
 | **Large chunks count at their heap footprint.** A heap of 1,456 MiB held 961 arrays of just over 1 MiB with Shenandoah, and 726 with G1. `ChunkPool` rounds up to what the worst region size takes, so the count depends on no collector | The 300 appends passed in two runs of two, which alone proves little. A memtable holds half as many 1 MiB values as before |
 | **An insert starts at its prefetched leaf.** Nodes have parent links, so an insert needs no path. A receipt first tries the last receipt's leaf | In process, 300,000 random rows, best round of three alternating runs: 775, 1,102 and 743 ns a row before; 548, 513 and 538 after |
-| **One pooled direct buffer for all replicas of an append**, which `FrameWriter` queues by reference | One copy on the loop, not three for a log and up to five for a store file. SHARED_RESULT |
-| **Pooled arrays for write requests** | POOL_RESULT |
-| [A bounded young generation](heap-sizing.md#a-bounded-young-generation) | 1.3 to 2.0 GiB less resident memory, which the pooled buffers without it did not give |
+| **One pooled direct buffer for all replicas of an append**, which `FrameWriter` queues by reference | One copy on the loop, not three for a log and up to five for a store file. |
+| **Pooled arrays for write requests** | They replace the largest allocation |
+| [A bounded young generation](heap-sizing.md#a-bounded-young-generation) | Most of the memory that is saved below |
 | [Small writes linger](write-linger.md) in a busy client | See there |
 
 The last five together, against the same commit with them reverted. Three alternating runs on an idle machine, with three region servers of one loop each on 8 cores, 8 clients and

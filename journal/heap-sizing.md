@@ -35,3 +35,21 @@ allocation touches new memory. `cluster start` now has a heap above 2 GiB collec
 | Gets | 96,738; 78,083 | 240,639; 230,717; 281,717 |
 
 Its effect on writes was not measured. Touching the heap at the start was not tried, because it would lengthen the start.
+
+## A bounded young generation
+
+At 80,000 rows/s a server had about 750 MiB live, but all 1,456 MiB were resident, because garbage cycled through the whole heap.
+The collector's log explained why the soft limits above had failed: in JDK 25.0.3, generational Shenandoah compares `SoftMaxHeapSize` with the young generation alone.
+`cluster start` now sets it to a quarter of the heap. A collection starts when the young generation has 15% of the heap, or, as before, when 10% of the heap is free. The maximum is unchanged.
+
+Each row is one run at 80,000 rows/s of 55 to 70 s on a shared machine. The peak includes the preload and the audit, which run at full speed.
+
+| option | vehicles | peak resident MiB, region servers; all servers | result |
+| --- | --- | --- | --- |
+| A young collection every second | 100,000 | 5,174; 6,819 | The heap stayed under 970 MiB until the audit's scans filled it |
+| A collection when 40% of the heap is free | 100,000 | 5,373; 6,920 | Continuous collections, and 78 µs a row instead of 45. A soft limit below `-Xms` had been set at run time, and had no effect |
+| **The soft limit, from the start** | 200,000 | 4,812; 6,493 | A collection about every 5 s, and 45 µs a row |
+
+With 20,000 vehicles it [saves 1.2 to 2.1 GiB](buffers.md). With 200,000, the heap holds about 1,000 MiB after a young collection, and **the target of 6 GB is still missed**.
+Outside its heap, a region server has about 300 MiB: 80 of freed native memory, 69 for the collector, 64 of socket buffers, and 56 of code and metadata.
+A JDK that compared the soft limit with the whole heap would collect continuously, so check the collector's log after an upgrade.
