@@ -26,6 +26,9 @@ Separately, 300 concurrent appends to a 1 MiB cell ended a region server with `O
 | [A bounded young generation](heap-sizing.md#a-bounded-young-generation) | Most of the memory that is saved below |
 | [Small writes linger](write-linger.md) in a busy client | See there |
 
+In one later profile, which also has zstd and fewer merges, a server allocated 69 MB a second. The output of flushes and compactions took 1.0% of the loop, down from 3.6%: one copy and
+a checksum to send it, and one copy to cache it. Inserts took 1.2 µs a row, down from 1.4. The console's request statistics and all clock reads were about 2% of the loop.
+
 The last five together, against the same commit with them reverted. Three alternating runs on an idle machine, with three region servers of one loop each on 8 cores, 8 clients and
 20,000 vehicles. The three loads ran in this order on one new cluster, for 10 to 20 s each, so the first includes most of the JIT compilation.
 

@@ -53,3 +53,6 @@ Each row is one run at 80,000 rows/s of 55 to 70 s on a shared machine. The peak
 With 20,000 vehicles it [saves 1.2 to 2.1 GiB](buffers.md). With 200,000, the heap holds about 1,000 MiB after a young collection, and **the target of 6 GB is still missed**.
 Outside its heap, a region server has about 300 MiB: 80 of freed native memory, 69 for the collector, 64 of socket buffers, and 56 of code and metadata.
 A JDK that compared the soft limit with the whole heap would collect continuously, so check the collector's log after an upgrade.
+
+Offered twice their capacity for 20 s, in one run, the heaps peaked at 1,365 MiB without a degenerated or full collection, and the cluster served again afterwards.
+Its clients had no send window yet, and nearly all their writes timed out meanwhile. That run was stopped during its audit, and not repeated without the soft limit.
