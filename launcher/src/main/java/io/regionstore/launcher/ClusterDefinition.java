@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -72,7 +71,6 @@ record ClusterDefinition(
           ServerSettings.NAME,
           ServerSettings.ADDRESS,
           ServerSettings.DATA_DIRECTORY,
-          ServerSettings.EVENT_LOOP_CPU,
           SecuritySettings.CREDENTIAL,
           CoordinatorSettings.COORDINATORS,
           FileServiceSettings.FAILURE_DOMAIN,
@@ -143,22 +141,6 @@ record ClusterDefinition(
 
   List<ProcessDefinition> getProcesses(Role role) {
     return processes.stream().filter(process -> process.role() == role).toList();
-  }
-
-  Optional<Integer> findLoopCpu(ProcessDefinition process) {
-    List<ProcessDefinition> regionServers = getProcesses(Role.REGION_SERVER);
-    return process.role() != Role.REGION_SERVER
-        ? Optional.empty()
-        : cpuList.selectLoopCpus(regionServers.size()).stream()
-            .skip(regionServers.indexOf(process))
-            .findFirst();
-  }
-
-  /** Returns the cluster's CPUs, without those of other processes' event loops. */
-  CpuList getCpus(ProcessDefinition process) {
-    List<Integer> loopCpus = cpuList.selectLoopCpus(getProcesses(Role.REGION_SERVER).size());
-    return cpuList.removeCpus(
-        cpu -> loopCpus.contains(cpu) && !findLoopCpu(process).equals(Optional.of(cpu)));
   }
 
   /** Returns the addresses of the masters and region servers. */

@@ -115,7 +115,10 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     options.add("-Djava.net.preferIPv4Stack=true");
     options.add("-Xmx" + heapBytes / MIB + "m");
     options.add(
-        "-XX:ActiveProcessorCount=" + Math.min(cpuCount, role == Role.REGION_SERVER ? 4 : 2));
+        "-XX:ActiveProcessorCount="
+            + Math.min(
+                cpuCount,
+                role == Role.REGION_SERVER ? Math.max(4, selectShardCount(settings)) : 2));
     options.addAll(
         switch (role) {
           case REGION_SERVER ->

@@ -100,7 +100,6 @@ public final class ServerProcess {
         configuration.role().getHttpAddress(configuration.address()),
         target,
         accessControl.orElse(null));
-    settings.get(ServerSettings.EVENT_LOOP_CPU).ifPresent(cpu -> LoopPinner.start(loop, cpu));
     startup.join();
     LOGGER.info(
         "started {} with name={} address={}",

@@ -7,7 +7,6 @@ import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalInt;
 
 /** The settings that every server process has. */
 public final class ServerSettings {
@@ -40,15 +39,12 @@ public final class ServerSettings {
           "server.disk-threads",
           Integer.toString(FileServer.DISK_THREAD_COUNT),
           "The threads for blocking disk calls.");
-  public static final Setting<OptionalInt> EVENT_LOOP_CPU =
-      new Setting<>(
+  private static final Setting<String> EVENT_LOOP_CPU =
+      Setting.ofText(
           "server.event-loop-cpu",
           "",
-          "On Linux, a CPU that the event loop shares only with the process's background threads. On a machine with busy CPUs, that halves a region server's write p99 (journal/cpu-scheduling.md). It is off by default, because other programs must keep off that CPU. `cluster start --cpus` sets it.",
-          text ->
-              text.isEmpty()
-                  ? OptionalInt.empty()
-                  : OptionalInt.of(Integer.parseUnsignedInt(text)));
+          "Ignored: event loops are not pinned to CPUs (journal/shards.md). The key is accepted so that configuration files of 0.1.0 remain valid.");
+
   public static final Setting<Boolean> WARMUP_ENABLED =
       Setting.ofBoolean(
           "server.warmup-enabled",

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterDefinitionTest {
   private static final long GIB = 1L << 30;
@@ -111,19 +113,12 @@ class ClusterDefinitionTest {
         plan.getDefaultSettings(Role.REGION_SERVER, new Settings(Map.of())));
   }
 
-  @Test
-  void givesEachRegionServerACpuOfItsOwnIfEnoughRemain() {
-    ClusterDefinition eightCpus =
-        ClusterDefinition.EMPTY.applyOptions(new ClusterOptions().setCpuList("8-15"));
-    ClusterDefinition sevenCpus = eightCpus.applyOptions(new ClusterOptions().setCpuList("8-14"));
-    ProcessDefinition regionServer = eightCpus.getProcesses(Role.REGION_SERVER).get(1);
-    ProcessDefinition fileServer = eightCpus.getProcesses(Role.FILE_SERVER).get(1);
+  @ParameterizedTest
+  @CsvSource({"8, 3, 1", "8, 1, 4", "16, 3, 3", "32, 100, 1"})
+  void sizesShardsFromEachServersShareOfTheCpus(
+      int cpuCount, int serverCount, int expectedShardCount) {
+    var plan = new ResourcePlan(cpuCount, 128L << 30, serverCount);
 
-    assertThat(eightCpus.findLoopCpu(regionServer)).contains(9);
-    assertThat(eightCpus.getCpus(regionServer).text()).isEqualTo("9,11,12,13,14,15");
-    assertThat(eightCpus.findLoopCpu(fileServer)).isEmpty();
-    assertThat(eightCpus.getCpus(fileServer).text()).isEqualTo("11,12,13,14,15");
-    assertThat(sevenCpus.findLoopCpu(regionServer)).isEmpty();
-    assertThat(sevenCpus.getCpus(fileServer).countCpus()).isEqualTo(7);
+    assertThat(plan.selectShardCount(new Settings(Map.of()))).isEqualTo(expectedShardCount);
   }
 }
