@@ -39,7 +39,7 @@ import picocli.CommandLine.Option;
     description = {
       "Start a cluster with default settings, and measure under load how long each fault stalls the"
           + " slowest of 48 ranges.",
-      "failover_count is the number of servers that were replaced. In the scenarios no-fault and"
+      "failover_count is the number of masters and shards that were replaced. In the scenarios no-fault and"
           + " cpu-saturation, each is a false detection."
     },
     footer = "%nExample:%n  regionstore fault-test recovery --rate 80000 --trials 20")
