@@ -98,10 +98,11 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   }
 
   /**
-   * Returns the shard count of a region server with {@code settings}, for its share of the CPUs.
+   * Returns the shard count of a region server with {@code settings}, for its share of half of the
+   * CPUs. The file servers need the rest, and each further log adds to their work.
    */
   int selectShardCount(Settings settings) {
-    return ShardSettings.selectShardCount(settings, Math.ceilDiv(cpuCount, regionServerCount));
+    return ShardSettings.selectShardCount(settings, cpuCount / 2 / regionServerCount);
   }
 
   /** Returns the JVM options for a process of {@code role} that runs with {@code settings}. */

@@ -114,7 +114,7 @@ class ClusterDefinitionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"8, 3, 1", "8, 1, 4", "16, 3, 3", "32, 100, 1"})
+  @CsvSource({"8, 3, 1", "8, 1, 2", "32, 3, 2", "32, 100, 1"})
   void sizesShardsFromEachServersShareOfTheCpus(
       int cpuCount, int serverCount, int expectedShardCount) {
     var plan = new ResourcePlan(cpuCount, 128L << 30, serverCount);
