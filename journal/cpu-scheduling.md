@@ -102,3 +102,7 @@ Against `6a7fb5a`, with the 4 ms interval, in closed loops of 5 to 12 s with the
 
 At 260,000 rows/s the loops are about 72% busy, also in seconds with a high p99. The other five cores are about three quarters busy, and a commit wakes threads on them six times.
 Offered 380,000 rows/s, the cluster wrote that with all cores busy, at 19 µs a row and 690 MB/s, but with seconds of latency and growing references.
+
+## Later
+
+Pinning was removed: see [shards.md](shards.md).

@@ -30,3 +30,7 @@ The hard part is that a read may need a block from the file service. The storage
 it starts the load and throws `BlockMissException`, and the request runs again from its routing. That
 keeps the engine's iterators synchronous, and it removes a known class of bugs, in which a request is
 admitted before a split and executed after it: no request holds a region across two tasks.
+
+## Later
+
+A region server now runs several such loops: see [shards.md](shards.md).
