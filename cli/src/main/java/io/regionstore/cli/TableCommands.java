@@ -151,6 +151,14 @@ final class TableCommands {
         description = "The size at which a region splits.")
     private @Nullable Long maxRegionSizeBytes;
 
+    @Option(
+        names = "--series-prefix-length",
+        paramLabel = "BYTES",
+        description =
+            "The number of leading key bytes that name a series, or 0 for none. Existing files gain"
+                + " from it when they are next compacted.")
+    private @Nullable Integer seriesPrefixLength;
+
     @Override
     void execute(RegionStoreClient client) {
       var changes = new ArrayList<TableChange>();
@@ -162,10 +170,14 @@ final class TableCommands {
       if (maxRegionSizeBytes != null) {
         changes.add(new TableChange.SetMaxRegionSize(maxRegionSizeBytes));
       }
+      if (seriesPrefixLength != null) {
+        changes.add(new TableChange.SetSeriesPrefixLength(seriesPrefixLength));
+      }
       if (changes.isEmpty()) {
         throw new ParameterException(
             command.commandLine(),
-            "expected --add-family, --update-family, --drop-family or --max-region-size");
+            "expected --add-family, --update-family, --drop-family, --max-region-size or"
+                + " --series-prefix-length");
       }
       printTable(client.getAdmin().alterTable(tableName, changes), output);
     }

@@ -120,16 +120,17 @@ class ClientCommandsTest {
     run("put schema row a:q=dropped b:q=kept");
     run(
         "table alter schema --drop-family a --add-family c:max-versions=all"
-            + " --update-family b:max-age=90m --max-region-size 2GiB");
+            + " --update-family b:max-age=90m --max-region-size 2GiB --series-prefix-length 2");
     assertThat(run("table describe schema --format json"))
         .isEqualToIgnoringNewLines(
             """
             {"name":"schema","families":[{"name":"b","retention":"max-age=90m"},
             {"name":"c","retention":"max-versions=all"}],
-            "max_region_size_bytes":2147483648,"series_prefix_length":0,
+            "max_region_size_bytes":2147483648,"series_prefix_length":2,
             "millisecond_timestamps":false}
             """);
     assertThat(getValues("schema row")).containsExactly("kept");
+    cluster.execute("table alter schema --series-prefix-length 99999").expectError(1, "prefix");
     cluster.execute("table alter schema").expectError(2, "--add-family");
 
     run("table drop schema --yes");

@@ -55,6 +55,8 @@ final class AdminMessages {
       request.addFamilyChangesBuilder().setUpdate(encodeFamily(set.family(), set.retention()));
     } else if (change instanceof TableChange.DropFamily drop) {
       request.addFamilyChangesBuilder().setDrop(drop.family());
+    } else if (change instanceof TableChange.SetSeriesPrefixLength prefix) {
+      request.setSeriesPrefixLength(prefix.length());
     } else {
       request.setMaxRegionSizeBytes(((TableChange.SetMaxRegionSize) change).sizeBytes());
     }

@@ -11,6 +11,13 @@ public sealed interface TableChange {
   /** Drops a family and its cells. */
   record DropFamily(String family) implements TableChange {}
 
+  /** Sets the number of leading key bytes that name a series, or 0 for none, for new files. */
+  record SetSeriesPrefixLength(int length) implements TableChange {
+    public SetSeriesPrefixLength {
+      Arguments.checkRange("length", length, 0, Integer.MAX_VALUE);
+    }
+  }
+
   /** Sets the size at which a region splits. */
   record SetMaxRegionSize(long sizeBytes) implements TableChange {
     public SetMaxRegionSize {

@@ -45,18 +45,13 @@ final class SchemaRules {
   /** Returns the first version of a table, with the ids that the master assigns. */
   static TableSchema createSchema(TableSchema requested, long tableId) {
     checkTableName(requested.getName());
-    checkArgument(
-        Integer.toUnsignedLong(requested.getSeriesPrefixLength()) <= Limits.MAX_KEY_BYTES,
-        "the series prefix length exceeds the longest row key of "
-            + Limits.MAX_KEY_BYTES
-            + " bytes");
     TableSchema.Builder schema =
         TableSchema.newBuilder()
             .setTableId(tableId)
             .setName(requested.getName())
             .setVersion(1)
-            .setHasMillisecondTimestamps(requested.getHasMillisecondTimestamps())
-            .setSeriesPrefixLength(requested.getSeriesPrefixLength());
+            .setHasMillisecondTimestamps(requested.getHasMillisecondTimestamps());
+    setSeriesPrefixLength(schema, requested.getSeriesPrefixLength());
     setMaxRegionSize(schema, requested.getMaxRegionSizeBytes());
     requested
         .getFamiliesList()
@@ -81,6 +76,9 @@ final class SchemaRules {
     }
     if (request.hasMaxRegionSizeBytes()) {
       setMaxRegionSize(schema, request.getMaxRegionSizeBytes());
+    }
+    if (request.hasSeriesPrefixLength()) {
+      setSeriesPrefixLength(schema, request.getSeriesPrefixLength());
     }
     retireChangedRules(current, schema, clusterTimeMicros);
     return schema.build();
@@ -149,6 +147,15 @@ final class SchemaRules {
         !name.startsWith(RESERVED_PREFIX),
         "table '%s' is read-only or reserved: names that start with '%s' belong to the system"
             .formatted(name, RESERVED_PREFIX));
+  }
+
+  private static void setSeriesPrefixLength(TableSchema.Builder schema, int length) {
+    checkArgument(
+        Integer.toUnsignedLong(length) <= Limits.MAX_KEY_BYTES,
+        "the series prefix length exceeds the longest row key of "
+            + Limits.MAX_KEY_BYTES
+            + " bytes");
+    schema.setSeriesPrefixLength(length);
   }
 
   private static void setMaxRegionSize(TableSchema.Builder schema, long sizeBytes) {

@@ -6,6 +6,11 @@ import java.util.List;
 public final class FileReferences {
   private FileReferences() {}
 
+  /** Returns the share of its store file that lies within the bounds of {@code file}. */
+  public static double getVisibleShare(FileReference file) {
+    return (double) file.getSizeEstimateBytes() / Math.max(1, file.getFileSizeBytes());
+  }
+
   /** Returns whether the physical file of {@code file} also has rows of other regions. */
   public static boolean isShared(FileReference file) {
     return file.getIsPartial() || file.hasPackedAtMicros();

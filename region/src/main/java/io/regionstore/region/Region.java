@@ -70,6 +70,8 @@ final class Region {
   /** Created on demand after each change of the record or the memtables. */
   private @Nullable RegionStore store;
 
+  private long skippedRowCountOffset;
+
   private Job lastFlush = Job.createEnded();
   private Job lastCompaction = Job.createEnded();
   private Job lastTransition = Job.createEnded();
@@ -138,7 +140,7 @@ final class Region {
       fileUsage.removeRecord(record);
     }
     record = committedRecord;
-    store = null;
+    discardStore();
   }
 
   /** Installs in each of {@code regions} the committed record at the same index. */
@@ -146,6 +148,20 @@ final class Region {
     for (int index = 0; index < regions.size(); index++) {
       regions.get(index).setRecord(committedRecords.get(index));
     }
+  }
+
+  /** Returns how many deleted rows scans have skipped since the last reset. */
+  long getSkippedRowCount() {
+    return skippedRowCountOffset + (store == null ? 0 : store.getSkippedRowCount());
+  }
+
+  void resetSkippedRowCount() {
+    skippedRowCountOffset -= getSkippedRowCount();
+  }
+
+  private void discardStore() {
+    skippedRowCountOffset = getSkippedRowCount();
+    store = null;
   }
 
   RegionStore getStore() {
@@ -268,7 +284,7 @@ final class Region {
     activeMemtable = successor;
     activeFirstLsn = NO_LSN;
     activeRowBytes = 0;
-    store = null;
+    discardStore();
     if (entryCopy != null) {
       entryCopy.restart();
     }
@@ -278,7 +294,7 @@ final class Region {
   void addFrozenMemtable(Memtable memtable, long firstLsn, long lastLsn) {
     frozenMemtables.add(
         new FrozenMemtable(memtable, firstLsn, lastLsn, engine.estimateRowBytes(memtable, range)));
-    store = null;
+    discardStore();
   }
 
   /** Installs the record whose files hold the oldest {@code memtableCount} memtables. */

@@ -122,6 +122,7 @@ public final class RegionHost {
     new FlushScheduler(host, flusher).start();
     compactionScheduler = new CompactionScheduler(host, compactor);
     compactionScheduler.start();
+    new DeletedRowScheduler(host, flusher, compactor).start();
     new SizeSplitScheduler(host, splitter).start();
     new LoadSplitScheduler(host, splitter).start();
   }

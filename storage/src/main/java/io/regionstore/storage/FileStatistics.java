@@ -9,21 +9,29 @@ import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.SeriesBounds;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Collects, while a file is written, what its {@link FileReference} says about the content. */
 final class FileStatistics {
   /** Keeps region records small. */
   private static final int MAX_SUFFIX_BYTES = 64;
 
+  /** A time range below the age limit divided by this expires almost at once. */
+  private static final int SHORT_RANGE_DIVISOR = 64;
+
   private final int seriesPrefixLength;
   private final FileReference.Builder reference = FileReference.newBuilder();
-  private final Map<Integer, FamilyTimeRange.Builder> timeRanges = new TreeMap<>();
+  private final Map<Integer, TimestampSampler> samplersByFamilyId = new TreeMap<>();
   private final Extremes rowKeys = new Extremes();
   private final Extremes suffixes = new Extremes();
   private final MutationCursor mutation = new MutationCursor();
   private final Slice suffix = new Slice();
   private int minGeneration = Integer.MAX_VALUE;
   private int maxRowBytes;
+  private long rowCount;
+  private long tombstoneCount;
+  private long minKeyHash = Long.MAX_VALUE;
+  private @Nullable TimestampSampler lastSampler;
 
   FileStatistics(int seriesPrefixLength) {
     this.seriesPrefixLength = seriesPrefixLength;
@@ -31,6 +39,9 @@ final class FileStatistics {
 
   void addRow(Slice key, Slice delta) {
     rowKeys.addValue(key);
+    rowCount++;
+    minKeyHash =
+        Math.min(minKeyHash, BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength()));
     maxRowBytes = Math.max(maxRowBytes, delta.getLength());
     minGeneration = Math.min(minGeneration, Generations.getEarliest(delta));
     if (seriesPrefixLength > 0 && key.getLength() >= seriesPrefixLength) {
@@ -41,13 +52,17 @@ final class FileStatistics {
       suffixes.addValue(suffix);
     }
     mutation.reset(delta.getArray(), delta.getOffset(), delta.getLength());
+    boolean hasCell = false;
     while (mutation.advance()) {
       if (mutation.getType() == MutationType.SET_CELL) {
-        addTimestamp(mutation.getFamilyId(), mutation.getTimestampMicros());
+        getSampler(mutation.getFamilyId())
+            .addCell(mutation.getTimestampMicros(), mutation.getLength());
+        hasCell = true;
       } else {
         reference.setHasDeletes(true);
       }
     }
+    tombstoneCount += hasCell ? 0 : 1;
     // The delta may be large, and the job may run for long.
     mutation.reset(Bytes.EMPTY, 0, 0);
   }
@@ -67,6 +82,9 @@ final class FileStatistics {
     reference
         .setMinGeneration(minGeneration)
         .setMaxRowBytes(maxRowBytes)
+        .setRowCount(rowCount)
+        .setTombstoneCount(tombstoneCount)
+        .setMinKeyHash(minKeyHash)
         .setStartOffset(startOffset)
         .setFileSizeBytes(fileSizeBytes)
         .setSizeEstimateBytes(fileSizeBytes)
@@ -74,7 +92,9 @@ final class FileStatistics {
         .setUpperBound(
             ByteString.copyFrom(
                 Bytes.createSuccessor(rowKeys.max.getArray(), 0, rowKeys.max.getLength())));
-    timeRanges.values().forEach(reference::addFamilyTimeRanges);
+    samplersByFamilyId
+        .values()
+        .forEach(sampler -> reference.addFamilyTimeRanges(sampler.buildRange()));
     if (!suffixes.isEmpty()
         && Math.max(suffixes.min.getLength(), suffixes.max.getLength()) <= MAX_SUFFIX_BYTES) {
       reference.setSeriesBounds(
@@ -86,14 +106,28 @@ final class FileStatistics {
     return reference.build();
   }
 
-  private void addTimestamp(int familyId, long timestampMicros) {
-    FamilyTimeRange.Builder range =
-        timeRanges.computeIfAbsent(
-            familyId,
-            id ->
-                FamilyTimeRange.newBuilder().setFamilyId(id).setMinTimestampMicros(Long.MAX_VALUE));
-    range.setMinTimestampMicros(Math.min(range.getMinTimestampMicros(), timestampMicros));
-    range.setMaxTimestampMicros(Math.max(range.getMaxTimestampMicros(), timestampMicros));
+  /** Adds what only the job knows, and removes the quantiles that no plan needs. */
+  static FileReference completeReference(
+      FileReference file, FileHistory history, Retention retention) {
+    FileReference.Builder result =
+        file.toBuilder()
+            .setFirstFlushMicros(history.firstMicros())
+            .setMergeCount(history.mergeCount())
+            .setFlushSpanMicros(history.getSpanMicros());
+    for (FamilyTimeRange.Builder range : result.getFamilyTimeRangesBuilderList()) {
+      if (range.getMaxTimestampMicros() - range.getMinTimestampMicros()
+          < retention.getMaxAgeMicros(range.getFamilyId()) / SHORT_RANGE_DIVISOR) {
+        range.clearQuantilesMicros();
+      }
+    }
+    return result.build();
+  }
+
+  private TimestampSampler getSampler(int familyId) {
+    if (lastSampler == null || lastSampler.getFamilyId() != familyId) {
+      lastSampler = samplersByFamilyId.computeIfAbsent(familyId, TimestampSampler::new);
+    }
+    return lastSampler;
   }
 
   /** The lowest and highest of the byte strings that were added. */

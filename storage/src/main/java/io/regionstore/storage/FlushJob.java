@@ -103,7 +103,8 @@ final class FlushJob {
             bounds.get(index),
             CellFilter.forVersionLimits(inputs.get(index).schema()),
             /* keepsDeletes= */ true,
-            minOperationTimeNanos);
+            minOperationTimeNanos,
+            FileHistory.ofFlush(nowMicros));
     return new MergeJob(resources, input, 0);
   }
 

@@ -25,6 +25,8 @@ final class LsmRegionStore implements RegionStore {
   /** An upper bound on what the files together hold of any one row. */
   private final long maxFileRowBytes;
 
+  private long skippedRowCount;
+
   LsmRegionStore(SourceSet sources, RowReader rowReader, RowSizeLimit rowSizeLimit) {
     this.rowSizeLimit = rowSizeLimit;
     this.maxFileRowBytes =
@@ -109,11 +111,21 @@ final class LsmRegionStore implements RegionStore {
   @Override
   public ScanResponse scanPage(
       ScanRequest request, TableSchema schema, long nowMicros, ReadContext context) {
-    return rowReader.scanPage(
-        sources,
-        request,
-        rowReader.createFilter(schema, nowMicros, request.getSelection(), (RequestContext) context),
-        (RequestContext) context);
+    long previousCount = rowReader.getSkippedRowCount();
+    ScanResponse page =
+        rowReader.scanPage(
+            sources,
+            request,
+            rowReader.createFilter(
+                schema, nowMicros, request.getSelection(), (RequestContext) context),
+            (RequestContext) context);
+    skippedRowCount += rowReader.getSkippedRowCount() - previousCount;
+    return page;
+  }
+
+  @Override
+  public long getSkippedRowCount() {
+    return skippedRowCount;
   }
 
   /** Returns the keys at which a compaction divides its output into {@code fileCount} files. */

@@ -201,10 +201,11 @@ public final class LsmStorageEngine implements StorageEngine {
         !plan.includesOldestFile()
             || ((LsmRegionStore) store).getMinGenerationAbove(plan.inputs())
                 < Generations.getCurrent(schema);
-    Retention retention = createPolicy(schema, nowMicros).selectRetention(plan.olderFiles());
-    var policy =
-        new CompactionPolicy(
-            retention, getMinOperationTimeNanos(nowMicros), jobResources.maxFileBytes());
+    long minOperationTimeNanos = getMinOperationTimeNanos(nowMicros);
+    Retention retention =
+        new ReclaimPolicy(new Retention(schema, nowMicros), minOperationTimeNanos)
+            .selectRetention(plan.olderFiles());
+    var policy = new ReclaimPolicy(retention, minOperationTimeNanos);
     var files = new ArrayList<FileReference>();
     for (FileReference file : plan.inputs()) {
       if (!policy.isDroppable(file, plan.includesOldestFile() && files.isEmpty())) {
@@ -238,7 +239,8 @@ public final class LsmStorageEngine implements StorageEngine {
                   files.stream().map(KeyBounds::of).reduce(KeyBounds::span).orElse(KeyBounds.ALL),
                   CellFilter.forRewrite(schema, retention.nowMicros()),
                   keepsDeletes,
-                  policy.minOperationTimeNanos());
+                  minOperationTimeNanos,
+                  FileHistory.ofMerge(files, nowMicros));
           var job = new MergeJob(selectResources(plan), input, discardedOperationTimeNanos);
           return ((LsmRegionStore) store)
               .findGuards(SplitGuards.selectFileCount(sumSizes(files), schema))

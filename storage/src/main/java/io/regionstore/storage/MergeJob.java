@@ -69,7 +69,8 @@ final class MergeJob {
       KeyBounds bounds,
       CellFilter filter,
       boolean keepsDeletes,
-      long minOperationTimeNanos) {}
+      long minOperationTimeNanos,
+      FileHistory history) {}
 
   private final Resources resources;
   private final Input input;
@@ -189,7 +190,12 @@ final class MergeJob {
                 return runSteps(receipts, () -> copyReceipts(receipts));
               })
           .thenCompose(_ -> file.appendPendingBytes(MIN_APPEND_BYTES))
-          .thenApply(_ -> writer.buildReference());
+          .thenApply(_ -> writer.buildReference().map(this::completeReference));
+    }
+
+    private FileReference completeReference(FileReference reference) {
+      return FileStatistics.completeReference(
+          reference, input.history(), input.filter().retention());
     }
 
     /** Repeats {@code step} until it returns true. */

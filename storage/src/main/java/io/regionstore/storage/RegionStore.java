@@ -55,4 +55,7 @@ public interface RegionStore {
    */
   ScanResponse scanPage(
       ScanRequest request, TableSchema schema, long nowMicros, ReadContext context);
+
+  /** Returns how many deleted rows the scans of this view have skipped. */
+  long getSkippedRowCount();
 }

@@ -3,6 +3,7 @@ package io.regionstore.storage;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RetentionRules;
 import io.regionstore.protocol.TableSchema;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * merge of only some sources may drop the cells that have expired among them.
  */
 record Retention(TableSchema schema, long nowMicros, boolean appliesVersionLimits) {
+  static final long NO_AGE_LIMIT = Long.MAX_VALUE;
+
   Retention(TableSchema schema, long nowMicros) {
     this(schema, nowMicros, /* appliesVersionLimits= */ true);
   }
@@ -62,6 +65,33 @@ record Retention(TableSchema schema, long nowMicros, boolean appliesVersionLimit
   boolean isFamilyExpired(int familyId, long timestampMicros) {
     RetentionRule rule = findStorageRule(familyId);
     return rule == null || isExpired(rule, 0, timestampMicros);
+  }
+
+  /** Returns the age above which every cell of the table expires, or {@link #NO_AGE_LIMIT}. */
+  long getTableMaxAgeMicros() {
+    return schema.getFamiliesList().stream()
+        .mapToLong(family -> getMaxAgeMicros(family.getRetention()))
+        .max()
+        .orElse(NO_AGE_LIMIT);
+  }
+
+  /** Returns the age above which every cell of a family expires, or {@link #NO_AGE_LIMIT}. */
+  long getMaxAgeMicros(int familyId) {
+    RetentionRule rule = findRule(familyId);
+    return rule == null ? NO_AGE_LIMIT : getMaxAgeMicros(rule);
+  }
+
+  private static long getMaxAgeMicros(RetentionRule rule) {
+    return switch (rule.getRuleCase()) {
+      case MAX_AGE_MICROS -> rule.getMaxAgeMicros() < 0 ? NO_AGE_LIMIT : rule.getMaxAgeMicros();
+      case ANY_OF -> streamMaxAges(rule.getAnyOf()).min().orElse(NO_AGE_LIMIT);
+      case ALL_OF -> streamMaxAges(rule.getAllOf()).max().orElse(NO_AGE_LIMIT);
+      case MAX_VERSIONS, RULE_NOT_SET -> NO_AGE_LIMIT;
+    };
+  }
+
+  private static LongStream streamMaxAges(RetentionRules rules) {
+    return rules.getRulesList().stream().mapToLong(rule -> getMaxAgeMicros(rule));
   }
 
   private int countSelectingRules(

@@ -37,6 +37,7 @@ final class RowReader {
   private final Slice lastKey = new Slice();
   private final PageWriter page = new PageWriter();
   private ByteWriter cellBuffer = new ByteWriter(0);
+  private long skippedRowCount;
 
   RowReader(long pageBytes, LargeRowPacer pacer, BackgroundQueue filterQueue) {
     this.programs = new FilterProgramCache(filterQueue);
@@ -57,6 +58,11 @@ final class RowReader {
     FilterProgram program = programs.getOrCompile(selection.getFilter(), context);
     return CellFilter.forRead(
         schema, nowMicros, program.narrowSelection(selection, schema), program);
+  }
+
+  /** Returns how many deleted rows all scans have skipped. */
+  long getSkippedRowCount() {
+    return skippedRowCount;
   }
 
   byte[] readRow(SourceSet sources, byte[] key, CellFilter filter, RequestContext context) {
@@ -140,6 +146,7 @@ final class RowReader {
         return false;
       }
       if (rows.isDeletedRow()) {
+        skippedRowCount++;
         costBytes += ROW_COST_BYTES;
       } else {
         int previousPageLength = page.getLength();
@@ -150,7 +157,11 @@ final class RowReader {
           rowCount += copiedCount;
           examinationCostBytes = (long) ROW_COST_BYTES * copiedCount;
         } else {
-          rowCount += appendRow(rows, loader, filter, context) ? 1 : 0;
+          if (appendRow(rows, loader, filter, context)) {
+            rowCount++;
+          } else if (merger.hasRowDelete()) {
+            skippedRowCount++;
+          }
           examinationCostBytes =
               ROW_COST_BYTES
                   + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR

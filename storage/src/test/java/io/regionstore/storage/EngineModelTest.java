@@ -86,6 +86,9 @@ final class EngineModelTest {
     fixture.fileAccess.shouldFail = () -> injectsFailures && random.nextInt(100) == 0;
 
     for (int count = 0; count < OPERATION_COUNT; count++) {
+      if (seed % 7 < 2 && count % 100 == 99) { // Files with several prefix lengths then coexist.
+        fixture.schema = fixture.schema.toBuilder().setSeriesPrefixLength(count / 100 % 4).build();
+      }
       if (changesRules && random.nextInt(100) == 0) {
         fixture.changeRule(workload.drawFamilyId(), workload.drawRule());
         model.changeSchema(fixture.schema, fixture.nowMicros);

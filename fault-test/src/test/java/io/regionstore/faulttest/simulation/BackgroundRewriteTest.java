@@ -1,0 +1,77 @@
+package io.regionstore.faulttest.simulation;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.RegionInfo;
+import io.regionstore.client.RowMutation;
+import io.regionstore.client.Scan;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** When a server rewrites references and deleted rows. All times are simulated. */
+class BackgroundRewriteTest {
+  @ParameterizedTest
+  @CsvSource({"2, 2", "1, 0"})
+  void defersReferencesOnlyWithinTheLimitAndWhileBusy(String limit, int expectedBusyCount) {
+    var script =
+        new ScriptedCluster(
+            1,
+            defineTable(),
+            Map.of(
+                "region.max-deferred-references",
+                limit,
+                "region.flush-size",
+                "256MiB",
+                "region.log-max-size",
+                "256MiB",
+                "region.memtable-memory",
+                "512MiB",
+                "storage.max-file-size",
+                "1GiB"));
+    var random = new SplittableRandom(1);
+    byte[] value = new byte[200 << 10];
+    for (int index = 100; index < 400; index++) {
+      random.nextBytes(value);
+      script.await(
+          script.table.mutate(
+              RowMutation.create("row" + index).setCell(ScriptedCluster.FAMILY, "q", value)));
+    }
+    script.await(script.admin.flushTable(TABLE));
+
+    script.splitAt("row250");
+
+    script.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(script.listRegions().stream().mapToInt(RegionInfo::referenceCount).sum())
+        .isEqualTo(expectedBusyCount);
+    script.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(script.listRegions()).allMatch(region -> region.referenceCount() == 0);
+  }
+
+  @Test
+  void removesFewTombstonesOnceScansHaveSkippedThemOften() {
+    var script = new ScriptedCluster(1, defineTable(), Map.of("storage.scan-page-size", "256KiB"));
+    script.await(
+        script.table.mutateBatch(
+            IntStream.range(0, 5000)
+                .mapToObj(index -> RowMutation.create("row" + index).deleteRow())
+                .toList()));
+    script.put("tail", "value");
+    script.await(script.admin.flushTable(TABLE));
+    script.simulation.runFor(Duration.ofMinutes(6)); // The deduplication records expire.
+    assertThat(script.findRegion("tail").sizeBytes()).isGreaterThan(5000);
+
+    for (int count = 0; count < 400; count++) {
+      assertThat(script.scanKeys(Scan.ALL.withLimit(1))).containsExactly("tail");
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(script.findRegion("tail").sizeBytes()).isLessThan(1000);
+  }
+}
