@@ -26,6 +26,28 @@ but a hanging disk would then stop barriers and fences.
 
 Relocation is lazy: the journal may hold twice its live bytes plus 512 MiB. An eager rule, such as relocating a file that is an eighth live, would copy the last of ten busy logs just before its deletion.
 
+## The journal's own gain
+
+Commit `3e8d920` against `7a3c35d`, three alternating runs each on an idle machine with 32 cores, of `bench local --region-servers 100 -- --rate 20000 --vehicles 20000
+--regions 6700 --no-splits --warmup 8s --duration 12s`. Cells are the median and the range.
+
+| | before | with the journal |
+| --- | --- | --- |
+| Write p50, ms (target: 10) | 29.3 (26.5–31.5) | **13.6** (13.3–18.1) |
+| Write p99, ms (target: 20) | 139 (53–211) | 154 (76–212) |
+| Write p99 of the last second, ms | 36 (35–44) | 26 (24–26) |
+| Read p50, ms | 2.2 (1.7–2.3) | 3.1 (2.9–4.4) |
+| Disk writes a second | 58,700 (57,700–62,600) | **6,600** (6,300–6,800) |
+| Disk bytes a row | 11,900 (11,700–12,800) | **4,200** (3,900–5,200) |
+| Server CPU a row, µs | 891 (824–915) | 937 (915–944) |
+
+**Both latency targets are missed, and reads are slower.** The servers use 19 cores, so the likely cause is that a commit now wakes many region servers at once. That was not verified.
+Every run of either commit had seconds with a p99 of about 200 ms, whose cause was not found.
+
+At 200,000 rows/s on 8 cores there are few logs, and the gain is small. In one run each on a busy machine, the file servers wrote 900 and 890 bytes a row, and their loops
+and disk threads took 3.9 and 3.3 µs a row. Other changes, such as zstd, had already brought that down from 5.8. In another run, no journal append took 15 ms after the warm-up, while
+one second's write p99 was 46 ms. So the journal did not set that tail.
+
 ## Replays and starts
 
 Interleaving does nothing for a replay: a 500-byte append still costs a 4 KiB read. So short appends stay in memory, and are packed into the prefix every 254 KiB.
