@@ -33,6 +33,9 @@ final class Call<O extends Operation> {
 
   boolean isSent;
 
+  /** The used bytes of its {@link SendWindow} when the call was sent, its own included. */
+  long windowBytesAtSend;
+
   /** The delay that an overloaded server stated when it rejected the whole request. */
   @Nullable Duration overloadDelay;
 

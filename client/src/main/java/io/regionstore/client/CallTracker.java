@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
@@ -53,6 +54,8 @@ final class CallTracker {
   private final TableRouter router;
   private final Map<Address, ServerCalls> callsByServer = new LinkedHashMap<>();
 
+  private int queuedCallCount;
+
   CallTracker(ClientContext context, TableRouter router) {
     this.context = context;
     this.router = router;
@@ -87,9 +90,11 @@ final class CallTracker {
         serverCalls.queuesByKind.computeIfAbsent(
             new CallKind(method.id(), method.lane(), operations.get(0).retryCause != null),
             unused -> new SendQueue(context.loop, lateCall -> shedCall(serverCalls, lateCall)));
+    queuedCallCount++;
     queue.submitCall(
         call,
         () -> {
+          queuedCallCount--;
           if (!retainLiveOperations(call)) {
             releaseCall(serverCalls, queue, call);
             return;
@@ -126,6 +131,26 @@ final class CallTracker {
     return serverCalls == null || serverCalls.writeCallCount < MAX_UNPACED_WRITE_CALLS
         ? 0
         : MIN_WRITE_INTERVAL_NANOS - context.timing.getElapsedNanos(serverCalls.lastWriteNanos);
+  }
+
+  boolean hasQueuedCalls() {
+    return queuedCallCount > 0;
+  }
+
+  /**
+   * Returns whether {@code server} has too long a backlog for a new write. An unresponsive server
+   * does not count, since its keys may soon have another owner.
+   */
+  boolean isWriteQueueSaturated(Address server, long timeoutNanos) {
+    ServerCalls serverCalls = callsByServer.get(server);
+    return serverCalls != null
+        && !hasStalled(serverCalls.silentSinceNanos)
+        && serverCalls.queuesByKind.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getKey().methodId() == DataMethods.WRITE.id()
+                        && !entry.getKey().isRetry()
+                        && entry.getValue().isSaturated(timeoutNanos));
   }
 
   /** Runs periodically while the table has unfinished operations. */
@@ -187,14 +212,14 @@ final class CallTracker {
   }
 
   private void shedCall(ServerCalls serverCalls, Call<?> call) {
+    queuedCallCount--;
     call.operations.stream().filter(call::holds).forEach(router::failAsExpired);
     removeCall(serverCalls, call);
   }
 
   private void finishCall(ServerCalls serverCalls, SendQueue queue, Call<?> call, long sentNanos) {
     if (call.overloadDelay == null) {
-      queue.window.recordLatency(
-          call.sizeBytes, context.timing.getElapsedNanos(sentNanos), call.targetLatencyNanos);
+      queue.window.recordLatency(call, context.timing.getElapsedNanos(sentNanos));
       releaseCall(serverCalls, queue, call);
     } else {
       // Rejections are fast, so a window limits their rate only if they occupy it for a while.

@@ -3,6 +3,7 @@ package io.regionstore.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,9 +72,7 @@ final class DefaultAsyncTable implements AsyncTable {
         context
             .submit(
                 sizeBytes,
-                () ->
-                    BatchWrite.start(
-                        writer, snapshots, tableScope.withCancellation(result::isCancelled)))
+                () -> startBatch(snapshots, tableScope.withCancellation(result::isCancelled)))
             .exceptionallyCompose(
                 failure ->
                     failure instanceof RequestRefusedException refusal
@@ -177,6 +176,21 @@ final class DefaultAsyncTable implements AsyncTable {
             payloadBytes, () -> action.apply(tableScope.withCancellation(result::isCancelled))),
         result);
     return result;
+  }
+
+  /**
+   * Rejects a batch that would fail in part, so that it takes no capacity from those that succeed.
+   */
+  private CompletableFuture<BatchResult> startBatch(
+      List<MutationSnapshot> mutations, CallerScope scope) {
+    Optional<Address> server = router.findSaturatedServer(mutations, scope);
+    if (server.isEmpty()) {
+      return BatchWrite.start(writer, mutations, scope);
+    }
+    String message =
+        "the batch on table '%s' cannot complete within its timeout: %s is overloaded"
+            .formatted(getName(), server.get());
+    return completedFuture(BatchWrite.refuseAll(mutations, new RequestRefusedException(message)));
   }
 
   private CompletableFuture<Void> startWrite(MutationSnapshot mutation, CallerScope scope) {

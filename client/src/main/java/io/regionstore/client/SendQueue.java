@@ -24,6 +24,7 @@ final class SendQueue {
   private final EventLoop loop;
   private final Consumer<Call<?>> shedListener;
   private final Queue<Entry> entries = new ArrayDeque<>(1);
+  private long queuedBytes;
   private boolean isDraining;
 
   SendQueue(EventLoop loop, Consumer<Call<?>> shedListener) {
@@ -34,7 +35,20 @@ final class SendQueue {
   /** Sheds {@code call}, or acquires its bytes and runs {@code sender}, now or later. */
   void submitCall(Call<?> call, Runnable sender) {
     entries.add(new Entry(call, sender));
+    queuedBytes += call.sizeBytes;
     drainEntries();
+  }
+
+  /** Returns whether a call that is submitted now would risk being shed. */
+  boolean isSaturated(long timeoutNanos) {
+    long targetLatencyNanos = RetryTiming.getTargetLatencyNanos(timeoutNanos);
+    if (entries.isEmpty()
+        || loop.getMonotonicNanos() - entries.element().call().createdNanos < targetLatencyNanos) {
+      return false;
+    }
+    // A full window takes about the target latency.
+    double delayNanos = (double) queuedBytes / window.getLimitBytes() * targetLatencyNanos;
+    return delayNanos > timeoutNanos - 2 * DEADLINE_MARGIN_FACTOR * targetLatencyNanos;
   }
 
   /** Releases the bytes of a call whose sender has run. */
@@ -52,10 +66,11 @@ final class SendQueue {
     try {
       while (!entries.isEmpty() && window.hasCapacity()) {
         Call<?> call = entries.element().call();
+        queuedBytes -= call.sizeBytes;
         if (isTooLate(call)) {
           shedListener.accept(entries.remove().call());
         } else {
-          window.acquireBytes(call.sizeBytes);
+          window.acquireBytes(call);
           entries.remove().sender().run();
         }
       }

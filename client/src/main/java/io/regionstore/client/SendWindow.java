@@ -2,8 +2,8 @@ package io.regionstore.client;
 
 /**
  * An adaptive limit on the bytes of unanswered calls. In each round trip it is multiplied by the
- * target latency over the observed latency, but at most doubled or halved. So a backlog waits in
- * the client, where it can expire at no cost to the server. See journal/overload.md.
+ * target latency over the observed latency, but at most doubled. So a backlog waits in the client,
+ * where it can expire at no cost to the server. See journal/overload.md.
  */
 final class SendWindow {
   static final long INITIAL_LIMIT_BYTES = 2 << 20;
@@ -23,8 +23,13 @@ final class SendWindow {
     return usedBytes < limitBytes;
   }
 
-  void acquireBytes(long sizeBytes) {
-    usedBytes += sizeBytes;
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
+  void acquireBytes(Call<?> call) {
+    usedBytes += call.sizeBytes;
+    call.windowBytesAtSend = usedBytes;
   }
 
   void releaseBytes(long sizeBytes) {
@@ -32,11 +37,20 @@ final class SendWindow {
   }
 
   /** Adapts the limit to a call that has ended, before its bytes are released. */
-  void recordLatency(long sizeBytes, long latencyNanos, long targetLatencyNanos) {
-    double growth = (double) targetLatencyNanos / Math.max(1, latencyNanos) - 1;
+  void recordLatency(Call<?> call, long latencyNanos) {
+    double growth = (double) call.targetLatencyNanos / Math.max(1, latencyNanos) - 1;
+    if (growth < MIN_GROWTH) {
+      // Little's law gives the limit at once. Halving would take several long round trips.
+      limitBytes =
+          Math.min(limitBytes, (long) (Math.max(usedBytes, call.windowBytesAtSend) * (1 + growth)));
+      limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes);
+      return;
+    }
+    // Small windows grow faster, so that the clients of a server converge to equal shares.
+    growth += Math.sqrt((double) MIN_LIMIT_BYTES / limitBytes);
     // A mostly unused window is no evidence that a larger one would be safe.
     if (growth < 0 || limitBytes < Math.max(INITIAL_LIMIT_BYTES, 2 * usedBytes)) {
-      adjustLimit(sizeBytes, Math.min(MAX_GROWTH, Math.max(MIN_GROWTH, growth)));
+      adjustLimit(call.sizeBytes, Math.min(MAX_GROWTH, growth));
     }
   }
 

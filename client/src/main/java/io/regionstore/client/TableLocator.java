@@ -74,6 +74,10 @@ final class TableLocator {
     return cache.findInterval(operation.key, operation.isReverse).owner();
   }
 
+  @Nullable Address findOwner(byte[] key) {
+    return cache.findInterval(key, /* isReverse= */ false).owner();
+  }
+
   boolean hasOtherOwner(Operation operation, Address server) {
     Address owner = findOwner(operation);
     return owner != null && !owner.equals(server);

@@ -4,6 +4,9 @@ import io.regionstore.protocol.ByteText;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Carries each {@link Operation} of one table from its start to exactly one outcome.
@@ -44,6 +47,21 @@ final class TableRouter {
     unfinishedOperations.add(operation);
     route(operation);
     scheduleCheck();
+  }
+
+  /** Returns a server at which some of {@code mutations} would probably time out. */
+  Optional<Address> findSaturatedServer(List<MutationSnapshot> mutations, CallerScope scope) {
+    if (!calls.hasQueuedCalls()) {
+      return Optional.empty();
+    }
+    long nowNanos = context.loop.getMonotonicNanos();
+    long remainingNanos = scope.limitDeadline(nowNanos + timeoutNanos) - nowNanos;
+    return mutations.stream()
+        .map(mutation -> locator.findOwner(mutation.key()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .filter(server -> calls.isWriteQueueSaturated(server, remainingNanos))
+        .findFirst();
   }
 
   /** Makes the next attempt of {@code operation}, after a lookup if it needs one. */

@@ -26,6 +26,7 @@ class OverloadTest extends SimulatedClientTest {
 
   private final long[] busyUntilNanos = new long[3];
   private final List<Duration> latencies = new ArrayList<>();
+  private final int[] slowdownFactors = {1, 1, 1};
   private int executedRowCount;
   private int acknowledgedRowCount;
   private int unknownRowCount;
@@ -44,6 +45,29 @@ class OverloadTest extends SimulatedClientTest {
     runForMillis(1_000);
     assertThat(unknownRowCount).isZero();
     assertThat(executedRowCount).isEqualTo(acknowledgedRowCount);
+  }
+
+  @Test
+  void adaptsToALossOfCapacity() {
+    startLimitedCluster(Duration.ofSeconds(1));
+    offerLoad(0.5, 1);
+    Arrays.fill(slowdownFactors, 16);
+    offerLoad(0.5, 3);
+    unknownRowCount = 0;
+
+    assertThat(offerLoad(0.5, 2).size()).isGreaterThan(CAPACITY_BATCHES_PER_SECOND / 16);
+    assertThat(unknownRowCount).isZero();
+  }
+
+  @Test
+  void sendsFewRowsOfBatchesThatOneSlowServerWouldFail() {
+    startLimitedCluster(Duration.ofSeconds(1));
+    slowdownFactors[0] = 2;
+    offerLoad(0.9, 3);
+    acknowledgedRowCount = 0;
+    int completeRowCount = BATCH.size() * offerLoad(0.9, 4).size();
+
+    assertThat(completeRowCount).isGreaterThan(acknowledgedRowCount * 9 / 10);
   }
 
   @Test
@@ -147,6 +171,7 @@ class OverloadTest extends SimulatedClientTest {
     long costNanos =
         (long)
             (simulation.getRandom().nextDouble(0.5, 1.5)
+                * slowdownFactors[serverIndex]
                 * rowCount
                 * 1e9
                 / CAPACITY_BATCHES_PER_SECOND);

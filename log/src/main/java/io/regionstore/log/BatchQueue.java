@@ -75,11 +75,13 @@ final class BatchQueue {
 
   /** Returns how long entries have waited without any batch becoming durable, or 0. */
   long getStallNanos() {
+    return Math.min(getOldestAgeNanos(), loop.getMonotonicNanos() - lastDurableNanos);
+  }
+
+  /** Returns the age of the oldest batch that is not durable, or 0. */
+  long getOldestAgeNanos() {
     Batch oldest = sentBatches.isEmpty() ? unsentBatches.peek() : sentBatches.peek();
-    long nowNanos = loop.getMonotonicNanos();
-    return oldest == null
-        ? 0
-        : Math.min(nowNanos - oldest.getStartNanos(), nowNanos - lastDurableNanos);
+    return oldest == null ? 0 : loop.getMonotonicNanos() - oldest.getStartNanos();
   }
 
   CompletableFuture<Void> awaitDurable(long lsn) {

@@ -165,6 +165,11 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   }
 
   @Override
+  public long getAppendDelayNanos() {
+    return batches.getOldestAgeNanos();
+  }
+
+  @Override
   public Duration getStallDuration() {
     long appendStallNanos = batches.getStallNanos();
     long silenceNanos =

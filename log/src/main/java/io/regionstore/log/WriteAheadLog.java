@@ -45,6 +45,9 @@ public interface WriteAheadLog {
    */
   Duration getStallDuration();
 
+  /** Returns how long the oldest append that is not durable has waited, or 0. */
+  long getAppendDelayNanos();
+
   /** Completes normally once the log is found fenced. An idle log checks twice a second. */
   CompletableFuture<Void> awaitFenced();
 

@@ -23,6 +23,13 @@ final class WriteAdmission {
     maxFileCount = host.settings().get(RegionSettings.MAX_FILE_COUNT);
   }
 
+  /**
+   * Returns whether a write that is applied now would probably be durable only after its timeout.
+   */
+  boolean isLogTooSlow(long timeoutNanos) {
+    return host.log().getAppendDelayNanos() > timeoutNanos / 2;
+  }
+
   /** Returns why the host takes no write now, or null. */
   @Nullable Refusal checkHost() {
     if (host.log().getPendingBytes() > maxPendingLogBytes) {

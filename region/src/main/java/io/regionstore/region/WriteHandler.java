@@ -11,6 +11,7 @@ import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.BlockMissException;
@@ -73,6 +74,9 @@ final class WriteHandler {
     if (heldBytes > maxHeldBytes) {
       return completedFuture(
           createRejection(Refusals.createOverloaded(OverloadCause.PENDING_WRITES)));
+    }
+    if (admission.isLogTooSlow(CurrentCaller.getCaller().timeoutNanos())) {
+      return completedFuture(createRejection(Refusals.createOverloaded(OverloadCause.LOG_DELAY)));
     }
     boolean needsSort = inspectEntries(request);
     RequestTrace trace =
