@@ -74,6 +74,7 @@ final class RequestRunner {
   private ReadContext createContext() {
     ReadContext context = engine.createReadContext();
     context.setLongStepListener(longStepListener);
+    context.setYieldCondition(scheduler::shouldBulkStepYield);
     return context;
   }
 

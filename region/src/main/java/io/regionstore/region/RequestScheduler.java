@@ -148,6 +148,7 @@ final class RequestScheduler {
   private long stepBudgetNanos;
   private long contentionEndNanos;
   private boolean isStepRunning;
+  private boolean isYielding;
   private boolean isTurnScheduled;
   private long queuedStepCount;
   private long rejectionCount;
@@ -195,6 +196,13 @@ final class RequestScheduler {
   /** Returns whether the running step has taken {@link #STEP_BUDGET} or {@link #BULK_BUDGET}. */
   boolean isStepBudgetSpent() {
     return loop.getMonotonicNanos() - stepStartNanos >= stepBudgetNanos;
+  }
+
+  /** Returns whether the running step is bulk work beside small requests, and has had its turn. */
+  boolean shouldBulkStepYield() {
+    return isStepRunning
+        && isYielding
+        && loop.getMonotonicNanos() - stepStartNanos >= BULK_BUDGET.toNanos();
   }
 
   void reportMetrics(MetricSink sink) {
@@ -345,7 +353,7 @@ final class RequestScheduler {
 
   /** Returns the duration of the step in nanoseconds. */
   private long runTimedStep(Request request, long nowNanos) {
-    boolean isYielding = request.isBulk() && isContended(nowNanos);
+    isYielding = request.isBulk() && isContended(nowNanos);
     stepStartNanos = nowNanos;
     // A read that ends early costs its client a round trip.
     stepBudgetNanos = (isYielding && request.isWrite() ? BULK_BUDGET : STEP_BUDGET).toNanos();

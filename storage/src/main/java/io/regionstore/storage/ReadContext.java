@@ -1,5 +1,7 @@
 package io.regionstore.storage;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * What one request keeps between its attempts: the blocks that were loaded for it, so that it makes
  * progress however small the cache is. It is cheap to create and needs no release.
@@ -25,6 +27,9 @@ public interface ReadContext {
    * costly filter. A request that writes depending on what it reads must call this first.
    */
   void requireCurrentRows();
+
+  /** Ends the page of a scan with a costly filter once {@code condition} is true. */
+  void setYieldCondition(BooleanSupplier condition);
 
   /** Sets what {@link #announceLongStep} runs, which is nothing by default. */
   void setLongStepListener(Runnable listener);

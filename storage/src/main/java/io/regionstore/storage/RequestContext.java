@@ -9,18 +9,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's {@link ReadContext}. It is confined to the event loop. */
 final class RequestContext implements ReadContext {
+  /** Keeps cheap filters from reading the clock for each row. */
+  private static final long COST_BYTES_PER_YIELD_CHECK = 16 << 10;
+
   /** A request that holds more bytes of external values loads those of no further row. */
   private static final long MAX_EXTERNAL_BYTES = 8 << 20;
 
   private List<ExternalValue> externalValues = List.of();
   private long newestLsn;
   private long filterCostBytes;
+  private BooleanSupplier yieldCondition = () -> false;
+  private long costBytesSinceYieldCheck;
   private @Nullable Runnable longStepListener;
   private boolean requiresCurrentRows;
   private @Nullable BackgroundResults backgroundResults;
@@ -44,6 +50,21 @@ final class RequestContext implements ReadContext {
   @Override
   public void requireCurrentRows() {
     requiresCurrentRows = true;
+  }
+
+  @Override
+  public void setYieldCondition(BooleanSupplier condition) {
+    yieldCondition = condition;
+  }
+
+  /** Returns whether a page should end after a row whose filter cost {@code filterCostBytes}. */
+  boolean shouldYieldAfter(long filterCostBytes) {
+    costBytesSinceYieldCheck += filterCostBytes;
+    if (costBytesSinceYieldCheck < COST_BYTES_PER_YIELD_CHECK) {
+      return false;
+    }
+    costBytesSinceYieldCheck = 0;
+    return yieldCondition.getAsBoolean();
   }
 
   @Override

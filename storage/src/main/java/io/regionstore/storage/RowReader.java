@@ -167,8 +167,9 @@ final class RowReader {
                   + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR
                   + (filter.spans().size() - 1L) * merger.getDeltaCount();
         }
+        long filterCostBytes = context.takeFilterCostBytes();
         costBytes +=
-            context.takeFilterCostBytes()
+            (context.shouldYieldAfter(filterCostBytes) ? maxPageBytes : filterCostBytes)
                 + Math.max(page.getLength() - previousPageLength, examinationCostBytes);
       }
       lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());

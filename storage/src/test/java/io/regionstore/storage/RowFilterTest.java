@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowFilterTest {
+  private EngineFixture fixture;
   private TestRegion region;
 
   @BeforeEach
@@ -31,7 +32,8 @@ class RowFilterTest {
     TableSchema.Builder schema = TestData.createSchema(0, KEEP_ALL, KEEP_ALL).toBuilder();
     schema.getFamiliesBuilder(0).setName("f");
     schema.getFamiliesBuilder(1).setName("g");
-    region = new TestRegion(new EngineFixture(1, schema.build(), Map.of()), KeyRange.ALL);
+    fixture = new EngineFixture(1, schema.build(), Map.of());
+    region = new TestRegion(fixture, KeyRange.ALL);
     region.writeRow("row", new Cell(1, "a", 10, "a1"), new Cell(1, "b", 10, "b1"));
     region.flushMemtables();
     region.writeRow(
@@ -172,6 +174,24 @@ class RowFilterTest {
     ScanResponse page = region.scanPage(scan.build());
     assertThat(page.getRows()).isEmpty();
     assertThat(page.getResumeKey()).isNotEmpty();
+  }
+
+  @Test
+  void endsPageOfACostlyFilterWhenItMustYield() throws Exception {
+    IntStream.range(0, 3)
+        .forEach(index -> region.writeRow("key" + index, new Cell(1, "a", 1, "a".repeat(1000))));
+    ScanRequest scan =
+        TestData.createScan("key", "kez", false)
+            .setSelection(parseSelection("value_pattern: '.*a{100}'"))
+            .build();
+    ReadContext context = fixture.engine.createReadContext();
+    context.setYieldCondition(() -> true);
+
+    assertThat(TestData.unpackRows(region.scanPage(scan))).hasSize(3);
+    assertThat(
+            TestData.unpackRows(
+                region.openStore().scanPage(scan, fixture.schema, fixture.nowMicros, context)))
+        .hasSize(1);
   }
 
   private void assertRefused(String filter, String expectedMessage) {
