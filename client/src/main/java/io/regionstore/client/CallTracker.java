@@ -37,8 +37,9 @@ final class CallTracker {
     int writeCallCount;
     long lastWriteNanos;
 
-    ServerCalls(long silentSinceNanos) {
-      this.silentSinceNanos = silentSinceNanos;
+    boolean hasReducedWindow() {
+      return queuesByKind.values().stream()
+          .anyMatch(queue -> queue.window.getLimitBytes() < SendWindow.INITIAL_LIMIT_BYTES);
     }
   }
 
@@ -49,6 +50,9 @@ final class CallTracker {
   private static final long MIN_WRITE_INTERVAL_NANOS = 500_000;
 
   private static final int MAX_UNPACED_WRITE_CALLS = 3;
+
+  /** How long a reduced window outlives the last call to its server. */
+  private static final Duration WINDOW_RETENTION = Duration.ofSeconds(10);
 
   private final ClientContext context;
   private final TableRouter router;
@@ -79,8 +83,10 @@ final class CallTracker {
     for (O operation : operations) {
       operation.call = call;
     }
-    ServerCalls serverCalls =
-        callsByServer.computeIfAbsent(server, unused -> new ServerCalls(nowNanos));
+    ServerCalls serverCalls = callsByServer.computeIfAbsent(server, unused -> new ServerCalls());
+    if (serverCalls.calls.isEmpty()) {
+      serverCalls.silentSinceNanos = nowNanos;
+    }
     serverCalls.calls.add(call);
     if (call.isWrite) {
       serverCalls.writeCallCount++;
@@ -155,6 +161,13 @@ final class CallTracker {
 
   /** Runs periodically while the table has unfinished operations. */
   void rerouteStalledCalls() {
+    callsByServer
+        .values()
+        .removeIf(
+            serverCalls ->
+                serverCalls.calls.isEmpty()
+                    && context.timing.getElapsedNanos(serverCalls.silentSinceNanos)
+                        > WINDOW_RETENTION.toNanos());
     List.copyOf(callsByServer.values()).forEach(this::checkNextCalls);
   }
 
@@ -241,7 +254,9 @@ final class CallTracker {
     if (call.isWrite) {
       serverCalls.writeCallCount--;
     }
-    if (serverCalls.calls.remove(call) && serverCalls.calls.isEmpty()) {
+    if (serverCalls.calls.remove(call)
+        && serverCalls.calls.isEmpty()
+        && !serverCalls.hasReducedWindow()) {
       callsByServer.remove(call.server);
     }
   }
