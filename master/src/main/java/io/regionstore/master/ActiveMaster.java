@@ -26,6 +26,7 @@ final class ActiveMaster {
   final ServerMonitor monitor;
   final ClockVoters clockVoters;
   final ClusterClock clock;
+  final Balancer balancer;
   final TableAdmin tableAdmin;
   final RegionAdmin regionAdmin;
   final StatusReporter statusReporter;
@@ -50,7 +51,7 @@ final class ActiveMaster {
     clock = new ClusterClock(term, store, clockVoters);
     monitor = new ServerMonitor(term, store, publisher, clock, clockVoters);
     var reconciler = new Reconciler(term, store, monitor, logService);
-    var balancer = new Balancer(term, store.getState(), monitor);
+    balancer = new Balancer(term, store.getState(), monitor);
     var splitResolver = new SplitResolver(term, store);
     var repairer = new FileRepairer(term.getContext(), fileService);
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());

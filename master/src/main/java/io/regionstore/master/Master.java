@@ -148,6 +148,7 @@ public final class Master implements Service {
           "cluster.time.confirmed",
           "1 while a majority of the known hosts confirms cluster time",
           master.clock.hasMajority() ? 1 : 0);
+      master.balancer.reportMetrics(sink);
     }
   }
 

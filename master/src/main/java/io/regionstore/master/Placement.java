@@ -21,7 +21,7 @@ final class Placement {
     if (servers.isEmpty()) {
       throw new StoreException(ErrorCode.UNAVAILABLE, "no region server is available");
     }
-    servers.stream()
+    excludeSlowServers(servers).stream()
         .map(
             server ->
                 new Candidate(
@@ -29,6 +29,13 @@ final class Placement {
                     server.address.shardIndex(),
                     state.getOwnedRegions(server.getId()).size()))
         .forEach(candidates::add);
+  }
+
+  /** Returns those of {@code servers} that are not slow, or all of them if each is. */
+  static List<ServerSession> excludeSlowServers(List<ServerSession> servers) {
+    List<ServerSession> fastServers =
+        servers.stream().filter(server -> !server.weight.isSlow()).toList();
+    return fastServers.isEmpty() ? servers : fastServers;
   }
 
   long chooseServerId() {

@@ -232,7 +232,7 @@ final class Reconciler {
           && !isDeferred
           && regionCount < MAX_TAKEOVERS_PER_ROUND) {
         regionCount += state.getOwnedRegions(ownerId).size();
-        takeOverRegions(ownerId, selectReplayServers(servers));
+        takeOverRegions(ownerId, selectReplayServers(Placement.excludeSlowServers(servers)));
       }
     }
   }

@@ -353,6 +353,10 @@ final class ServerMonitor {
     }
     session.isDraining |= response.getIsDraining();
     session.isNewProcess = response.getIsNewProcess();
+    session.isWarmingUp = response.getIsWarmingUp();
+    if (request.getMapUpdate().getSerializedSize() < LARGE_MAP_UPDATE_BYTES) {
+      session.latency.recordRoundTrip(nowNanos - sendNanos);
+    }
     session.mapDigest = response.getMapDigest();
     // Responses can overtake each other, and a map's version never falls within a term.
     session.mapVersion = Math.max(session.mapVersion, response.getMapVersion());
@@ -371,6 +375,7 @@ final class ServerMonitor {
       session.lastReportNanos = nowNanos;
       session.splits = response.getSplitsList();
       session.requests = response.getRequests();
+      session.latency.recordReport(session.requests);
       reportListeners.forEach(listener -> listener.accept(session));
     }
     if (request.hasMapUpdate()) {

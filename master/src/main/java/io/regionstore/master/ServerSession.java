@@ -8,7 +8,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * What this term knows of one shard of a live region server. Only {@link ServerMonitor} changes it.
+ * What this term knows of one shard of a live region server. Only {@link ServerMonitor} assigns its
+ * fields.
  */
 final class ServerSession {
   final ServerRecord record;
@@ -17,11 +18,15 @@ final class ServerSession {
   /** The calls other than heartbeats that fail when the server is declared dead. */
   final PendingFutures pendingCalls = new PendingFutures();
 
+  final LatencyTracker latency = new LatencyTracker();
+  final ServerWeight weight = new ServerWeight();
+
   /** Whether the server has answered a heartbeat of this term. */
   boolean hasAnswered;
 
   boolean isDraining;
   boolean isNewProcess;
+  boolean isWarmingUp;
   long mapVersion;
   long mapDigest;
   boolean isMapUpdateInFlight;

@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.master.BalancePlanner.Capacity;
 import io.regionstore.master.BalancePlanner.Move;
 import io.regionstore.protocol.RegionReport;
 import io.regionstore.protocol.RegionState;
@@ -15,6 +16,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BalancePlannerTest {
   private static final long GIB = 1L << 30;
@@ -55,6 +58,28 @@ class BalancePlannerTest {
     assertThat(cluster.balance(regionId -> false)).isZero();
   }
 
+  @Test
+  void fillsNewServerOnlyUpToItsWeight() {
+    var cluster = new Cluster(3);
+    IntStream.range(0, 2).forEach(serverId -> cluster.addRegions(serverId, 46, GIB, 100));
+    cluster.capacitiesByServerId.put(2L, new Capacity(0.25, 0));
+    cluster.balance(regionId -> true);
+    assertThat(cluster.countRegions()).containsExactly(41, 41, 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0.3, 40", "0.5, 0.3, 16", "0, 0.7, 10", "0, 0.9, 0"})
+  void evictsExcessLoadWithoutSaturatingTargets(
+      double sourceWeight, double targetUtilization, int expectedMoveCount) {
+    var cluster = new Cluster(3);
+    for (int serverId = 0; serverId < 3; serverId++) {
+      cluster.addRegions(serverId, 40, GIB, 100);
+      cluster.capacitiesByServerId.put(
+          (long) serverId, new Capacity(serverId == 0 ? sourceWeight : 1, targetUtilization));
+    }
+    assertThat(cluster.planEvictionsFromFirstServer()).hasSize(expectedMoveCount);
+  }
+
   @Property(tries = 200, seed = "3")
   void convergesWithoutCooldowns(@ForAll long seed) {
     var random = new Random(seed);
@@ -71,6 +96,7 @@ class BalancePlannerTest {
   private static final class Cluster {
     private static final int MAX_MOVES_PER_ROUND = 8;
     private final List<Map<Long, RegionLoad>> regionsByServerIndex = new ArrayList<>();
+    private final Map<Long, Capacity> capacitiesByServerId = new TreeMap<>();
     private long lastRegionId;
 
     Cluster(int serverCount) {
@@ -96,7 +122,7 @@ class BalancePlannerTest {
       int moveCount = 0;
       for (int round = 0; round < 1_000; round++) {
         List<Move> moves =
-            new BalancePlanner(listLoads()).planMoves(MAX_MOVES_PER_ROUND, isMovable);
+            createPlanner().planMoves(MAX_MOVES_PER_ROUND, _ -> true, _ -> true, isMovable);
         assertThat(moves).hasSizeLessThanOrEqualTo(MAX_MOVES_PER_ROUND);
         if (moves.isEmpty()) {
           break;
@@ -109,6 +135,16 @@ class BalancePlannerTest {
         moveCount += moves.size();
       }
       return moveCount;
+    }
+
+    BalancePlanner createPlanner() {
+      return new BalancePlanner(
+          listLoads(), serverId -> capacitiesByServerId.getOrDefault(serverId, new Capacity(1, 0)));
+    }
+
+    List<Move> planEvictionsFromFirstServer() {
+      return createPlanner()
+          .planEvictions(256, serverId -> serverId == 0, serverId -> serverId != 0, _ -> true);
     }
 
     List<ServerLoad> listLoads() {

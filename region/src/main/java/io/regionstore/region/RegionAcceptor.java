@@ -68,10 +68,12 @@ final class RegionAcceptor {
   }
 
   private void checkIsAcceptable(RegionRecord record, HandOverRequest request) {
-    if (host.getSchema(record.getTableId()).getVersion() < request.getSchemaVersion()) {
+    TableSchema schema = host.cluster().findSchema(record.getTableId());
+    if (schema == null || schema.getVersion() < request.getSchemaVersion()) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
-          "no heartbeat has brought schemaVersion=" + request.getSchemaVersion() + " yet");
+          "no heartbeat has brought schemaVersion=%d of tableId=%d yet"
+              .formatted(request.getSchemaVersion(), record.getTableId()));
     }
     List<Region> hosted = host.regions().listOverlapping(record.getTableId(), KeyRange.of(record));
     if (!hosted.isEmpty()) {

@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
  * together therefore share their flush, and those to one target share their commit.
  */
 final class RegionReleaser {
-  private static final int MAX_MOVES_PER_BATCH = 64;
+  private static final int MAX_MOVES_PER_BATCH = 256;
 
   /** The target inserts this much in one turn of its event loop. */
   private static final int MAX_ENTRY_BYTES_PER_BATCH = 4 << 20;
@@ -107,14 +107,7 @@ final class RegionReleaser {
     // The first prefetch has the most to load, and keeps an unreachable target from causing
     // flushes.
     return runPerTarget(moves, this::requestPrefetch)
-        .thenCompose(
-            _ -> {
-              List<Move> pendingMoves = selectPending(moves);
-              for (Move move : pendingMoves) {
-                move.region.startEntryCopy(MAX_ENTRY_BYTES_PER_BATCH / pendingMoves.size());
-              }
-              return flushAndHandOver(pendingMoves, MAX_ONLINE_FLUSH_COUNT);
-            })
+        .thenCompose(_ -> flushAndHandOver(selectPending(moves), MAX_ONLINE_FLUSH_COUNT))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -125,6 +118,8 @@ final class RegionReleaser {
 
   private CompletableFuture<Void> flushAndHandOver(List<Move> moves, int onlineFlushCount) {
     List<Region> regions = listRegions(moves);
+    // The regions that remain for a further attempt are the busy ones, and get larger copies.
+    regions.forEach(region -> region.startEntryCopy(MAX_ENTRY_BYTES_PER_BATCH / regions.size()));
     CompletableFuture<Void> preparation =
         onlineFlushCount == 0
             ? flushOffline(regions)

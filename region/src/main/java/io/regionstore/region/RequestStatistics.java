@@ -27,8 +27,8 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures a host's requests for the console. It counts every request and row, and samples keys. It
- * has no timer: the master's periodic report collects the results.
+ * Measures a host's requests for the console and the balancer. It counts every request and row, and
+ * samples keys. It has no timer: the master's periodic report collects the results.
  *
  * <p>Confined to the event loop. See journal/console.md.
  */
@@ -63,6 +63,7 @@ final class RequestStatistics {
     final KeySample sample = new KeySample(MAX_SAMPLE_BYTES, random);
     final HotKeyCounter hotKeys = new HotKeyCounter();
     final SlowestRequests slowRequests = new SlowestRequests();
+    long executionNanos;
   }
 
   private final EventLoop loop;
@@ -153,6 +154,7 @@ final class RequestStatistics {
     counters.latency.recordNanos(durationNanos);
     counters.rowCount += failure == null ? trace.getRowCount() : 0;
     counters.rejectionCount += error.isEmpty() ? 0 : 1;
+    getInterval().executionNanos += trace.getPhaseNanos(Phase.EXECUTION);
     requestCount++;
     ScanResponse page =
         response instanceof ScanResponse scan
@@ -187,6 +189,7 @@ final class RequestStatistics {
       report
           .setReads(interval.reads.toTotals())
           .setWrites(interval.writes.toTotals())
+          .setExecutionNanos(interval.executionNanos)
           .addAllSampledKeys(interval.sample.listKeys())
           .addAllHotKeys(
               interval.hotKeys.listHottestKeys(

@@ -85,7 +85,7 @@ final class RequestTrace {
   }
 
   @SuppressWarnings("EnumOrdinal")
-  private long getPhaseNanos(Phase endedPhase) {
+  long getPhaseNanos(Phase endedPhase) {
     return nanosByPhase[endedPhase.ordinal()];
   }
 

@@ -10,7 +10,6 @@ import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.ClusterMethods;
-import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
@@ -50,7 +49,7 @@ class ManyRegionsTest {
   @Test
   void flushesSmallTablesTogether() {
     List<AsyncTable> tables = createTables(TABLE_COUNT);
-    NetworkRule commits = countRequests(ClusterMethods.COMMIT);
+    NetworkRule commits = script.countRequests(ClusterMethods.COMMIT);
 
     for (int round = 0; round < 20; round++) {
       writeRow(tables, "row-" + round);
@@ -67,7 +66,7 @@ class ManyRegionsTest {
   void recoversSmallTablesTogether() {
     List<AsyncTable> tables = createTables(TABLE_COUNT);
     writeRow(tables, "row");
-    NetworkRule commits = countRequests(ClusterMethods.COMMIT);
+    NetworkRule commits = script.countRequests(ClusterMethods.COMMIT);
 
     servers.getFirst().getProcess().kill();
 
@@ -94,7 +93,7 @@ class ManyRegionsTest {
                     ? NetworkRule.matchRequests(ClusterMethods.COMMIT)
                     : NetworkRule.matchReplies(ClusterMethods.COMMIT),
                 Duration.ofMillis(500));
-    NetworkRule registrations = countRequests(ClusterMethods.REGISTER);
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
     script.await(script.runAtFailpoint(survivor, Failpoint.FLUSH_WRITTEN, () -> {}));
     script.simulation.runFor(Duration.ofMillis(50));
 
@@ -118,7 +117,7 @@ class ManyRegionsTest {
         IntStream.range(1, regionCount)
             .mapToObj(index -> "%05d".formatted(index).getBytes(UTF_8))
             .toList();
-    NetworkRule registrations = countRequests(ClusterMethods.REGISTER);
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
     script.await(
         script.admin.createTable(TableDefinition.create("large").withFamily(FAMILY), splitKeys));
     AsyncTable table = client.getAsyncTable("large");
@@ -165,12 +164,5 @@ class ManyRegionsTest {
                 Futures.collectAll(
                     tables.stream().map(table -> table.countRows(Scan.ALL)).toList())))
         .containsOnly(expectedRowCount);
-  }
-
-  private NetworkRule countRequests(RpcMethod<?, ?> method) {
-    return script
-        .simulation
-        .getNetwork()
-        .delayMessages(NetworkRule.matchRequests(method), Duration.ZERO);
   }
 }

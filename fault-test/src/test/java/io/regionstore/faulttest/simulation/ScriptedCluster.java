@@ -11,6 +11,7 @@ import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Failpoint;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -159,6 +160,11 @@ final class ScriptedCluster {
         .getContext()
         .transport()
         .call(server.getAddress(), method, request, TIMEOUT);
+  }
+
+  /** Returns a rule that counts the later requests of {@code method}. */
+  NetworkRule countRequests(RpcMethod<?, ?> method) {
+    return simulation.getNetwork().delayMessages(NetworkRule.matchRequests(method), Duration.ZERO);
   }
 
   static String getValue(Row row) {

@@ -1,0 +1,226 @@
+package io.regionstore.faulttest.simulation;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.Scan;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.runtime.Futures;
+import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The moves that slow, new and stopping servers cause under a steady write load. */
+class BalancerTest {
+  private static final int REGION_COUNT = 120;
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(5);
+
+  private final Simulation simulation = new Simulation(1);
+  private final ScriptedCluster script =
+      new ScriptedCluster(
+          new SimulatedCluster(
+              simulation,
+              Map.of(
+                  "region.flush-size", "64MiB",
+                  "region.log-max-size", "64MiB",
+                  "log.segment-size", "4MiB",
+                  "storage.max-file-size", "1GiB")));
+  private final List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+  private final Node server = servers.getFirst();
+  private final List<CompletableFuture<Void>> writes = new ArrayList<>();
+  private boolean isWriting = true;
+
+  @AfterEach
+  void checkThatAllWritesAreStored() {
+    isWriting = false;
+    script.await(Futures.awaitAll(writes));
+    assertThat(script.await(script.table.countRows(Scan.ALL))).isEqualTo(writes.size());
+  }
+
+  @Test
+  void drainsSlowServerAndReturnsItsLoadGradually() {
+    startLoad(REGION_COUNT);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+
+    pauseRepeatedly(List.of(server), 10);
+    assertThat(countRegions()).isZero();
+    pauseRepeatedly(List.of(server), 30);
+    assertThat(moves.getMatchCount()).isEqualTo(30);
+    assertThat(script.cluster.getActiveMaster().readGauge("balancer.slow.shards")).isEqualTo(1);
+
+    runForSeconds(8);
+    assertThat(countRegions()).isZero();
+    assertGradualGrowth();
+  }
+
+  @Test
+  void movesNothingWhileAllServersAreSlow() {
+    startLoad(REGION_COUNT);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+
+    pauseRepeatedly(servers, 20);
+    pauseRepeatedly(script.cluster.getNodes(Node.Role.FILE_SERVER), 20);
+    pauseRepeatedly(List.of(script.cluster.getActiveMaster()), 20);
+
+    assertThat(moves.getMatchCount()).isZero();
+  }
+
+  @Test
+  void ignoresIsolatedPauses() {
+    startLoad(REGION_COUNT);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+
+    for (int round = 0; round < 10; round++) {
+      pauseOnce(List.of(server), Duration.ofMillis(700));
+      runForSeconds(5);
+    }
+
+    assertThat(moves.getMatchCount()).isZero();
+  }
+
+  @Test
+  void backsOffFromServerThatIsSlowWheneverItHasLoad() {
+    startLoad(REGION_COUNT);
+    int drainCount = 0;
+
+    for (int second = 0; second < 240; second += 2) {
+      boolean hasRegions = countRegions() > 0;
+      pauseRepeatedly(hasRegions ? List.of(server) : List.of(), 2);
+      drainCount += hasRegions && countRegions() == 0 ? 1 : 0;
+    }
+
+    // The hold periods between the drains are 10, 20, 40 and 80 s.
+    assertThat(drainCount).isEqualTo(5);
+  }
+
+  @Test
+  void givesSlowServerNoRegionOfDeadServer() {
+    startLoad(REGION_COUNT);
+    pauseRepeatedly(List.of(server), 10);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+
+    servers.getLast().getProcess().kill();
+    pauseRepeatedly(List.of(server), 4);
+
+    assertThat(servers.subList(1, 3)).allMatch(node -> node.readGauge("hosted.regions") == 60);
+    assertThat(moves.getMatchCount()).isZero();
+  }
+
+  @Test
+  void givesRestartedServerLoadGradually() {
+    startLoad(REGION_COUNT);
+    server.getProcess().kill();
+    runForSeconds(5);
+
+    server.start();
+
+    assertGradualGrowth();
+  }
+
+  @Test
+  void handsOverManyRegionsInFewBatchesDuringSplits() {
+    startLoad(4_800);
+    assertThat(countRegions()).isEqualTo(1_200);
+    NetworkRule handOvers = script.countRequests(ClusterMethods.HAND_OVER);
+
+    server.stopGracefully();
+    var splits = new ArrayList<CompletableFuture<?>>();
+    while (server.getProcess().isAlive() && splits.size() < 600) {
+      byte[] splitKey = "%04d-5".formatted(5 * splits.size()).getBytes(UTF_8);
+      splits.add(script.admin.splitRegion(TABLE, splitKey));
+      simulation.runFor(Duration.ofMillis(50));
+    }
+    splits.forEach(script::await);
+
+    assertThat(server.getProcess().isAlive()).isFalse();
+    assertThat(handOvers.getMatchCount()).isBetween(15, 36);
+    assertThat(script.listRegions()).hasSize(4_800 + splits.size());
+  }
+
+  @Test
+  void drainsToNewServerOnlyOnceItHasTheClusterMap() {
+    startLoad(REGION_COUNT);
+    Node newServer = servers.getLast();
+    newServer.getProcess().kill();
+    runForSeconds(5);
+    // Its first heartbeat has no map, and the one that has arrives 300 ms after that response.
+    NetworkRule heartbeats =
+        simulation
+            .getNetwork()
+            .delayMessages(
+                NetworkRule.matchRequests(ClusterMethods.HEARTBEAT)
+                    .and(message -> message.destination().equals(newServer.getAddress())),
+                Duration.ofMillis(300));
+    newServer.start();
+    simulation.runUntil(() -> heartbeats.getMatchCount() > 0, Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofMillis(310));
+    long expectedMoveCount = countRegions();
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+
+    server.stopGracefully();
+    runForSeconds(2);
+
+    assertThat(server.getProcess().isAlive()).isFalse();
+    assertThat(moves.getMatchCount()).isEqualTo(expectedMoveCount);
+  }
+
+  private void assertGradualGrowth() {
+    for (int second = 0; second < 40; second++) {
+      long previousRegionCount = countRegions();
+      runForSeconds(1);
+      assertThat(countRegions() - previousRegionCount).isBetween(0L, 10L);
+    }
+    assertThat(countRegions()).isBetween(23L, 30L);
+  }
+
+  private void startLoad(int regionCount) {
+    assertThat(servers).hasSize(4);
+    List<byte[]> splitKeys =
+        IntStream.range(1, regionCount)
+            .mapToObj(index -> "%04d".formatted(index).getBytes(UTF_8))
+            .toList();
+    script.await(script.admin.createTable(defineTable(), splitKeys));
+    writeNextRow(regionCount);
+    runForSeconds(5);
+  }
+
+  private void writeNextRow(int regionCount) {
+    if (isWriting) {
+      String key = "%04d-%d".formatted(writes.size() % regionCount, writes.size());
+      writes.add(script.table.put(key, FAMILY, "q", "value"));
+      simulation.schedule(WRITE_INTERVAL, () -> writeNextRow(regionCount));
+    }
+  }
+
+  /** Stops {@code nodes} for 300 ms of every 400. */
+  private void pauseRepeatedly(List<Node> nodes, int durationSeconds) {
+    for (int millis = 0; millis < durationSeconds * 1_000; millis += 400) {
+      pauseOnce(nodes, Duration.ofMillis(300));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private void pauseOnce(List<Node> nodes, Duration duration) {
+    nodes.forEach(node -> node.getProcess().pause());
+    simulation.runFor(duration);
+    nodes.forEach(node -> node.getProcess().resume());
+  }
+
+  private void runForSeconds(int durationSeconds) {
+    simulation.runFor(Duration.ofSeconds(durationSeconds));
+  }
+
+  private long countRegions() {
+    return server.readGauge("hosted.regions");
+  }
+}

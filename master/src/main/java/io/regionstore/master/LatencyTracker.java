@@ -1,0 +1,78 @@
+package io.regionstore.master;
+
+import io.regionstore.protocol.RequestReport;
+import io.regionstore.protocol.RequestTotals;
+import io.regionstore.runtime.LatencyHistogram;
+import java.util.Arrays;
+import java.util.LongSummaryStatistics;
+
+/** Accumulates one server's heartbeat round trips and request reports into samples. */
+final class LatencyTracker {
+  private static final double[] BOUNDS_SECONDS = LatencyHistogram.getUpperBoundsSeconds();
+  private static final int MIN_REQUEST_COUNT = 20;
+
+  private final long[] readCounts = new long[BOUNDS_SECONDS.length];
+  private final long[] writeCounts = new long[BOUNDS_SECONDS.length];
+  private LongSummaryStatistics roundTripNanos = new LongSummaryStatistics();
+  private long minRoundTripNanos = Long.MAX_VALUE;
+  private long reportedMillis;
+  private long executionNanos;
+  private LatencySample lastSample = LatencySample.EMPTY;
+
+  void recordRoundTrip(long durationNanos) {
+    roundTripNanos.accept(durationNanos);
+    minRoundTripNanos = Math.min(minRoundTripNanos, durationNanos);
+  }
+
+  void recordReport(RequestReport report) {
+    addCounts(readCounts, report.getReads());
+    addCounts(writeCounts, report.getWrites());
+    reportedMillis += report.getDurationMillis();
+    executionNanos += report.getExecutionNanos();
+  }
+
+  LatencySample getLastSample() {
+    return lastSample;
+  }
+
+  /** Ends the interval. Without a report in it, the figures of requests stay as they were. */
+  LatencySample takeSample() {
+    double heartbeatDelayMillis =
+        roundTripNanos.getCount() == 0
+            ? lastSample.heartbeatDelayMillis()
+            : (roundTripNanos.getAverage() - (double) minRoundTripNanos) / 1e6;
+    boolean hasReport = reportedMillis > 0;
+    lastSample =
+        new LatencySample(
+            heartbeatDelayMillis,
+            hasReport ? computeP90Millis(readCounts) : lastSample.readP90Millis(),
+            hasReport ? computeP90Millis(writeCounts) : lastSample.writeP90Millis(),
+            hasReport ? executionNanos / 1e6 / reportedMillis : lastSample.utilization());
+    roundTripNanos = new LongSummaryStatistics();
+    Arrays.fill(readCounts, 0);
+    Arrays.fill(writeCounts, 0);
+    reportedMillis = 0;
+    executionNanos = 0;
+    return lastSample;
+  }
+
+  private static void addCounts(long[] counts, RequestTotals totals) {
+    for (int index = 0; index < Math.min(counts.length, totals.getLatencyCountsCount()); index++) {
+      counts[index] += totals.getLatencyCounts(index);
+    }
+  }
+
+  /** The unbounded last bucket counts as the one before it. */
+  private static double computeP90Millis(long[] counts) {
+    long requestCount = Arrays.stream(counts).sum();
+    if (requestCount < MIN_REQUEST_COUNT) {
+      return Double.NaN;
+    }
+    int index = 0;
+    long cumulativeCount = counts[0];
+    while (cumulativeCount * 10 < requestCount * 9 && index < counts.length - 2) {
+      cumulativeCount += counts[++index];
+    }
+    return BOUNDS_SECONDS[index] * 1e3;
+  }
+}

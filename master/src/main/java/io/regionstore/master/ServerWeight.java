@@ -1,0 +1,115 @@
+package io.regionstore.master;
+
+/**
+ * The share of an ordinary server's load, from 0 to 1, that one server may have. It falls
+ * multiplicatively while the server is a latency outlier, and rises additively after a hold period.
+ * Times are counted in samples, of which there is one per second. See journal/slow-servers.md.
+ */
+final class ServerWeight {
+  /** A single pause that the failure detector tolerates affects at most two samples. */
+  private static final int SLOW_SCORE_LIMIT = 3;
+
+  /** A smaller weight is rounded to 0. */
+  private static final double MIN_WEIGHT = 0.1;
+
+  private static final double REQUEST_OUTLIER_FACTOR = 0.7;
+
+  /** Slow requests on a responsive event loop may be due to the regions, so some of them stay. */
+  private static final double MIN_REQUEST_OUTLIER_WEIGHT = 0.25;
+
+  private static final double INCREMENT = 0.05;
+
+  /** Overloaded servers lose more by keeping their load than a cold one loses by taking it. */
+  private static final double OVERLOAD_INCREMENT = 0.2;
+
+  private static final int MIN_HOLD_SAMPLE_COUNT = 10;
+  private static final int MAX_HOLD_SAMPLE_COUNT = 640;
+
+  private double value = 1;
+  private int slowScore;
+  private boolean isOutlier;
+  private boolean isDemoted;
+  private boolean hasRisenSinceDemotion;
+
+  /** It doubles with each relapse, and is reset after a long time at the full weight. */
+  private int holdSampleCount = MIN_HOLD_SAMPLE_COUNT;
+
+  private int healthySampleCount;
+
+  double getValue() {
+    return value;
+  }
+
+  /** Returns whether the last sample was an outlier. */
+  boolean isOutlier() {
+    return isOutlier;
+  }
+
+  /** Returns how much weight the server lacks for having been slow, as opposed to being new. */
+  double getLostWeight() {
+    return isDemoted ? 1 - value : 0;
+  }
+
+  /** Returns whether the server must give up the load that exceeds its weight. */
+  boolean isSlow() {
+    return isDemoted && isOutlier;
+  }
+
+  /** Makes a new process take load gradually. */
+  void beginSlowStart() {
+    value = 0;
+  }
+
+  /**
+   * Advances by one sample.
+   *
+   * @param maxDecrease the most weight that the other servers can take over
+   */
+  void update(LatencySample sample, LatencySample median, boolean isWarmingUp, double maxDecrease) {
+    isOutlier = sample.isHeartbeatOutlier(median) || sample.isRequestOutlier(median);
+    if (isOutlier) {
+      healthySampleCount = Math.max(0, healthySampleCount - SLOW_SCORE_LIMIT);
+      if (!isWarmingUp && ++slowScore == SLOW_SCORE_LIMIT) {
+        slowScore = 0;
+        demoteTo(Math.max(computeReducedValue(sample, median), value - maxDecrease));
+      }
+      return;
+    }
+    slowScore = Math.max(0, slowScore - 1);
+    healthySampleCount = Math.min(healthySampleCount + 1, 2 * MAX_HOLD_SAMPLE_COUNT);
+    if (healthySampleCount >= holdSampleCount + MAX_HOLD_SAMPLE_COUNT) {
+      holdSampleCount = MIN_HOLD_SAMPLE_COUNT;
+      hasRisenSinceDemotion = false;
+    }
+    if (isDemoted) {
+      if (healthySampleCount > holdSampleCount) {
+        value = Math.min(1, value + INCREMENT);
+        hasRisenSinceDemotion = true;
+        isDemoted = value < 1;
+      }
+    } else if (median.exceedsThresholds()) {
+      value = Math.min(1, value + OVERLOAD_INCREMENT);
+    } else if (!isWarmingUp) {
+      value = Math.min(1, value + INCREMENT);
+    }
+  }
+
+  private double computeReducedValue(LatencySample sample, LatencySample median) {
+    if (!sample.isHeartbeatOutlier(median)) {
+      return Math.min(value, Math.max(MIN_REQUEST_OUTLIER_WEIGHT, value * REQUEST_OUTLIER_FACTOR));
+    }
+    double reducedValue =
+        value / 2 * LatencySample.HEARTBEAT_THRESHOLD_MILLIS / sample.heartbeatDelayMillis();
+    return reducedValue < MIN_WEIGHT ? 0 : reducedValue;
+  }
+
+  private void demoteTo(double reducedValue) {
+    if (hasRisenSinceDemotion) {
+      holdSampleCount = Math.min(2 * holdSampleCount, MAX_HOLD_SAMPLE_COUNT);
+    }
+    value = reducedValue;
+    isDemoted = value < 1;
+    hasRisenSinceDemotion = false;
+    healthySampleCount = 0;
+  }
+}
