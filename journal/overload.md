@@ -51,6 +51,7 @@ The faster decrease, the term for equal shares and the check of the log's delay 
 | --- | --- | --- |
 | 64 regex scans of 100 rows | 5.4; 27 ms | 549; 573 scans/s |
 | A bulk writer | 8.9; 57 ms | 267,000 (still warming up); 375,000 rows/s |
+| 2 puts of 16 MiB | 10.7; 272 ms | 9; 8 puts/s |
 
 ## Open
 

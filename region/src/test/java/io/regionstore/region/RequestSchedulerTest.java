@@ -129,6 +129,7 @@ class RequestSchedulerTest {
     scheduler.resumeRequest(createRequest("startedWrite", setDeadline));
     scheduler.resumeRequest(
         createRequest("startedRead", setDeadline.andThen(request -> request.isWrite = false)));
+    loop.nowNanos++;
     loop.runAllTimers();
 
     assertThat(executedNames).containsExactly("a0", "startedWrite", "a1");
