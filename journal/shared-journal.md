@@ -48,6 +48,9 @@ At 200,000 rows/s on 8 cores there are few logs, and the gain is small. In one r
 and disk threads took 3.9 and 3.3 µs a row. Other changes, such as zstd, had already brought that down from 5.8. In another run, no journal append took 15 ms after the warm-up, while
 one second's write p99 was 46 ms. So the journal did not set that tail.
 
+At 80,000 rows/s, likewise one run each, they wrote 1,200 and 980 bytes a row, and switched tasks 34,700 and 25,600 times a second. Write p50 was 2.4 ms in both.
+Write p99 was 12 and **49** ms, but 46 and 17 ms in the runs at 200,000, so these runs show neither a gain nor a loss in the tail.
+
 ## Replays and starts
 
 Interleaving does nothing for a replay: a 500-byte append still costs a 4 KiB read. So short appends stay in memory, and are packed into the prefix every 254 KiB.
@@ -82,3 +85,7 @@ Submitting both from the event loop through io_uring would remove one thread and
 - **Wrong guess:** that the summary page suffices to record a hole at the end of a prefix. `JournalModelTest` corrupted that page too, and the segment looked empty. A hole now ends with a valid, empty page.
 - If the oldest file had lost all its manifests, the numbers had no gap. A manifest now names the file of its predecessor.
 - The mutant for that rule survived, because another bug gave the same verdict: a file that was scanned although it had a footer showed its last commit twice, which counted as a gap.
+
+One run of `fault-test --seed 2 --duration 3m --faults failed-disk,lost-writes,wiped-disk,corrupted-disk` on a saturated machine had no wrong answer, but **missed the limit of 2 s on split p99**, with 3.5 s
+over 542 splits. That plan keeps three of four file servers down for 18 s. `3e8d920` passed it later, with 0.15 s over 954 splits. Run side by side for 90 s, that commit and `7a3c35d`
+had a p99 of 4.7 and 4.3 s, which points to the load and not to the journal.
