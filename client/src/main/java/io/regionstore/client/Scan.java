@@ -41,15 +41,7 @@ public final class Scan {
 
   /** Scans the keys that start with {@code prefix}. */
   public static Scan forPrefix(byte[] prefix) {
-    int length = prefix.length;
-    while (length > 0 && prefix[length - 1] == (byte) 0xff) {
-      length--;
-    }
-    byte[] endKey = Arrays.copyOf(prefix, length);
-    if (length > 0) {
-      endKey[length - 1]++;
-    }
-    return forRange(prefix, endKey);
+    return forRange(prefix, KeyRange.computePrefixEnd(prefix));
   }
 
   public static Scan forPrefix(String prefix) {

@@ -71,6 +71,16 @@ public final class ByteWriter {
     writeField(source, 0, source.length);
   }
 
+  /** Replaces the bytes in [startOffset, endOffset), and moves those after them. */
+  public void replaceRange(int startOffset, int endOffset, byte[] replacement) {
+    Objects.checkFromToIndex(startOffset, endOffset, length);
+    int addedLength = replacement.length - (endOffset - startOffset);
+    reserve(addedLength);
+    System.arraycopy(array, endOffset, array, endOffset + addedLength, length - endOffset);
+    System.arraycopy(replacement, 0, array, startOffset, replacement.length);
+    length += addedLength;
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(array, length);
   }

@@ -1,6 +1,7 @@
 package io.regionstore.protocol;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.Comparator;
 
 /** The row keys in [start, end), in unsigned byte order. An empty end is unbounded. */
@@ -8,6 +9,19 @@ public record KeyRange(ByteString start, ByteString end) {
   public static final KeyRange ALL = new KeyRange(ByteString.EMPTY, ByteString.EMPTY);
   public static final Comparator<ByteString> KEY_ORDER =
       ByteString.unsignedLexicographicalComparator();
+
+  /** Returns the first key above those that start with {@code prefix}. Empty means unbounded. */
+  public static byte[] computePrefixEnd(byte[] prefix) {
+    int length = prefix.length;
+    while (length > 0 && prefix[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    byte[] endKey = Arrays.copyOf(prefix, length);
+    if (length > 0) {
+      endKey[length - 1]++;
+    }
+    return endKey;
+  }
 
   public static KeyRange of(RegionRecord record) {
     return new KeyRange(record.getStartKey(), record.getEndKey());

@@ -144,9 +144,8 @@ final class ReadHandler {
         region
             .getStore()
             .scanPage(request, routes.getSchema(), host.cluster().getClusterTimeMicros(), context);
-    region
-        .getLoad()
-        .recordScanPage(firstBound, host.statistics().recordScanPage(request.getTableId(), page));
+    region.getLoad().recordScanPage(firstBound, context.getPageRowCount());
+    host.statistics().recordScanPage(request.getTableId(), page, context.getPageRowCount());
     return page;
   }
 

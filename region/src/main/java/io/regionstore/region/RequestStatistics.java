@@ -1,7 +1,6 @@
 package io.regionstore.region;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.MultiScanResponse;
@@ -122,19 +121,13 @@ final class RequestStatistics {
     }
   }
 
-  /** Attributes the rows of {@code page} to its first key, and returns their number. */
-  int recordScanPage(long tableId, ScanResponse page) {
+  /** Attributes the rows of {@code page} to its first key. */
+  void recordScanPage(long tableId, ScanResponse page, int rowCount) {
     try {
-      int rowCount = 0;
-      for (CodedInputStream rows = page.getRows().newCodedInput(); !rows.isAtEnd(); rowCount++) {
-        rows.skipRawBytes(rows.readRawVarint32()); // The key.
-        rows.skipRawBytes(rows.readRawVarint32()); // The cells.
-      }
       int weight = countRows(rowCount);
       if (weight > 0) {
         sampleKey(tableId, page.getRows().newCodedInput().readBytes(), weight);
       }
-      return rowCount;
     } catch (IOException malformedPage) {
       throw new UncheckedIOException(malformedPage);
     }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row is a chain of records, newest first, that each hold a delta. Every few writes, the
  * newest records are merged with the older ones of similar size, so the length of a chain and the
- * copies of a cell are both logarithmic.
+ * copies of a cell are both logarithmic. A large record is freed by the write that overwrites its
+ * cells.
  */
 final class ArenaMemtable implements Memtable {
   private static final int LSN_OFFSET = 8;
@@ -37,6 +38,9 @@ final class ArenaMemtable implements Memtable {
 
   /** Bounds the time that one write spends on merging. */
   private static final int MAX_MERGE_BYTES = 1 << 20;
+
+  /** The periodic merge cannot take all unmerged deltas if they are larger than this. */
+  private static final int MAX_LAZILY_FREED_BYTES = MAX_MERGE_BYTES / MAX_UNMERGED_COUNT;
 
   private final AtomicInteger holderCount = new AtomicInteger(1);
   private final Arena arena;
@@ -176,6 +180,9 @@ final class ArenaMemtable implements Memtable {
           key, createRecord(NULL_ADDRESS, lsn, 1, delta), key.getLength() + delta.getLength());
       return;
     }
+    if (tryOverwriteRecord(key, delta, newestRecord, lsn, schema)) {
+      return;
+    }
     int unmergedCount = arena.getInt(newestRecord + UNMERGED_COUNT_OFFSET);
     if (unmergedCount + 1 < MAX_UNMERGED_COUNT) {
       rows.commitUpdate(
@@ -183,6 +190,50 @@ final class ArenaMemtable implements Memtable {
     } else {
       mergeNewestRecords(key, delta, newestRecord, lsn, schema);
     }
+  }
+
+  /**
+   * Adds {@code delta} if it overwrites all cells of a large {@code newestRecord}, of which only
+   * deletes then remain. The work is proportional to the size of {@code delta}.
+   */
+  private boolean tryOverwriteRecord(
+      Slice key, Slice delta, long newestRecord, long lsn, TableSchema schema) {
+    if (delta.getLength() <= MAX_LAZILY_FREED_BYTES) {
+      return false;
+    }
+    var merger = new DeltaMerger();
+    merger.addOlderValue(delta, null);
+    int freedBytes = 0;
+    long keptRecord = newestRecord;
+    // It also takes the deletes of earlier overwrites, so that the chain does not grow.
+    for (; keptRecord != NULL_ADDRESS; keptRecord = arena.getLong(keptRecord)) {
+      Slice olderDelta = getBytes(keptRecord);
+      if (olderDelta.getLength() > 2L * delta.getLength() - freedBytes
+          || (keptRecord != newestRecord && DeltaReader.containsCell(olderDelta))) {
+        break;
+      }
+      merger.addOlderValue(olderDelta, null);
+      freedBytes += olderDelta.getLength();
+    }
+    Slice deletes =
+        freedBytes > MAX_LAZILY_FREED_BYTES
+            ? merger.findReplacementDeletes(CellFilter.forVersionLimits(schema))
+            : null;
+    if (deletes == null) {
+      return false;
+    }
+    int unmergedCount = arena.getInt(newestRecord + UNMERGED_COUNT_OFFSET);
+    long olderRecord =
+        deletes.getLength() == 0
+            ? keptRecord
+            : createRecord(keptRecord, lsn, unmergedCount, deletes);
+    measureChain(delta, olderRecord);
+    rows.commitUpdate(
+        key,
+        createRecord(olderRecord, lsn, unmergedCount, delta),
+        delta.getLength() + deletes.getLength() - freedBytes);
+    freeRecords(newestRecord, keptRecord);
+    return true;
   }
 
   private void mergeNewestRecords(

@@ -1,7 +1,6 @@
 package io.regionstore.storage;
 
 import io.regionstore.protocol.ByteWriter;
-import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class DeltaMerger implements ValueSink {
   private static final int NO_READER = -1;
 
-  /** A larger output grows once more, to the input's size, and not by further copies. */
-  private static final int MAX_DOUBLED_BYTES = 4 << 20;
-
   /** Newest first. Those from {@code readerCount} on are spare. */
   private DeltaReader[] readers = new DeltaReader[0];
 
@@ -32,7 +28,9 @@ final class DeltaMerger implements ValueSink {
   /** For each column that {@link #writeDelta} has trimmed, a delete of the dropped versions. */
   private final ByteWriter trimDeletes = new ByteWriter(0);
 
+  private CellWriter cellWriter = new CellWriter();
   private boolean recordsTrimDeletes;
+  private boolean hasSelectedOlderCell;
   private int readerCount;
   private int maxGeneration;
   private boolean lacksExternalValue;
@@ -91,6 +89,7 @@ final class DeltaMerger implements ValueSink {
     clear();
     readers = new DeltaReader[0];
     inspector = new PlainCells.Inspector();
+    cellWriter = new CellWriter();
     column.clear();
   }
 
@@ -135,8 +134,7 @@ final class DeltaMerger implements ValueSink {
 
   /** Returns the row's only delta if a rewrite would store the same bytes, and otherwise null. */
   @Nullable Slice findPlainRow(CellFilter filter) {
-    return maxGeneration == 0
-            && Generations.getCurrent(filter.retention().schema()) == 0
+    return isFirstGeneration(filter)
             && needsNoMerge(filter)
             && readers[0].getCells().getLength() == inputBytes
         ? readers[0].getCells()
@@ -145,7 +143,7 @@ final class DeltaMerger implements ValueSink {
 
   /** Appends the stored form of the row, for a source that has older ones. */
   void writeDelta(ByteWriter output, CellFilter filter) {
-    if (maxGeneration == 0 && Generations.getCurrent(filter.retention().schema()) == 0) {
+    if (isFirstGeneration(filter)) {
       writeSingleGeneration(output, filter);
     } else {
       Generations.writeEachGeneration(this, output, filter);
@@ -178,17 +176,47 @@ final class DeltaMerger implements ValueSink {
   void writeSingleGeneration(ByteWriter output, CellFilter filter) {
     int offset = output.getLength();
     writeDeletes(output);
+    int cellsOffset = output.getLength();
+    writeRetainedCells(output, filter);
+    addTrimDeletes(output, offset, cellsOffset);
+  }
+
+  /**
+   * If the newest delta overwrites every cell of the others, returns a delta of deletes that can
+   * replace those others. Otherwise returns null. It copies no value.
+   */
+  @Nullable Slice findReplacementDeletes(CellFilter filter) {
+    if (!isFirstGeneration(filter)) {
+      return null;
+    }
+    var deletes = new ByteWriter(0);
+    writeDeletes(deletes);
+    hasSelectedOlderCell = false;
+    writeRetainedCells(null, filter);
+    addTrimDeletes(deletes, 0, deletes.getLength());
+    return hasSelectedOlderCell ? null : Slice.wrap(deletes);
+  }
+
+  private boolean isFirstGeneration(CellFilter filter) {
+    return maxGeneration == 0 && Generations.getCurrent(filter.retention().schema()) == 0;
+  }
+
+  private void writeRetainedCells(@Nullable ByteWriter output, CellFilter filter) {
     trimDeletes.truncate(0);
     recordsTrimDeletes = !hasRowDelete();
     writeMergedCells(output, filter);
     recordsTrimDeletes = false;
+  }
+
+  /** Replaces the deletes in [startOffset, endOffset) by their union with {@link #trimDeletes}. */
+  private void addTrimDeletes(ByteWriter output, int startOffset, int endOffset) {
     if (trimDeletes.getLength() > 0) {
       var union = new DeltaMerger();
       union.addOlderValue(
-          Slice.wrap(Arrays.copyOfRange(output.getArray(), offset, output.getLength())), null);
-      union.addOlderValue(Slice.wrap(trimDeletes.toByteArray()), null);
-      output.truncate(offset);
-      union.writeDelta(output, CellFilter.KEEP_ALL);
+          Slice.wrap(Arrays.copyOfRange(output.getArray(), startOffset, endOffset)), null);
+      union.addOlderValue(Slice.wrap(trimDeletes), null);
+      output.replaceRange(
+          startOffset, endOffset, union.mergeToDelta(CellFilter.KEEP_ALL).toByteArray());
     }
   }
 
@@ -223,23 +251,29 @@ final class DeltaMerger implements ValueSink {
     writeMergedCells(output, filter);
   }
 
-  /** Returns what {@link #writeCells} writes. It uses the empty {@code buffer} only for a merge. */
+  /**
+   * Returns what {@link #writeCells} writes. It uses the empty {@code buffer} only for cells that
+   * are not adjacent.
+   */
   Slice readCells(ByteWriter buffer, CellFilter filter) {
     checkComplete();
     Generations.applyRetiredRules(this, filter);
     if (needsNoMerge(filter)) {
       return readers[0].getCells();
     }
-    selectCells(buffer, filter);
-    return Slice.wrap(buffer);
+    cellWriter.startRow(buffer, filter, inputBytes);
+    selectCells(cellWriter, filter);
+    return cellWriter.finishRowAsSlice();
   }
 
-  private void writeMergedCells(ByteWriter output, CellFilter filter) {
-    if (needsNoMerge(filter)) {
+  private void writeMergedCells(@Nullable ByteWriter output, CellFilter filter) {
+    if (output != null && needsNoMerge(filter)) {
       Slice cells = readers[0].getCells();
       output.writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
     } else {
-      selectCells(output, filter);
+      cellWriter.startRow(output, filter, inputBytes);
+      selectCells(cellWriter, filter);
+      cellWriter.finishRow();
     }
   }
 
@@ -257,7 +291,7 @@ final class DeltaMerger implements ValueSink {
   }
 
   /** Returns whether a cell is selected. Without an {@code output} it stops at the first. */
-  private boolean selectCells(@Nullable ByteWriter output, CellFilter filter) {
+  private boolean selectCells(@Nullable CellWriter output, CellFilter filter) {
     boolean hasSelectedCell = false;
     for (int spanIndex = 0; spanIndex < filter.spans().size(); spanIndex++) {
       CellFilter.Span span = filter.spans().get(spanIndex);
@@ -281,7 +315,7 @@ final class DeltaMerger implements ValueSink {
   }
 
   /** Processes the column at which reader {@code firstIndex} is, up to its last selected cell. */
-  private boolean selectVersions(int firstIndex, @Nullable ByteWriter output, CellFilter filter) {
+  private boolean selectVersions(int firstIndex, @Nullable CellWriter output, CellFilter filter) {
     column.set(readers[firstIndex].cell);
     RetentionRule rule = filter.findRule(column.getFamilyId());
     if (rule == null) {
@@ -309,7 +343,8 @@ final class DeltaMerger implements ValueSink {
           if (output == null) {
             return true;
           }
-          writeCell(output, cell, filter);
+          output.addCell(cell);
+          hasSelectedOlderCell |= index > 0;
           if (++selectedCount == filter.selection().getMaxVersions()
               || (!recordsTrimDeletes
                   && filter.retention().isExpired(rule, visibleCount, timestampMicros))) {
@@ -323,19 +358,6 @@ final class DeltaMerger implements ValueSink {
       index = findFirstCell();
     } while (index != NO_READER && column.compareTo(readers[index].cell) == 0);
     return selectedCount > 0;
-  }
-
-  private void writeCell(ByteWriter output, MutationCursor cell, CellFilter filter) {
-    if (filter.isRead()) {
-      Limits.checkLength(
-          "selected part of the row",
-          (long) output.getLength() + cell.getLength(),
-          Limits.MAX_ROW_READ_BYTES);
-      if (output.getLength() > MAX_DOUBLED_BYTES) {
-        output.reserve((int) Math.min(inputBytes, Limits.MAX_ROW_READ_BYTES) - output.getLength());
-      }
-    }
-    output.writeBytes(cell.getArray(), cell.getOffset(), cell.getLength());
   }
 
   private boolean isMasked(int readerIndex) {

@@ -18,6 +18,12 @@ final class DeltaReader {
   private boolean hasDelete;
   private boolean hasCell;
 
+  static boolean containsCell(Slice delta) {
+    var reader = new DeltaReader();
+    reader.reset(delta, 0, null);
+    return reader.hasCell();
+  }
+
   /** Positions the cursors on the first family or column delete and on the first cell. */
   void reset(Slice delta, int newGeneration, @Nullable CellIndex newCellIndex) {
     generation = newGeneration;

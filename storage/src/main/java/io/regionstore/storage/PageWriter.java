@@ -20,6 +20,7 @@ final class PageWriter {
   private ByteString sharedPart = ByteString.EMPTY;
 
   private ByteWriter buffer = new ByteWriter(0);
+  private int rowCount;
 
   static ByteWriter resetBuffer(ByteWriter buffer) {
     buffer.truncate(0);
@@ -27,6 +28,7 @@ final class PageWriter {
   }
 
   void clear() {
+    rowCount = 0;
     sharedPart = ByteString.EMPTY;
     buffer = resetBuffer(buffer);
   }
@@ -35,13 +37,19 @@ final class PageWriter {
     return sharedPart.size() + buffer.getLength();
   }
 
+  int getRowCount() {
+    return rowCount;
+  }
+
   void appendRow(Slice key, Slice cells) {
+    rowCount++;
     key.writeField(buffer);
     cells.writeField(buffer);
   }
 
   /** Appends the entries from {@code firstIndex} through {@code lastIndex}, which may be lower. */
   void appendEntries(SortedBlock block, int firstIndex, int lastIndex) {
+    rowCount += Math.abs(lastIndex - firstIndex) + 1;
     byte[] content = block.getContent();
     for (int index = firstIndex; index > lastIndex; index--) {
       int offset = block.getEntryOffset(index);

@@ -16,6 +16,9 @@ public interface ReadContext {
   /** Returns the highest LSN among the memtable entries that were consulted, or 0. */
   long getNewestLsn();
 
+  /** Returns the number of rows in the scan page that was read last. */
+  int getPageRowCount();
+
   /**
    * Returns the work of row filters since the last call, in bytes of output that take as long to
    * produce.

@@ -27,6 +27,7 @@ final class RequestContext implements ReadContext {
   private long filterCostBytes;
   private BooleanSupplier yieldCondition = () -> false;
   private long costBytesSinceYieldCheck;
+  private int pageRowCount;
   private @Nullable Runnable longStepListener;
   private boolean requiresCurrentRows;
   private @Nullable BackgroundResults backgroundResults;
@@ -38,6 +39,11 @@ final class RequestContext implements ReadContext {
   @Override
   public long getNewestLsn() {
     return newestLsn;
+  }
+
+  @Override
+  public int getPageRowCount() {
+    return pageRowCount;
   }
 
   @Override
@@ -96,6 +102,10 @@ final class RequestContext implements ReadContext {
 
   void addFilterCostBytes(long costBytes) {
     filterCostBytes += costBytes;
+  }
+
+  void setPageRowCount(int rowCount) {
+    pageRowCount = rowCount;
   }
 
   void observeLsn(long lsn) {

@@ -39,6 +39,9 @@ final class RowReader {
   private ByteWriter cellBuffer = new ByteWriter(0);
   private long skippedRowCount;
 
+  /** The size of the cells that {@link #selectCells} has returned last. */
+  private int selectedBytes;
+
   RowReader(long pageBytes, LargeRowPacer pacer, BackgroundQueue filterQueue) {
     this.programs = new FilterProgramCache(filterQueue);
     this.evaluator = new FilterEvaluator(filterQueue);
@@ -113,6 +116,7 @@ final class RowReader {
                 ? new KeyBounds(Bytes.EMPTY, resumeKey)
                 : new KeyBounds(resumeKey, Bytes.EMPTY));
     ScanResponse.Builder response = ScanResponse.newBuilder().setRows(page.toByteString());
+    context.setPageRowCount(page.getRowCount());
     releaseLargeRow();
     if (resumeKey.length > 0 && !remainingBounds.isEmpty()) {
       response.setResumeKey(
@@ -217,10 +221,13 @@ final class RowReader {
   private Slice selectCells(Slice key, CellFilter filter, RequestContext context) {
     cellBuffer = PageWriter.resetBuffer(cellBuffer);
     if (filter.program() == null) {
-      return merger.readCells(cellBuffer, filter);
+      Slice cells = merger.readCells(cellBuffer, filter);
+      selectedBytes = cells.getLength();
+      return cells;
     }
     merger.writeCells(cellBuffer, filter);
     evaluator.filterRow(filter.program(), key, cellBuffer, filter.retention(), context);
+    selectedBytes = cellBuffer.getLength();
     return Slice.wrap(cellBuffer);
   }
 
@@ -243,9 +250,10 @@ final class RowReader {
   /** Keeps no large row in memory between requests. */
   private void releaseLargeRow() {
     if (merger.getInputBytes() > LARGE_ROW_BYTES) {
-      if (cellBuffer.getLength() > MIN_PACED_BYTES) {
-        pacer.startPause(cellBuffer.getLength());
+      if (selectedBytes > MIN_PACED_BYTES) {
+        pacer.startPause(selectedBytes);
       }
+      selectedBytes = 0;
       merger.releaseDeltas();
       cellBuffer = PageWriter.resetBuffer(cellBuffer);
       page.clear();

@@ -129,15 +129,10 @@ record SourceSet(
       return Bytes.EMPTY;
     }
     byte[] prefix = Arrays.copyOf(scanBounds.start(), length);
-    int endLength = length;
-    while (endLength > 0 && prefix[endLength - 1] == (byte) 0xff) {
-      endLength--;
-    }
-    if (endLength == 0) {
+    byte[] seriesEnd = KeyRange.computePrefixEnd(prefix);
+    if (seriesEnd.length == 0) {
       return prefix;
     }
-    byte[] seriesEnd = Arrays.copyOf(prefix, endLength);
-    seriesEnd[endLength - 1]++;
     return scanBounds.hasEnd() && Arrays.compareUnsigned(scanBounds.end(), seriesEnd) <= 0
         ? prefix
         : Bytes.EMPTY;

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Memtables that are much larger, deeper or hotter than those of {@link EngineModelTest}. */
 final class MemtableTest {
   private static final int WRITE_COUNT = 50_000;
+  private static final int LARGE_VALUE_BYTES = 1_000_000;
 
   private final EngineFixture fixture =
       new EngineFixture(
@@ -96,6 +97,45 @@ final class MemtableTest {
   }
 
   @Test
+  void freesAnOverwrittenLargeValueAtOnce() {
+    for (int timestamp = 1; timestamp <= 50; timestamp++) {
+      Cell cell = createLargeCell(2, "q", timestamp);
+      region.writeRow("key", cell);
+      assertThat(region.readRow("key").equals(List.of(cell))).isTrue();
+    }
+
+    assertThat(countDeltas()).isEqualTo(2);
+    assertThat(memtable.getSizeBytes()).isLessThan(2L * LARGE_VALUE_BYTES);
+  }
+
+  @Test
+  void keepsLargeValuesThatALaterOneDoesNotOverwrite() {
+    region.writeRow("key", createLargeCell(1, "q", 1));
+    region.writeRow("key", createLargeCell(1, "q", 2));
+    region.writeRow("key", createLargeCell(2, "a", 4), new Cell(2, "b", 5, "small"));
+    region.writeRow("key", createLargeCell(2, "a", 7));
+    region.writeRow("key", createLargeCell(2, "a", 6));
+
+    assertThat(region.readRow("key"))
+        .extracting(Cell::timestampMicros)
+        .containsExactly(2L, 1L, 7L, 5L);
+  }
+
+  @Test
+  void keepsTheDeletesOfAnOverwrittenLargeDelta() {
+    region.writeRow("key", new Cell(1, "deleted", 1, "v"), new Cell(1, "kept", 2, "v"));
+    region.flushMemtables();
+    region.writeRow(
+        "key", new TestData.DeleteColumn(1, "deleted", 0, 2), createLargeCell(2, "q", 3));
+    region.writeRow("key", createLargeCell(2, "q", 4));
+    region.writeRow("key", createLargeCell(2, "q", 5));
+
+    assertThat(region.readRow("key")).extracting(Cell::timestampMicros).containsExactly(2L, 5L);
+    region.flushMemtables();
+    assertThat(region.readRow("key")).extracting(Cell::timestampMicros).containsExactly(2L, 5L);
+  }
+
+  @Test
   void findsEachColumnOfAWideRowInTheMemtableAndInAFile() {
     List<Cell> cells =
         new Random(1)
@@ -148,6 +188,10 @@ final class MemtableTest {
 
     assertThat(fixture.engine.getMemtableBytes()).isZero();
     assertThatThrownBy(memtable::retain).hasMessageContaining("released");
+  }
+
+  private static Cell createLargeCell(int familyId, String qualifier, int timestamp) {
+    return new Cell(familyId, qualifier, timestamp, "v".repeat(LARGE_VALUE_BYTES) + timestamp);
   }
 
   private List<Cell> readNewestCell(int familyId, String qualifier) {
