@@ -3,6 +3,7 @@ package io.regionstore.bench;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.commandsupport.ClientArguments;
 import io.regionstore.commandsupport.OutputArguments;
+import io.regionstore.rpc.Address;
 import io.regionstore.workload.Benchmark;
 import io.regionstore.workload.DebtBenchmark;
 import io.regionstore.workload.DebtOptions;
@@ -20,6 +21,7 @@ import io.regionstore.workload.StampedeOptions;
 import io.regionstore.workload.WorkloadBenchmark;
 import io.regionstore.workload.WorkloadOptions;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -39,10 +41,16 @@ public final class BenchCommand {
           "Ingest vehicle readings at a fixed rate while dashboards read them and regions split, then audit every row.",
       footer = "%nExample:%n  regionstore bench fleet --rate 80000 --duration 3m --format json")
   int runFleet(
-      @Mixin FleetOptions options, @Mixin ClientArguments cluster, @Mixin OutputArguments output)
+      @Mixin FleetOptions options,
+      @Mixin GatewayArguments gateway,
+      @Mixin ClientArguments cluster,
+      @Mixin OutputArguments output)
       throws InterruptedException {
     return runBenchmark(
-        cluster, output, driver -> new FleetBenchmark(driver, options, output::printProgress));
+        cluster,
+        gateway.address,
+        output,
+        driver -> new FleetBenchmark(driver, options, output::printProgress));
   }
 
   @Command(
@@ -50,10 +58,16 @@ public final class BenchCommand {
       description = "Run a named workload in a closed loop, then audit every row.",
       footer = "%nExample:%n  regionstore bench workload ycsb-a --records 100000 --duration 20s")
   int runWorkload(
-      @Mixin WorkloadOptions options, @Mixin ClientArguments cluster, @Mixin OutputArguments output)
+      @Mixin WorkloadOptions options,
+      @Mixin GatewayArguments gateway,
+      @Mixin ClientArguments cluster,
+      @Mixin OutputArguments output)
       throws InterruptedException {
     return runBenchmark(
-        cluster, output, driver -> new WorkloadBenchmark(driver, options, output::printProgress));
+        cluster,
+        gateway.address,
+        output,
+        driver -> new WorkloadBenchmark(driver, options, output::printProgress));
   }
 
   @Command(
@@ -115,9 +129,19 @@ public final class BenchCommand {
       OutputArguments output,
       Function<RegionStoreDriver, Benchmark> benchmarkFactory)
       throws InterruptedException {
+    return runBenchmark(cluster, /* gateway= */ null, output, benchmarkFactory);
+  }
+
+  private static int runBenchmark(
+      ClientArguments cluster,
+      @Nullable Address gateway,
+      OutputArguments output,
+      Function<RegionStoreDriver, Benchmark> benchmarkFactory)
+      throws InterruptedException {
     try (var driver =
         new RegionStoreDriver(
-            ClientOptions.forSeeds(cluster.getSeeds()).withCredential(cluster.loadCredential()))) {
+            ClientOptions.forSeeds(cluster.getSeeds()).withCredential(cluster.loadCredential()),
+            gateway)) {
       Report report = benchmarkFactory.apply(driver).run();
       output.printResult(report.getFields(), report::formatTable);
       return report.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;

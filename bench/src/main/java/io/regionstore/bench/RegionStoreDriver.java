@@ -9,11 +9,11 @@ import io.regionstore.client.Retention;
 import io.regionstore.client.ServerInfo;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.workload.ClusterDriver;
 import io.regionstore.workload.ScenarioDriver;
-import io.regionstore.workload.TableConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +22,9 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Runs benchmarks on a regionstore cluster through the Java client. */
+/** Runs benchmarks on a regionstore cluster through the Java client, or a gateway. */
 public final class RegionStoreDriver implements ClusterDriver, ScenarioDriver, AutoCloseable {
   /** The only family of a benchmark table, which also marks the table as safe to replace. */
   static final String FAMILY = "regionstore_bench";
@@ -33,10 +34,22 @@ public final class RegionStoreDriver implements ClusterDriver, ScenarioDriver, A
   private final ClientOptions clientOptions;
   private final RegionStoreClient client;
   private final Admin admin;
+  private final @Nullable Address gateway;
 
   /** Connects to the cluster, and throws if it is unreachable. */
   public RegionStoreDriver(ClientOptions clientOptions) {
+    this(clientOptions, null);
+  }
+
+  /** Reads and writes go through {@code gateway} unless it is null. Administration never does. */
+  public RegionStoreDriver(ClientOptions clientOptions, @Nullable Address gateway) {
+    if (gateway != null && clientOptions.credential() != null) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--gateway uses plaintext, and cannot be combined with a credential");
+    }
     this.clientOptions = clientOptions;
+    this.gateway = gateway;
     client = RegionStoreClient.connect(clientOptions);
     admin = client.getAdmin();
   }
@@ -107,14 +120,17 @@ public final class RegionStoreDriver implements ClusterDriver, ScenarioDriver, A
   }
 
   @Override
-  public TableConnection openConnection(String tableName, Duration operationTimeout) {
-    return new RegionStoreConnection(
-        RegionStoreClient.connect(clientOptions.withOperationTimeout(operationTimeout)), tableName);
+  public FilteringConnection openConnection(String tableName, Duration operationTimeout) {
+    return gateway != null
+        ? new GatewayConnection(gateway, tableName, operationTimeout)
+        : new RegionStoreConnection(
+            RegionStoreClient.connect(clientOptions.withOperationTimeout(operationTimeout)),
+            tableName);
   }
 
   @Override
   public FilteringConnection openConnection(String tableName) {
-    return new RegionStoreConnection(RegionStoreClient.connect(clientOptions), tableName);
+    return openConnection(tableName, clientOptions.operationTimeout());
   }
 
   @Override
