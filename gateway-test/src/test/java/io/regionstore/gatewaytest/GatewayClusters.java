@@ -16,7 +16,8 @@ final class GatewayClusters {
     return new ClusterOptions()
         .setBasePort(LocalPorts.reserveBlock())
         .addGateway()
-        .setJvmOptions(List.of("-XX:TieredStopAtLevel=1"));
+        // The gateway has two shards on any machine.
+        .setJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=4"));
   }
 
   static ManagedChannel openChannel(LocalCluster cluster) {

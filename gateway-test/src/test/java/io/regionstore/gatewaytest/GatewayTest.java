@@ -15,6 +15,7 @@ import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
+import io.regionstore.bench.BenchCommand;
 import io.regionstore.client.BulkWriter;
 import io.regionstore.client.Cell;
 import io.regionstore.client.Condition;
@@ -31,6 +32,8 @@ import io.regionstore.examples.FleetExample;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.Signal;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,6 +50,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** Runs the clients and the examples against one cluster of real processes. */
 class GatewayTest {
@@ -177,6 +183,33 @@ class GatewayTest {
 
     assertThat(queuedReads)
         .allSatisfy(responses -> assertThat(collectResponses(responses)).isNotEmpty());
+  }
+
+  /** The benchmark checks every response, and its connections reach both shards. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "fleet --vehicles 200 --rate 500 --regions 2 --no-splits",
+        "workload hot-counters --records 2",
+        "workload conditional-writes --records 2",
+        "workload deleted-rows --records 2",
+        "workload many-columns --records 2"
+      })
+  void servesABenchmarkOverSeveralConnections(String benchmark) {
+    String arguments =
+        "%s --clients 4 --warmup 1s --duration 1s --format json --seeds %s --gateway %s"
+            .formatted(benchmark, cluster.formatSeeds(), cluster.findGateway().orElseThrow());
+    var output = new StringWriter();
+
+    int exitCode =
+        new CommandLine(new BenchCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setOut(new PrintWriter(output))
+            .execute(arguments.split(" "));
+
+    assertThat(exitCode).isZero();
+    assertThat(output.toString())
+        .contains("\"failed_write_count\":0", "\"failed_read_count\":0", "\"violation_count\":0");
   }
 
   @Test

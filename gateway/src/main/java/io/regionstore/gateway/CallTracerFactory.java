@@ -7,16 +7,17 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.RpcMetrics;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Records each call when its stream closes, which includes calls that the caller cancels. */
 final class CallTracerFactory extends ServerStreamTracer.Factory {
   private final EventLoop loop;
-  private final RpcMetrics metrics;
+  private final Supplier<RpcMetrics> currentMetrics;
 
-  CallTracerFactory(EventLoop loop, RpcMetrics metrics) {
+  CallTracerFactory(EventLoop loop, Supplier<RpcMetrics> currentMetrics) {
     this.loop = loop;
-    this.metrics = metrics;
+    this.currentMetrics = currentMetrics;
   }
 
   @Override
@@ -28,7 +29,10 @@ final class CallTracerFactory extends ServerStreamTracer.Factory {
 
       @Override
       public void serverCallStarted(ServerCallInfo<?, ?> call) {
-        meter = metrics.getMeter(requireNonNull(call.getMethodDescriptor().getBareMethodName()));
+        meter =
+            currentMetrics
+                .get()
+                .getMeter(requireNonNull(call.getMethodDescriptor().getBareMethodName()));
       }
 
       @Override

@@ -1,11 +1,11 @@
 package io.regionstore.gateway;
 
+import io.grpc.HandlerRegistry;
 import io.grpc.Server;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
-import io.regionstore.client.ClientOptions;
-import io.regionstore.client.RegionStoreClient;
 import io.regionstore.protocol.Limits;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
@@ -13,7 +13,6 @@ import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.MetricSink;
-import io.regionstore.runtime.RpcMetrics;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
@@ -33,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * The gateway role: Cloud Bigtable's data and table administration services over the Java client.
  * It keeps no state between calls.
  *
- * <p>gRPC's sockets and handlers share the client's event loop, so a call crosses no thread. All
- * mutable state in this package is confined to that loop.
+ * <p>Each connection belongs to one {@link GatewayShard}. Its socket, its handlers and the shard's
+ * client share an event loop, so a call crosses no thread. All mutable state in this package is
+ * confined to one such loop.
  */
 public final class Gateway implements Service {
   /** Twice the largest mutation of one row. The batches of Google's Java client reach 20 MiB. */
@@ -49,39 +49,35 @@ public final class Gateway implements Service {
 
   private final Address address;
   private final Executor blockingExecutor;
-  private final RegionStoreClient client;
+  private final NettyRuntime runtime;
+  private final List<GatewayShard> shards = new ArrayList<>();
   private final Server server;
-  private final RpcMetrics metrics = new RpcMetrics();
 
   /** Written on the blocking executor. */
   private volatile boolean isServing;
 
-  /** {@code accessControl} is null for plaintext connections without authentication. */
+  /**
+   * {@code transports} has one element per shard of {@code runtime}. {@code accessControl} is null
+   * for plaintext connections without authentication.
+   */
   public Gateway(
       Settings settings,
       Address address,
       NettyRuntime runtime,
-      Transport transport,
+      List<? extends Transport> transports,
       @Nullable AccessControl accessControl) {
     this.address = address;
     this.blockingExecutor = runtime.getEnvironment().getBackgroundExecutor();
-    this.client =
-        RegionStoreClient.create(
-            runtime.getEnvironment(),
-            transport,
-            ClientOptions.forSeeds(settings.get(GatewaySettings.SEEDS))
-                .withOperationTimeout(settings.get(GatewaySettings.OPERATION_TIMEOUT)));
-    var readPermits =
-        new ReadPermits(
-            runtime.getEnvironment().getEventLoop(), settings.get(GatewaySettings.MAX_READ_PAGES));
+    this.runtime = runtime;
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
             .channelType(runtime.getServerChannelClass())
             .bossEventLoopGroup(runtime.getNettyEventLoop())
-            .workerEventLoopGroup(runtime.getNettyEventLoop())
+            .workerEventLoopGroup(runtime.createShardLoopGroup())
             .directExecutor()
             .addStreamTracerFactory(
-                new CallTracerFactory(runtime.getEnvironment().getEventLoop(), metrics))
+                new CallTracerFactory(
+                    runtime.getEnvironment().getEventLoop(), () -> getCurrentShard().getMetrics()))
             .maxInboundMessageSize(MAX_REQUEST_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .permitKeepAliveTime(MIN_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
@@ -99,12 +95,18 @@ public final class Gateway implements Service {
       interceptors.add(interceptor);
     }
     interceptors.add(new ViewInterceptor());
-    this.server =
-        builder
-            .addService(
-                RefusalInterceptor.wrapService(new DataService(client, readPermits), interceptors))
-            .addService(RefusalInterceptor.wrapService(new TableAdminService(client), interceptors))
-            .build();
+    int readPermitCount =
+        Math.ceilDiv(settings.get(GatewaySettings.MAX_READ_PAGES), transports.size());
+    for (int index = 0; index < transports.size(); index++) {
+      shards.add(
+          new GatewayShard(
+              settings,
+              runtime.getShards().get(index).getEnvironment(),
+              transports.get(index),
+              readPermitCount,
+              interceptors));
+    }
+    this.server = builder.fallbackHandlerRegistry(new ShardMethodRegistry()).build();
   }
 
   @Override
@@ -123,9 +125,14 @@ public final class Gateway implements Service {
     return isServing ? Optional.empty() : Optional.of("it is starting or stopping");
   }
 
+  /** Reports the calls of the shard on whose event loop it is called. */
   @Override
   public void reportMetrics(MetricSink sink) {
-    metrics.reportMetrics(sink);
+    getCurrentShard().getMetrics().reportMetrics(sink);
+  }
+
+  private GatewayShard getCurrentShard() {
+    return shards.get(runtime.getCurrentShardIndex());
   }
 
   private void bindServer() {
@@ -148,7 +155,16 @@ public final class Gateway implements Service {
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
     } finally {
-      client.close();
+      shards.forEach(GatewayShard::close);
+    }
+  }
+
+  /** With a direct executor, gRPC looks a method up on the event loop of the call's connection. */
+  private final class ShardMethodRegistry extends HandlerRegistry {
+    @Override
+    public @Nullable ServerMethodDefinition<?, ?> lookupMethod(
+        String methodName, @Nullable String authority) {
+      return getCurrentShard().findMethod(methodName);
     }
   }
 }

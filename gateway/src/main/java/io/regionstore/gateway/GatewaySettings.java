@@ -2,6 +2,7 @@ package io.regionstore.gateway;
 
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.Settings;
 import java.time.Duration;
 import java.util.List;
 
@@ -26,9 +27,22 @@ public final class GatewaySettings {
           "gateway.max-read-pages",
           "1024",
           "The pages of rows that all `ReadRows` calls may read or buffer at a time. A call needs at"
-              + " least one until it ends, also while its caller does not read. Further calls wait.");
+              + " least one until it ends, also while its caller does not read. Further calls wait. Each shard has an equal part.");
 
-  public static final List<Setting<?>> ALL = List.of(SEEDS, OPERATION_TIMEOUT, MAX_READ_PAGES);
+  /** Bounds the memory of the shards' clients, and their connections to each region server. */
+  public static final Setting<Integer> MAX_SHARD_COUNT =
+      Setting.ofCount(
+          "gateway.max-shard-count",
+          "8",
+          "A gateway has one shard for every two CPUs, up to this count. Each has an event loop and a client, and serves a part of the connections.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(SEEDS, OPERATION_TIMEOUT, MAX_READ_PAGES, MAX_SHARD_COUNT);
 
   private GatewaySettings() {}
+
+  /** Returns the shard count of a gateway that has {@code cpuCount} CPUs. */
+  public static int selectShardCount(Settings settings, int cpuCount) {
+    return Math.clamp(cpuCount / 2, 1, settings.get(MAX_SHARD_COUNT));
+  }
 }

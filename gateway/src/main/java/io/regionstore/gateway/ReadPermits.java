@@ -7,9 +7,9 @@ import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 
 /**
- * Bounds the pages that all {@code ReadRows} calls hold. A call needs one permit per open reader.
- * It waits for its first permit in arrival order, and never for a further one, so calls cannot
- * deadlock.
+ * Bounds the pages that a shard's {@code ReadRows} calls hold. A call needs one permit per open
+ * reader. It waits for its first permit in arrival order, and never for a further one, so calls
+ * cannot deadlock.
  */
 final class ReadPermits {
   static final int MAX_WAITER_COUNT = 10_000;
@@ -38,7 +38,7 @@ final class ReadPermits {
     } else {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
-          "%d reads are waiting, and %s is %d"
+          "%d reads are waiting, and this shard's share of %s is %d"
               .formatted(waiters.size(), GatewaySettings.MAX_READ_PAGES.key(), permitCount));
     }
   }

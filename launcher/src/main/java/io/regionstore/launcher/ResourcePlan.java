@@ -115,11 +115,13 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     var options = new ArrayList<>(JvmOptionFile.COMMON.readOptions());
     options.add("-Djava.net.preferIPv4Stack=true");
     options.add("-Xmx" + heapBytes / MIB + "m");
-    options.add(
-        "-XX:ActiveProcessorCount="
-            + Math.min(
-                cpuCount,
-                role == Role.REGION_SERVER ? Math.max(4, selectShardCount(settings)) : 2));
+    int maxCpuCount =
+        switch (role) {
+          case GATEWAY -> 6;
+          case REGION_SERVER -> Math.max(4, selectShardCount(settings));
+          case MASTER, FILE_SERVER, COORDINATOR -> 2;
+        };
+    options.add("-XX:ActiveProcessorCount=" + Math.min(cpuCount, maxCpuCount));
     options.addAll(
         switch (role) {
           case REGION_SERVER ->

@@ -28,6 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Wires a process's role to the shards of its runtime. */
 record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, ProcessHooks hooks) {
@@ -47,13 +49,7 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
                   context -> createRegionServer(context, metricSources),
                   history);
           case FILE_SERVER -> createFileServer(createContext(shard));
-          case GATEWAY ->
-              new Gateway(
-                  settings,
-                  configuration.address(),
-                  runtime,
-                  shard.transport(),
-                  accessControl.orElse(null));
+          case GATEWAY -> createGateway(shard, accessControl, metricSources);
           case COORDINATOR ->
               new Coordinator(
                   configuration.name(),
@@ -97,6 +93,28 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
               sink -> server.reportShardMetrics(context.address().shardIndex(), sink)));
     }
     return server;
+  }
+
+  private Service createGateway(
+      Shard firstShard,
+      Optional<AccessControl> accessControl,
+      List<Monitoring.MetricSource> metricSources) {
+    List<Shard> otherShards =
+        IntStream.range(1, runtime.getShards().size()).mapToObj(this::wrapShard).toList();
+    var gateway =
+        new Gateway(
+            configuration.settings(),
+            configuration.address(),
+            runtime,
+            Stream.concat(Stream.of(firstShard), otherShards.stream())
+                .map(Shard::transport)
+                .toList(),
+            accessControl.orElse(null));
+    for (Shard shard : otherShards) {
+      metricSources.add(
+          new Monitoring.MetricSource(shard.environment().getEventLoop(), gateway::reportMetrics));
+    }
+    return gateway;
   }
 
   /** Creates a role that clients use as a seed, and that therefore handles the node commands. */

@@ -73,11 +73,7 @@ public final class ServerProcess {
             configuration.name(),
             settings.get(ServerSettings.BACKGROUND_THREADS),
             settings.get(ServerSettings.DISK_THREADS));
-    if (configuration.role() == Role.REGION_SERVER) {
-      int shardCount =
-          ShardSettings.selectShardCount(settings, Runtime.getRuntime().availableProcessors());
-      IntStream.range(1, shardCount).forEach(_ -> runtime.addShard());
-    }
+    IntStream.range(1, selectShardCount(configuration)).forEach(_ -> runtime.addShard());
     // Binding comes first, so that a second process with this configuration touches no data.
     Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
     Monitoring.Target target =
@@ -109,6 +105,15 @@ public final class ServerProcess {
     if (configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)) {
       runtime.getEnvironment().getBackgroundExecutor().execute(() -> warmUp(service));
     }
+  }
+
+  private static int selectShardCount(ServerConfiguration configuration) {
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    return switch (configuration.role()) {
+      case REGION_SERVER -> ShardSettings.selectShardCount(configuration.settings(), cpuCount);
+      case GATEWAY -> GatewaySettings.selectShardCount(configuration.settings(), cpuCount);
+      case MASTER, FILE_SERVER, COORDINATOR -> 1;
+    };
   }
 
   /** A failure costs only the speed of the first failover. */

@@ -2,6 +2,7 @@ package io.regionstore.rpc;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.regionstore.runtime.Environment;
@@ -114,6 +115,22 @@ public final class NettyRuntime implements AutoCloseable {
   /** Returns Netty's view of the event loop, for a server of another protocol that shares it. */
   public EventLoop getNettyEventLoop() {
     return loop;
+  }
+
+  /** Returns the event loops of all shards, for the connections of such a server. */
+  public EventLoopGroup createShardLoopGroup() {
+    return new ShardLoopGroup(getShards());
+  }
+
+  /** Returns the index of the shard whose event loop is the calling thread. */
+  public int getCurrentShardIndex() {
+    for (int index = 0; index < shards.size(); index++) {
+      if (shards.get(index).sockets.getLoop().inEventLoop()) {
+        return index;
+      }
+    }
+    throw new IllegalStateException(
+        "thread %s is not an event loop".formatted(Thread.currentThread().getName()));
   }
 
   /** Returns the class of the listening channels that the event loop accepts. */
