@@ -38,7 +38,7 @@ fifth. No run had a violation. "3 × 2" is three processes of two shards.
 | layout | gets | 12-row scans | rows of full scans | rows of bulk batches |
 | --- | --- | --- | --- | --- |
 | 3 × 1 | 109,000; 30 | 151,000; 24 | 5.2 million; 0.71 | 464,000; 14.9 |
-| 3 × 1, pipelined | 98,000; 39 | 67,000; 68 | 4.2 million; 1.07 | not measured |
+| 3 × 1, pipelined | 98,000; 39 | 67,000; 68 | 4.2 million; 1.07 | 537,000; 14.4 |
 | 3 × 2 | 122,000; 42 | 161,000; 33 | 6.4 million; 0.67 | 484,000; 16.3 |
 
 The pipelined scans ran half an hour after the others, and with less warm-up, so they overstate its loss. In the other scans the generator used about five of its
@@ -46,7 +46,7 @@ cores with four client threads, and may have been the limit.
 
 ## Decision
 
-**Shards, and few of them.** Pipelining lowered no CPU time and raised no read rate, and it can take only the socket work off one loop. Shards let one process use a
+**Shards, and few of them.** Pipelining saved no CPU time beyond the noise and raised no read rate, and it can take only the socket work off one loop. Shards let one process use a
 whole machine, and three shards cost a tenth less than three processes.
 
 **Wrong guess:** that more loops on the same 8 cores would help the fleet. Six loops were worse than three at both rates: a client's batch becomes twice as many requests, and twice as many
@@ -71,3 +71,28 @@ the channel change its loop before it has any state. The master's heartbeats use
 
 Each shard has a copy of the cluster map, a ZooKeeper session and its own heartbeats, and a client has a connection to each shard that it uses. A cluster of 600 servers with several shards each was not
 measured. Memory is divided statically, so a single hot region can use only its shard's part of the cache. Lean servers have one shard, and no router in their request path.
+
+## On an idle machine
+
+`43d9467` against `fc4cbdf`, by turns, three times. Each turn ran both of the following clusters at once, on 8 cores each, with 8 more for each generator.
+
+| one region server, a second, over 3 s | 1 shard, pinned | 4 shards |
+| --- | --- | --- |
+| Gets | 120,000; 126,000; 126,000 | 221,000; 231,000; 238,000 |
+| 12-row scans | 57,000; 63,000; 62,000 | 126,000; 127,000; 134,000 |
+| Rows of full scans, millions | 1.4; 1.5; 1.7 | 2.9; 3.3; 3.8 |
+
+| 3 × 1, offered 400,000 rows/s, over 10 s after 20 s | pinned | not pinned |
+| --- | --- | --- |
+| Rows a second, including the backlog | 381,000; 504,000; 496,000 | 387,000; 424,000; 437,000 |
+| Server µs a row | 20.7; 15.6; 15.9 | 19.1; 17.6; 17.1 |
+
+All six fleet runs were seconds behind, with 7.4 to 7.9 cores busy, so CPU time per row limits that rate, and not the number of loops. Neither 400,000 rows/s at a p99 of 50 ms nor the read targets were met.
+
+**Pinning is unsettled.** `fc4cbdf` removed it after the single run at 280,000 rows/s, and because it covered only shard 0. Here its median under overload is 17% better. The ranges overlap, and the
+unpinned runs had the busier second cluster beside them. Long runs at a sustainable rate must decide.
+
+## Recovery
+
+With 3 × 2 at 80,000 rows/s on 16 cores, six kills stalled a range for 281 to 617 ms. With 3 × 3 at 40,000 rows/s on overloaded cores, one run had a median of 0.9 s, and another 5.5 s with
+three false detections, against 1.5 s for 3 × 1. The cause of that run's stalls was not established.
