@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The batches that are not durable yet, in LSN order. Owned by the event loop. */
 final class BatchQueue {
-  /** A batch of this size takes no further entry and is sent without pacing. */
+  /** A batch of this size takes no further entry. */
   private static final int FULL_BATCH_BYTES = 1 << 20;
+
+  /** A batch of this size amortizes the cost of a commit, so it is sent without pacing. */
+  private static final int LARGE_BATCH_BYTES = 256 << 10;
 
   private static final int INITIAL_BUFFER_BYTES = 4 << 10;
   private static final int MAX_REUSED_BUFFER_BYTES = 4 * FULL_BATCH_BYTES;
@@ -69,8 +72,9 @@ final class BatchQueue {
     return !unsentBatches.isEmpty();
   }
 
-  boolean hasFullUnsent() {
-    return hasUnsent() && isFull(unsentBatches.getFirst());
+  boolean hasLargeUnsent() {
+    Batch batch = unsentBatches.peekFirst();
+    return batch != null && (batch.isFinished() || batch.getSizeBytes() >= LARGE_BATCH_BYTES);
   }
 
   /** Returns how long entries have waited without any batch becoming durable, or 0. */

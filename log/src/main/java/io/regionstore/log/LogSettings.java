@@ -19,7 +19,7 @@ public final class LogSettings {
           "1ms",
           "The least time between two group commits while requests overlap."
               + " It grows up to fourfold with the size of the commits, while writes keep arriving. A longer interval saves"
-              + " fsyncs and messages. A single writer never waits for it.");
+              + " fsyncs and messages. A single writer never waits for it, nor does a commit of 256 KiB.");
 
   public static final Setting<Boolean> COMPRESSION =
       Setting.ofBoolean(

@@ -117,9 +117,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     long lsn = batches.addEntry(bytes, offset, length);
     appendPacer.recordArrival();
     barrierPacer.recordArrival();
-    if (canSendBatch()) {
-      appendPacer.scheduleSend(false);
-    }
+    scheduleBatch(/* isContended= */ false);
     return lsn;
   }
 
@@ -208,11 +206,22 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     close();
   }
 
-  /** A second append joins the pipeline only when waiting would not make it any larger. */
+  private void scheduleBatch(boolean isContended) {
+    if (!canSendBatch()) {
+      return;
+    }
+    if (batches.hasLargeUnsent()) {
+      appendPacer.scheduleImmediateSend();
+    } else {
+      appendPacer.scheduleSend(isContended);
+    }
+  }
+
+  /** A second append joins the pipeline only if it is large. */
   private boolean canSendBatch() {
     return batches.getSentCount() == 0
         ? batches.hasUnsent()
-        : batches.getSentCount() < MAX_APPENDS_IN_FLIGHT && batches.hasFullUnsent();
+        : batches.getSentCount() < MAX_APPENDS_IN_FLIGHT && batches.hasLargeUnsent();
   }
 
   private void sendBatches() {
@@ -253,9 +262,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
           lastAppendLatencyNanos = loop.getMonotonicNanos() - sendNanos;
           batches.removeDurableBatch(batch);
           segment.recordDurable(batch);
-          if (canSendBatch()) {
-            appendPacer.scheduleSend(!batches.hasFullUnsent());
-          }
+          scheduleBatch(/* isContended= */ true);
           batch.getDurableFuture().complete(null);
           barriers.completeThrough(barrierSequence);
         });

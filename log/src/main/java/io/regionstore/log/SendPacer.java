@@ -2,6 +2,7 @@ package io.regionstore.log;
 
 import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the moment of the next append or barrier message. Without contention that is the end of
@@ -19,6 +20,9 @@ final class SendPacer {
   private boolean hasArrival;
 
   private boolean isScheduled;
+
+  /** Null unless the sender is scheduled for the end of an interval. */
+  private EventLoop.@Nullable ScheduledTask timer;
 
   SendPacer(EventLoop loop, Duration maxSilence, Runnable sender) {
     this.maxSilenceNanos = maxSilence.toNanos();
@@ -44,6 +48,16 @@ final class SendPacer {
     }
   }
 
+  /** Schedules the sender for the end of this turn, also if it is waiting for an interval. */
+  void scheduleImmediateSend() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+      isScheduled = false;
+    }
+    scheduleSend(/* isContended= */ false);
+  }
+
   void recordArrival() {
     hasArrival = true;
   }
@@ -55,15 +69,16 @@ final class SendPacer {
 
   private void continueWait() {
     hasArrival = false;
-    loop.schedule(
-        Duration.ofNanos(Math.min(getRemainingNanos(), maxSilenceNanos)),
-        () -> {
-          if (hasArrival && getRemainingNanos() > 0) {
-            continueWait();
-          } else {
-            runSender();
-          }
-        });
+    timer =
+        loop.schedule(
+            Duration.ofNanos(Math.min(getRemainingNanos(), maxSilenceNanos)),
+            () -> {
+              if (hasArrival && getRemainingNanos() > 0) {
+                continueWait();
+              } else {
+                runSender();
+              }
+            });
   }
 
   private long getRemainingNanos() {
@@ -71,6 +86,7 @@ final class SendPacer {
   }
 
   private void runSender() {
+    timer = null;
     isScheduled = false;
     sender.run();
   }

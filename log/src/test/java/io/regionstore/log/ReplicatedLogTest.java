@@ -76,6 +76,19 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void sendsALargeBatchBeforeItsIntervalEnds() {
+    var large = new LogFixture(1, "64MiB");
+    WriteAheadLog log = large.createLog();
+
+    for (int index = 0; index < 200; index++) {
+      CompletableFuture<Void> _ = large.appendEntry(log, 64 << 10);
+      large.simulation.runFor(Duration.ofNanos(500_000));
+    }
+
+    assertThat(large.files.appendCount).as("appends of 256 KiB").isBetween(45, 55);
+  }
+
+  @Test
   void keepsTheOrderOfLargeBatchesThatARollSendsAgain() {
     var large = new LogFixture(1, "64MiB");
     WriteAheadLog log = large.createLog();
