@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * and ends within one task of the event loop, so memtable order is log order.
  */
 final class RowApplier {
-  private static final int RETAINED_BUFFER_BYTES = 1 << 20;
+  private static final int RETAINED_BUFFER_BYTES = 4 << 20;
 
   private final HostContext host;
   private final MutationResolver resolver;

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class MergeJob {
   private static final int STEP_INPUT_BYTES = 2 << 20;
   private static final int ENTRY_COST_BYTES = 128;
+
+  /** Smaller inputs let the buffer grow by doubling, since a merge may drop most of them. */
+  private static final int MAX_UNRESERVED_ROW_BYTES = 16 << 20;
+
   private static final int MIN_APPEND_BYTES = 480 << 10;
 
   /** What a job works with. */
@@ -275,8 +279,10 @@ final class MergeJob {
       merger.clear();
       values.emitValues(contents, merger);
       deltaBuffer.truncate(0);
-      deltaBuffer.reserve(
-          Math.toIntExact(values.getSizeBytes()) + PackedMutations.GENERATION_BYTES);
+      if (values.getSizeBytes() > MAX_UNRESERVED_ROW_BYTES) {
+        deltaBuffer.reserve(
+            Math.toIntExact(values.getSizeBytes()) + PackedMutations.GENERATION_BYTES);
+      }
       writeRow(mergeRow());
       merger.releaseDeltas();
       if (deltaBuffer.getArray().length > FileBuffer.MAX_RETAINED_BYTES) {
