@@ -19,20 +19,20 @@ public final class StoredMessages {
     }
   }
 
-  /** As {@link #parse}, and also refuses a message of another format version. */
+  /** As {@link #parse}, and also refuses a format version outside 1 to {@code maxFormatVersion}. */
   public static <T> T parseVersioned(
       Parser<T> parser,
       byte[] bytes,
       String source,
       ToIntFunction<T> getFormatVersion,
-      int expectedFormatVersion) {
+      int maxFormatVersion) {
     T message = parse(parser, bytes, source);
     int formatVersion = getFormatVersion.applyAsInt(message);
-    if (formatVersion != expectedFormatVersion) {
+    if (formatVersion < 1 || formatVersion > maxFormatVersion) {
       throw new StoreException(
           ErrorCode.CORRUPTED,
-          "%s has unsupported formatVersion=%d, expected %d"
-              .formatted(source, formatVersion, expectedFormatVersion));
+          "%s has unsupported formatVersion=%d, expected 1 to %d"
+              .formatted(source, formatVersion, maxFormatVersion));
     }
     return message;
   }

@@ -22,8 +22,13 @@ import java.util.function.UnaryOperator;
  * catalog can be sharded by bucket here.
  */
 final class Catalog {
-  /** The version of all records. A read of a record with another version fails. */
-  static final int FORMAT_VERSION = 1;
+  static final int FILE_FORMAT_VERSION = 1;
+
+  /**
+   * Version 2 has the fields of version 1, and states that the disk has a journal. It prevents the
+   * start of release 0.1.0, which would report every log segment in the journal as empty.
+   */
+  static final int SERVER_FORMAT_VERSION = 2;
 
   private static final String CLUSTER_ID_PATH = "/file-service/cluster-id";
   private static final String SERVERS_PATH = "/file-service/servers";
@@ -52,7 +57,10 @@ final class Catalog {
 
   CompletableFuture<Optional<Versioned<ServerRecord>>> readServer(String name) {
     return readRecord(
-        SERVERS_PATH + "/" + name, ServerRecord.parser(), ServerRecord::getFormatVersion);
+        SERVERS_PATH + "/" + name,
+        ServerRecord.parser(),
+        ServerRecord::getFormatVersion,
+        SERVER_FORMAT_VERSION);
   }
 
   /**
@@ -79,7 +87,11 @@ final class Catalog {
   }
 
   CompletableFuture<Optional<Versioned<FileRecord>>> readFile(long fileId) {
-    return readRecord(getFilePath(fileId), FileRecord.parser(), FileRecord::getFormatVersion);
+    return readRecord(
+        getFilePath(fileId),
+        FileRecord.parser(),
+        FileRecord::getFormatVersion,
+        FILE_FORMAT_VERSION);
   }
 
   /** As {@link #readFile}, but fails with {@code NOT_FOUND} if the file is absent. */
@@ -140,7 +152,7 @@ final class Catalog {
   }
 
   private <T> CompletableFuture<Optional<Versioned<T>>> readRecord(
-      String path, Parser<T> parser, ToIntFunction<T> getFormatVersion) {
+      String path, Parser<T> parser, ToIntFunction<T> getFormatVersion, int maxFormatVersion) {
     return store
         .read(path)
         .thenApply(
@@ -149,7 +161,7 @@ final class Catalog {
                     it ->
                         new Versioned<>(
                             StoredMessages.parseVersioned(
-                                parser, it.value(), path, getFormatVersion, FORMAT_VERSION),
+                                parser, it.value(), path, getFormatVersion, maxFormatVersion),
                             it.version())));
   }
 }

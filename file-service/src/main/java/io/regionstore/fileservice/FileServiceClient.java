@@ -221,7 +221,7 @@ public final class FileServiceClient implements FileService {
     long fileId = environment.getRandom().nextLong(1, Long.MAX_VALUE);
     FileRecord file =
         FileRecord.newBuilder()
-            .setFormatVersion(Catalog.FORMAT_VERSION)
+            .setFormatVersion(Catalog.FILE_FORMAT_VERSION)
             .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
             .setCreatorId(creatorId)
             .addAllReplicas(servers.stream().map(FileRecords::createLocation).toList())

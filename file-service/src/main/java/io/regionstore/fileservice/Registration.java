@@ -149,7 +149,7 @@ final class Registration {
     String failureDomain = context.settings().get(FileServiceSettings.FAILURE_DOMAIN);
     ServerRecord.Builder next =
         previous.toBuilder()
-            .setFormatVersion(Catalog.FORMAT_VERSION)
+            .setFormatVersion(Catalog.SERVER_FORMAT_VERSION)
             .setAddress(context.address().toString())
             .setFailureDomain(failureDomain.isEmpty() ? context.address().host() : failureDomain)
             .setIncarnation(previous.getIncarnation() + 1);
