@@ -42,6 +42,9 @@ overstate the result**. Goodput counts whole batches.
 | The same | 354,000 | 91% | 69% | 46 ms |
 | Final, `bench local --scenario overload`, 10 s | 280,000 | 120% | | 9 and 42 ms |
 
+Three alternating pairs on an idle machine, with 7 s at 3 times the capacity after only 9 s of warm-up, **miss the target of 90%**: 7, 12 and 8% before this work,
+and 23, 63 and 50% after it (medians of 10,000 and 65,000 rows/s, without a violation). The later version also has the write linger. The cause of the remaining loss is not established.
+
 On 3 cores that builds also used, that scenario gave 48% and 65% at 1.5 times before batch admission, and 77% at 3 times with it.
 The faster decrease, the term for equal shares and the check of the log's delay were added together, and not measured alone.
 
