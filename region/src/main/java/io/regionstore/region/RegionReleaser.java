@@ -14,6 +14,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -96,17 +97,11 @@ final class RegionReleaser {
     if (!waitingMoves.contains(firstMove)) {
       return Futures.completedVoid();
     }
-    List<Move> moves =
-        waitingMoves.stream()
-            .filter(move -> move.region.getTableId() == firstMove.region.getTableId())
-            .limit(MAX_MOVES_PER_BATCH)
-            .sorted(
-                Comparator.comparing(move -> move.region.getRange().start(), KeyRange.KEY_ORDER))
-            .toList();
-    moves.forEach(waitingMoves::remove);
-    // The first prefetch has the most to load, and keeps an unreachable target from causing
-    // flushes.
-    return runPerTarget(moves, this::requestPrefetch)
+    long tableId = firstMove.region.getTableId();
+    var moves = new ArrayList<Move>();
+    // The master sends one request per move, so some arrive during the first prefetch.
+    return addWaitingMoves(moves, tableId)
+        .thenCompose(_ -> addWaitingMoves(moves, tableId))
         .thenCompose(_ -> flushAndHandOver(selectPending(moves), MAX_ONLINE_FLUSH_COUNT))
         .whenComplete(
             (_, failure) -> {
@@ -114,6 +109,20 @@ final class RegionReleaser {
                 moves.forEach(move -> move.result.completeExceptionally(failure));
               }
             });
+  }
+
+  /** Fills {@code batch}, which stays in key order, and has the new moves' targets prefetch. */
+  private CompletableFuture<Void> addWaitingMoves(List<Move> batch, long tableId) {
+    List<Move> moves =
+        waitingMoves.stream()
+            .filter(move -> move.region.getTableId() == tableId)
+            .limit(MAX_MOVES_PER_BATCH - batch.size())
+            .toList();
+    moves.forEach(waitingMoves::remove);
+    batch.addAll(moves);
+    batch.sort(Comparator.comparing(move -> move.region.getRange().start(), KeyRange.KEY_ORDER));
+    // This prefetch has the most to load, and keeps an unreachable target from causing flushes.
+    return runPerTarget(moves, this::requestPrefetch);
   }
 
   private CompletableFuture<Void> flushAndHandOver(List<Move> moves, int onlineFlushCount) {
