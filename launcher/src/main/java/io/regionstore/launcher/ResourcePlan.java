@@ -74,6 +74,9 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     if (isLean(role)) {
       settings = settings.withValue(ServerSettings.WARMUP_ENABLED, "false");
     }
+    if (role == Role.REGION_SERVER && regionServerCount > cpuCount) {
+      settings = settings.withValue(ServerSettings.REQUEST_WARMUP_ENABLED, "false");
+    }
     long regionMemoryBytes =
         role == Role.MASTER
             ? MASTER_REGION_MEMORY_BYTES

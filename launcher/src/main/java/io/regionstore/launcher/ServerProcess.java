@@ -5,7 +5,6 @@ import io.regionstore.operations.Monitoring;
 import io.regionstore.operations.node.NodeServices;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.regionserver.ShardSettings;
-import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
@@ -103,7 +102,7 @@ public final class ServerProcess {
         configuration.name(),
         configuration.address());
     if (configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)) {
-      runtime.getEnvironment().getBackgroundExecutor().execute(() -> warmUp(service));
+      new ProcessWarmup(service, loop, settings.get(ServerSettings.REQUEST_WARMUP_ENABLED)).start();
     }
   }
 
@@ -114,18 +113,6 @@ public final class ServerProcess {
       case GATEWAY -> GatewaySettings.selectShardCount(configuration.settings(), cpuCount);
       case MASTER, FILE_SERVER, COORDINATOR -> 1;
     };
-  }
-
-  /** A failure costs only the speed of the first failover. */
-  private static void warmUp(Service service) {
-    try {
-      LoggingConfigurator.runWithoutLogging(FailoverWarmup::runFailovers);
-      if (service instanceof ShardedRegionServer regionServer) {
-        regionServer.warmUp();
-      }
-    } catch (RuntimeException | AssertionError failure) {
-      LOGGER.warn("the warm-up failed", failure);
-    }
   }
 
   private static void startNodeHeartbeats(

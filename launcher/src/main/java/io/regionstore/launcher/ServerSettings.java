@@ -51,6 +51,12 @@ public final class ServerSettings {
           "true",
           "Whether a master or region server runs its failover code on generated data after its"
               + " start. That takes about 2 s of CPU time, and shortens its first failover.");
+  public static final Setting<Boolean> REQUEST_WARMUP_ENABLED =
+      Setting.ofBoolean(
+          "server.request-warmup-enabled",
+          "true",
+          "Whether a region server's warm-up also runs writes and reads, so that its first ones are"
+              + " fast. That takes up to 15 s of CPU time at a low priority, while the server serves.");
   public static final Setting<Duration> STOP_TIMEOUT =
       Setting.ofDuration(
           "server.stop-timeout",
@@ -80,6 +86,7 @@ public final class ServerSettings {
           DISK_THREADS,
           EVENT_LOOP_CPU,
           WARMUP_ENABLED,
+          REQUEST_WARMUP_ENABLED,
           STOP_TIMEOUT,
           LOG_LEVEL,
           SECURITY_MODE);

@@ -58,6 +58,9 @@ public final class RegionServer implements Service {
   /** How long the JIT needs for the hot paths of a loaded server that shares a small machine. */
   private static final Duration NEW_PROCESS_TIME = Duration.ofSeconds(30);
 
+  /** This many rows read and rows written in one report warm the JVM up by themselves. */
+  private static final int MIN_WARMING_ROW_COUNT = 1_000;
+
   /** An incarnation of this server. */
   private sealed interface Membership {}
 
@@ -78,6 +81,8 @@ public final class RegionServer implements Service {
   private Membership membership = new Unregistered();
   private boolean isRegistering;
   private boolean isDraining;
+  private volatile boolean isWarmingUp;
+  private volatile boolean hasServedReadsAndWrites;
 
   public RegionServer(ProcessContext process) {
     this.process = process;
@@ -150,6 +155,16 @@ public final class RegionServer implements Service {
   /** Prepares this JVM for its first recovery. Any thread but the event loop may call it. */
   public void warmUp() {
     RegionHost.warmUpReplay(process, fileService);
+  }
+
+  /** May be called from any thread. */
+  void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
+  }
+
+  /** May be called from any thread. */
+  boolean hasServedReadsAndWrites() {
+    return hasServedReadsAndWrites;
   }
 
   /** Returns the name of the table with {@code tableId}, or null if this server knows none. */
@@ -253,6 +268,15 @@ public final class RegionServer implements Service {
 
   private HeartbeatResponse createHeartbeatResponse(HeartbeatRequest request, Joined incarnation) {
     long graceMillis = incarnation.host.reportGracePeriod().toMillis();
+    boolean isNewProcess = getNowNanos() - startNanos < NEW_PROCESS_TIME.toNanos();
+    RequestReport requests =
+        request.getIsReportRequested()
+            ? incarnation.host.takeRequestReport()
+            : RequestReport.getDefaultInstance();
+    if (Math.min(requests.getReads().getRowCount(), requests.getWrites().getRowCount())
+        >= MIN_WARMING_ROW_COUNT) {
+      hasServedReadsAndWrites = true;
+    }
     return HeartbeatResponse.newBuilder()
         .setMapVersion(cluster.getMapVersion())
         .setMapDigest(cluster.getMapDigest())
@@ -263,11 +287,9 @@ public final class RegionServer implements Service {
                 incarnation.log.getStallDuration().toMillis() - graceMillis, 0, Integer.MAX_VALUE))
         .setSilenceGraceMillis((int) graceMillis)
         .setIsDraining(isDraining)
-        .setIsNewProcess(getNowNanos() - startNanos < NEW_PROCESS_TIME.toNanos())
-        .setRequests(
-            request.getIsReportRequested()
-                ? incarnation.host.takeRequestReport()
-                : RequestReport.getDefaultInstance())
+        .setIsNewProcess(isNewProcess)
+        .setIsWarmingUp(isWarmingUp && isNewProcess)
+        .setRequests(requests)
         .addAllSplits(request.getIsReportRequested() ? incarnation.host.reportSplits() : List.of())
         .addAllRegions(
             request.getIsReportRequested() ? incarnation.host.reportRegions() : List.of())

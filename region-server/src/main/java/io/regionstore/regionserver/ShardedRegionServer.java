@@ -83,9 +83,24 @@ public final class ShardedRegionServer implements Service {
     return invokeOnAllShards(RegionServer::stop);
   }
 
-  /** See {@link RegionServer#warmUp}. The shards share the compiled code. */
-  public void warmUp() {
-    shards.getFirst().server.warmUp();
+  /**
+   * Runs {@code workload} and {@link RegionServer#warmUp} on the calling thread, which must not be
+   * an event loop. The balancer meanwhile defers its moves to this process.
+   */
+  public void warmUp(Runnable workload) {
+    shards.forEach(shard -> shard.server.setWarmingUp(true));
+    try {
+      // The shards share the compiled code.
+      shards.getFirst().server.warmUp();
+      workload.run();
+    } finally {
+      shards.forEach(shard -> shard.server.setWarmingUp(false));
+    }
+  }
+
+  /** Returns whether a shard has had a substantial rate of both. May be called from any thread. */
+  public boolean hasServedReadsAndWrites() {
+    return shards.stream().anyMatch(shard -> shard.server.hasServedReadsAndWrites());
   }
 
   /** See {@link RegionServer#findTableName}. It may be called on the loop of any shard. */

@@ -1,0 +1,63 @@
+package io.regionstore.launcher;
+
+import io.regionstore.regionserver.ShardedRegionServer;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the warm-ups of a master or region server, which serves meanwhile. */
+record ProcessWarmup(Service service, EventLoop loop, boolean isRequestWarmupEnabled) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessWarmup.class);
+  private static final Duration READINESS_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /** The optimizing compiler takes a method after 5,000 to 15,000 calls. */
+  private static final int REQUEST_ROUND_COUNT = 6;
+
+  /** Uses a thread of its own, so that no flush waits for it. */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
+  void start() {
+    Thread.ofPlatform()
+        .name("warm-up")
+        .daemon()
+        .priority(Thread.MIN_PRIORITY)
+        .start(this::runWarmups);
+  }
+
+  /** A failure costs only the speed of the first requests and of the first failover. */
+  private void runWarmups() {
+    try {
+      if (service instanceof ShardedRegionServer regionServer) {
+        regionServer.warmUp(
+            () -> LoggingConfigurator.runWithoutLogging(() -> runRegionWorkload(regionServer)));
+      } else {
+        LoggingConfigurator.runWithoutLogging(FailoverWarmup::runFailovers);
+      }
+      LOGGER.info("the warm-up has finished");
+    } catch (RuntimeException | AssertionError failure) {
+      LOGGER.warn("the warm-up failed", failure);
+    }
+  }
+
+  private void runRegionWorkload(ShardedRegionServer regionServer) {
+    FailoverWarmup.runFailovers();
+    if (isRequestWarmupEnabled) {
+      // A cluster that is still starting needs the CPU time more.
+      Futures.invokeOn(loop, this::awaitReadiness).join();
+      // Real requests give the compiler better profiles, and need the CPU time.
+      IntStream.range(0, REQUEST_ROUND_COUNT)
+          .takeWhile(_ -> !regionServer.hasServedReadsAndWrites())
+          .forEach(RequestWarmup::runRound);
+    }
+  }
+
+  private CompletableFuture<Void> awaitReadiness() {
+    return service.findUnreadyReason().isEmpty()
+        ? Futures.completedVoid()
+        : Futures.sleep(loop, READINESS_CHECK_INTERVAL).thenCompose(_ -> awaitReadiness());
+  }
+}
