@@ -90,6 +90,37 @@ class FencingTest {
   }
 
   @Test
+  void keepsFenceOfEmptySegmentAcrossPowerLoss() {
+    cluster.await(createReplica(1));
+    cluster.await(cluster.call(client, node, FileMethods.FENCE, FILE));
+    node.restartAfter(node.disk::losePower);
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.awaitFailure(createReplica(1))).hasMessageContaining("restarted");
+    assertWriterRefused(1, ErrorCode.UNAVAILABLE);
+    // An empty segment has no record on the disk.
+    assertWriterRefused(2, ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void rejectsWriterOfSealedEmptySegmentAfterPowerLossOfAllServers() {
+    FileWriter appender = cluster.createLogSegment(client);
+    FileWriter confirmer = cluster.createLogSegment(client);
+    Client recoverer = cluster.startClient();
+    assertThat(cluster.await(recoverer.files().fenceAndSeal(appender.getFileId()))).isZero();
+    assertThat(cluster.await(recoverer.files().fenceAndSeal(confirmer.getFileId()))).isZero();
+    cluster.nodes.forEach(server -> server.restartAfter(server.disk::losePower));
+    // The client learns the new incarnations.
+    cluster.runForSeconds(5);
+    cluster.createLogSegment(client);
+
+    assertThat(cluster.awaitFailure(appender.append(CONTENT, 0, 1)).getCode())
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(cluster.awaitFailure(confirmer.confirmNotFenced()).getCode())
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void keepsFenceAcrossLossOfTheDisk() {
     cluster.await(cluster.call(client, node, FileMethods.FENCE, FILE));
     node.restartAfter(node.disk::wipe);

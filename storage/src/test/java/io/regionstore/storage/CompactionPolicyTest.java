@@ -21,7 +21,7 @@ final class CompactionPolicyTest {
   private long lastFileId;
 
   @ParameterizedTest
-  @CsvSource({"8, 1, 3, 45", "8, 10, 2.1, 40", "0, 1, 6.5, 25", "0, 10, 4.5, 25"})
+  @CsvSource({"8, 1, 2.7, 43", "8, 10, 1.9, 39", "0, 1, 6.5, 25", "0, 10, 4.5, 25"})
   void boundsRewritesAndFileCount(
       int seriesPrefixLength, int meanFlushMib, double maxRewriteCount, int maxFileCount) {
     CompactionPolicy policy = createPolicy(seriesPrefixLength);
