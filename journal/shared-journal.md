@@ -86,6 +86,32 @@ Submitting both from the event loop through io_uring would remove one thread and
 - If the oldest file had lost all its manifests, the numbers had no gap. A manifest now names the file of its predecessor.
 - The mutant for that rule survived, because another bug gave the same verdict: a file that was scanned although it had a footer showed its last commit twice, which counted as a gap.
 
+## Bad sectors
+
+One unreadable page in a scanned journal file or an identity file stopped every start, and one in a relocated entry stopped the freeing of files. It now reads as zeros, and so counts as corrupt.
+Treating every read error that way was rejected: a transient failure of the whole disk would discard intact commits permanently. So a page counts as corrupt only if it
+is unreadable both before and after a synced write to the same disk. `BadSectorTest` covers this on a simulated disk. No real device with bad sectors was tested.
+
+## A fault test that missed its split limit
+
 One run of `fault-test --seed 2 --duration 3m --faults failed-disk,lost-writes,wiped-disk,corrupted-disk` on a saturated machine had no wrong answer, but **missed the limit of 2 s on split p99**, with 3.5 s
 over 542 splits. That plan keeps three of four file servers down for 18 s. `3e8d920` passed it later, with 0.15 s over 954 splits. Run side by side for 90 s, that commit and `7a3c35d`
 had a p99 of 4.7 and 4.3 s, which points to the load and not to the journal.
+
+Eight splits stalled for over 2 s, and the p99 of 542 is the sixth longest. Each overlapped a power loss of three or four of the four file servers, and a commit needs two.
+The table joins the history with the servers' logs. Times are in seconds.
+
+| power loss at | servers | kept down by the test | from then until two servers had started | from then until the operation ended | stall |
+| --- | --- | --- | --- | --- | --- |
+| 13.2 | 3 | 2.2 | 0.9 | 0.4 | **3.5** |
+| 23.4 | 3 | 18.4 | 0.9 | 0.6 | 19.9 |
+| 52.0 | 4 | 1.4 | 1.2 | 0.6 | 3.2 |
+| 58.1 | 4 | 0.9 | 1.0 | 0.3 | 2.1 |
+| 69.9 | 4 | 2.0 | 1.2 | 0.4 | 3.6 |
+| 77.2 | 3 | 2.0 | 1.9 | 0.2 | 4.1 |
+| 92.0 | 4 | 0.9 | 2.5 | 0.4 | 3.8 |
+| 139.9 | 4 | 1.7 | 3.3 | 0.8 | 5.8 |
+
+Recovery after the start took 0.2 to 0.8 s. Had it taken no time, the p99 would still be 3.1 s. No operation that overlapped only a failed, wiped or corrupt disk took over 1 s, batches aside.
+So this is the [stated limit](../docs/guarantees.md) of that guarantee: 1.5% of the splits met an outage. A busy machine both slows the starts and completes fewer splits, so that fewer stalls make up 1%.
+Neither the product nor the test was changed, and this plan can miss the limit again.

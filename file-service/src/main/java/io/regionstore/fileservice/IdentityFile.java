@@ -36,7 +36,7 @@ final class IdentityFile {
     disk.syncDirectory();
     ByteBuffer buffer = disk.getTransferBuffer().limit(PAGE_COUNT * Page.BYTES);
     try (DiskFile file = disk.openFile(name)) {
-      file.read(0, buffer);
+      BadSectors.readPages(disk, file, 0, buffer);
       // A killed process may have left the newest page unsynced, and the other is overwritten next.
       file.sync();
     }

@@ -263,7 +263,7 @@ record ReplicaPages(Disk disk, DiskFile file, long fileId) {
   ByteBuffer readPages(int firstPageIndex, long pageCount) throws IOException {
     ByteBuffer buffer = disk.getTransferBuffer();
     buffer.limit((int) Math.min(buffer.capacity(), pageCount * Page.BYTES));
-    file.read((long) firstPageIndex * Page.BYTES, buffer);
+    BadSectors.readPages(disk, file, (long) firstPageIndex * Page.BYTES, buffer);
     return buffer.flip();
   }
 

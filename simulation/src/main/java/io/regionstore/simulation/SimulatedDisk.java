@@ -26,6 +26,9 @@ public final class SimulatedDisk implements Disk {
   private static final long UNLIMITED_BYTES = 1L << 40;
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
+  /** Marks a bad sector by its length. */
+  private static final byte[] UNREADABLE_BLOCK = new byte[0];
+
   private final RandomGenerator random;
   private final ByteBuffer transferBuffer = ByteBuffer.allocate(16 * BLOCK_BYTES);
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedDirectoryChanges =
@@ -98,6 +101,13 @@ public final class SimulatedDisk implements Disk {
     byte[] block = blocks.get(blockIndex).clone();
     block[(int) (offset % BLOCK_BYTES)] ^= (byte) 0xff;
     blocks.set(blockIndex, block);
+  }
+
+  /** Fails reads of the block at {@code offset} of the file {@code name} until it is rewritten. */
+  public void addBadSector(String name, long offset) {
+    requireNonNull(files.get(name), name)
+        .blocks
+        .set((int) (offset / BLOCK_BYTES), UNREADABLE_BLOCK);
   }
 
   /** Inverts a random byte of a random file, unless all files are empty. */
@@ -230,6 +240,9 @@ public final class SimulatedDisk implements Disk {
       checkReadable();
       int index = toBlockIndex(offset, target);
       for (; target.hasRemaining() && index < blocks.size(); index++) {
+        if (blocks.get(index).length == 0) {
+          throw new IOException(IO_ERROR_MESSAGE);
+        }
         target.put(blocks.get(index));
       }
     }
@@ -290,7 +303,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     private byte[] tearBlock(byte[] oldBlock, byte[] newBlock) {
-      if (random.nextInt(3) > 0) {
+      if (random.nextInt(3) > 0 || oldBlock.length == 0) {
         return random.nextBoolean() ? oldBlock : newBlock;
       }
       byte[] tornBlock = oldBlock.clone();
