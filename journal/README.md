@@ -68,5 +68,6 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [fault-testing](fault-testing.md) | Fault injection and history checks on real processes |
 | [failure-catalog](failure-catalog.md) | Public bugs of other stores, and the test that would find each here |
 | [separate-machines](separate-machines.md) | Real power losses and partitions, two soaks, what slowed recovery, and the check of the final code |
+| [write-path-check](write-path-check.md) | An independent check of the journal, shards and the upgrade under 46 power losses |
 | [benchmark-design](benchmark-design.md) | Checking every answer at full load, and driving HBase with the same code |
 | [baseline](baseline.md) | The first complete run, with which later measurements are compared |
