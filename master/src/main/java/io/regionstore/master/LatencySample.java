@@ -52,9 +52,11 @@ record LatencySample(
     return isOutlier(heartbeatDelayMillis, median.heartbeatDelayMillis, HEARTBEAT_THRESHOLD_MILLIS);
   }
 
+  /** In an overloaded cluster queue lengths differ widely, and moves would only add flushes. */
   boolean isRequestOutlier(LatencySample median) {
-    return isOutlier(readP90Millis, median.readP90Millis, REQUEST_THRESHOLD_MILLIS)
-        || isOutlier(writeP90Millis, median.writeP90Millis, REQUEST_THRESHOLD_MILLIS);
+    return !median.exceedsThresholds()
+        && (isOutlier(readP90Millis, median.readP90Millis, REQUEST_THRESHOLD_MILLIS)
+            || isOutlier(writeP90Millis, median.writeP90Millis, REQUEST_THRESHOLD_MILLIS));
   }
 
   private static boolean isOutlier(double millis, double medianMillis, double thresholdMillis) {

@@ -19,7 +19,7 @@ final class ServerWeight {
 
   private static final double INCREMENT = 0.05;
 
-  /** Overloaded servers lose more by keeping their load than a cold one loses by taking it. */
+  /** Overloaded servers lose more by keeping their load than a new one loses by taking it. */
   private static final double OVERLOAD_INCREMENT = 0.2;
 
   private static final int MIN_HOLD_SAMPLE_COUNT = 10;
@@ -87,10 +87,8 @@ final class ServerWeight {
         hasRisenSinceDemotion = true;
         isDemoted = value < 1;
       }
-    } else if (median.exceedsThresholds()) {
-      value = Math.min(1, value + OVERLOAD_INCREMENT);
     } else if (!isWarmingUp) {
-      value = Math.min(1, value + INCREMENT);
+      value = Math.min(1, value + (median.exceedsThresholds() ? OVERLOAD_INCREMENT : INCREMENT));
     }
   }
 
