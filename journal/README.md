@@ -34,6 +34,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [many-regions-and-tables](many-regions-and-tables.md) | Bounded work for 50,000 regions, and flushes that tables share |
 | [background-pacing](background-pacing.md) | Pacing flushes and compactions, a cache that grows, and what limits the main job |
 | [compaction-pacing](compaction-pacing.md) | A pace that follows the backlog, and the three causes of slow seconds |
+| [other-workloads](other-workloads.md) | Large values, ascending keys, scans, and the main job through a gateway or with TLS |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
 | [shards](shards.md) | Several event loops in one region server, against pipelining one loop's work |
 | [cpu-scheduling](cpu-scheduling.md) | Work taken off the event loop, scheduling groups, a CPU for each loop, and shorter turns |

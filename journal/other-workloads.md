@@ -1,0 +1,56 @@
+# Large values, ascending keys, scans, the gateway and TLS
+
+## The problem
+
+Six named workloads ran at only 0.8 to 2.4 times HBase's rate, and the main job had never been timed through a gateway.
+After the redesign of the write path, each ran once for 5 s under a profiler, in this order, on one cluster: 3 region servers of one shard and
+3 file servers on 8 cores, with the memory of the comparison with HBase. Other work shared the machine and its disk.
+
+| workload | a second | target | what the profile or the code showed |
+| --- | --- | --- | --- |
+| `reverse-scans` | 117,000, still rising | 140,000 | A cold JIT compiler. A later run on a warm cluster gave 191,000 |
+| `full-scan` | 6.7 million rows | 7 million | The request statistics copied each page to count its rows: 10% of the region servers' CPU time |
+| `deleted-rows` | 14,700 | 10,000 | It met the target, so the read path of tombstones is unchanged |
+| `bulk` | 667,000 rows | 800,000 to 1.2 million | Busy event loops, a fifth of whose time was first-touch page faults |
+| `time-ordered` | 260,000 rows | 370,000 | 1,600 rows in flight, and a commit interval of 4 ms |
+| `large-values` | 821 | 1,350 | Every version was flushed, and a merge copied its row three times |
+
+## Changes
+
+- **An overwritten large delta is freed at once** (cb460cb). The memtable's periodic merge takes at most 1 MiB, so it never dropped a version of
+  a large value. A write of over 128 KiB now runs the merge without an output. If no older cell survives, the older delta is replaced by its deletes.
+  A real merge would have copied the value once more, also where it frees nothing. Tables whose retention rules have changed do not take this path.
+- **Fewer copies** (cb460cb, 5051bc3). Adjacent selected cells are copied in one piece, and a read that selects one such run returns a view. The deletes
+  of trimmed versions are inserted in place. The reader reports a page's row count.
+- **A log batch of 256 KiB is not paced** (950b8b5), and may join the pipeline. The main job fills about that much in 4 ms at 400,000 rows/s on three logs,
+  so lower rates should keep their commit count.
+- **A gateway has several event loops** (1c56f48), each with its own client, so a call still crosses no thread. One connection still uses one loop.
+
+The commit c9ea54d ran against itself with only these changes, alternately, on an otherwise idle machine. The workloads ran in this order on one cluster,
+measured for 3 to 6 s each. Each row exercises mainly one change, but `large-values` has the first three together. No run had a wrong answer or a failed write.
+
+| | before | after | server CPU per row, medians |
+| --- | --- | --- | --- |
+| `fleet --gateway`, closed loop of 256, no splits, rows/s | 179,750; 197,700; 184,380 | 302,250; 346,980; 295,120 | 25.5 to 21.6 µs, gateway included |
+| `time-ordered`, rows/s | 225,638; 252,638; 248,450 | 320,213; 357,500; 321,975 | 8.9 to **10.5** µs |
+| `large-values`, operations/s | 653; 972; 998 | 1,160; 1,182; 1,084 | 13.9 to 11.1 ms |
+| `full-scan`, million rows/s | 2.25; 3.13; 3.41 | 3.03; 3.32; 2.87 | 1.07 to 1.14 µs: **no gain** |
+
+## Single runs on the shared machine
+
+- **TLS.** The same closed loop through the Java client gave 447,000 rows/s at 13.1 µs with TLS, and 455,000 at 12.3 µs without.
+- **`time-ordered`** gave 431,000 rows/s with the unpaced batches, and 260,000 and 284,000 without.
+- **zstd** took 12% of the region servers' CPU time in `tiny-rows` (1.70 million rows/s), and 8% in `many-columns` (27,800 operations/s). Both rates
+  are above the ranges in the last comparison with HBase. Neither ran against a build without zstd.
+- **`cold-reads`** of 2 million rows, with caches of 32 MiB, gave 108,000 gets a second at 55 µs, against 120,000 at 52 µs for 4490e16. With a cold compiler it
+  was 52,000 against 65,000. These values select LZ4, and the profile had no sample of zstd's decoder. The difference is unexplained.
+
+## Missed
+
+- **`large-values`** and, on the idle machine, **`time-ordered`**. One run of `large-values` alternated between about 1,450 and 750 operations a second,
+  probably with its flushes. A read or a compaction still loads a large row from every file that has it, since a pointer does not name its columns.
+- **`full-scan`** ran at 6.7 million rows/s on a nearly new cluster, and at 3 million after write workloads, on the other machine. The probable cause is untested:
+  a long scan adds decoded blocks only to free space, and nothing frees the decoded blocks of a dropped table. It then decompresses every block.
+- **`bulk`** gave 712,000 rows/s: about 920,000 in most of the first five seconds, and 430,000 in the eighth. With two shards a server, it gave 484,000 with a cold
+  compiler, and then 899,000. At 8.6 to 9.3 µs a row, 8 cores allow about 900,000. Flushes and compactions took 27% of the region servers' time, the collector 17%,
+  and no single method over 8% of the event loop's.
