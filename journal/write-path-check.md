@@ -59,7 +59,8 @@ With the fix, both reproductions and run 6 lost nothing.
 
 **The client rejects new batches after an outage.** In run 4, an outage of 18 s was followed by about 10,900 failures in 6 s, while the cluster took up to 237,000 rows a second.
 The sampled ones were batches that the client rejected at once, with `cannot complete within its timeout`. Run 1 had no failure after an outage of 15 s. The likely cause is that
-`SendQueue.isSaturated` estimates the drain rate from a send window that the outage has reduced. This is neither confirmed nor fixed.
+`SendQueue.isSaturated` estimates the drain rate from a send window that the outage has reduced. `OverloadTest` confirmed it: 15 of 1,100 batches failed after an outage of 18 s at a tenth of
+the capacity. A batch is now rejected only if the queue's oldest call has really waited nearly as long as the limit, and none fails. Timeouts of up to 8 s behave as before.
 
 A review of the journal, the buffer pools, the routing between shards, deadlines, split guards and replay spills found nothing else.
 A journal directory that is absent at a start counts as a lost disk for good, as an absent data directory does, so the deployment page now requires its mount too.

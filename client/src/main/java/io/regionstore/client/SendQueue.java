@@ -42,13 +42,16 @@ final class SendQueue {
   /** Returns whether a call that is submitted now would risk being shed. */
   boolean isSaturated(long timeoutNanos) {
     long targetLatencyNanos = RetryTiming.getTargetLatencyNanos(timeoutNanos);
+    long maxDelayNanos = timeoutNanos - 2 * DEADLINE_MARGIN_FACTOR * targetLatencyNanos;
+    // After an outage the window is far below the capacity, so the estimate alone is no evidence.
+    long minWaitNanos = Math.max(targetLatencyNanos, maxDelayNanos - targetLatencyNanos);
     if (entries.isEmpty()
-        || loop.getMonotonicNanos() - entries.element().call().createdNanos < targetLatencyNanos) {
+        || loop.getMonotonicNanos() - entries.element().call().createdNanos < minWaitNanos) {
       return false;
     }
     // A full window takes about the target latency.
     double delayNanos = (double) queuedBytes / window.getLimitBytes() * targetLatencyNanos;
-    return delayNanos > timeoutNanos - 2 * DEADLINE_MARGIN_FACTOR * targetLatencyNanos;
+    return delayNanos > maxDelayNanos;
   }
 
   /** Releases the bytes of a call whose sender has run. */

@@ -88,6 +88,18 @@ class OverloadTest extends SimulatedClientTest {
     assertThat(offerLoad(0.9, 4).size()).isGreaterThan(4 * CAPACITY_BATCHES_PER_SECOND * 98 / 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 18})
+  void completesEveryBatchAfterAnOutageShorterThanTheTimeout(int outageSeconds) {
+    startLimitedCluster(Duration.ofSeconds(30));
+    Arrays.fill(
+        busyUntilNanos, simulation.getNowNanos() + Duration.ofSeconds(outageSeconds).toNanos());
+    offerLoad(0.1, outageSeconds + 4);
+    runForMillis(5_000);
+
+    assertThat(latencies.size()).isEqualTo((outageSeconds + 4) * CAPACITY_BATCHES_PER_SECOND / 10);
+  }
+
   @Test
   void limitsRetriesToAnOverloadedServerWhateverTheBacklog() {
     writeRows(1);
