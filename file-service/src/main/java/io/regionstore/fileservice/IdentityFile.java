@@ -25,15 +25,18 @@ final class IdentityFile {
   /** The page that does not hold the newest identity. */
   private int nextPageIndex = PAGE_COUNT - 1;
 
+  private boolean isCreated;
+
   IdentityFile(Disk disk, String name) {
     this.disk = disk;
     this.name = name;
   }
 
-  /** Returns the valid identity with the highest generation. Creates the file if it is absent. */
+  /** Returns the valid identity with the highest generation. */
   Optional<DiskIdentity> read() throws IOException {
-    disk.createFile(name);
-    disk.syncDirectory();
+    if (!disk.listFiles().contains(name)) {
+      return Optional.empty();
+    }
     ByteBuffer buffer = disk.getTransferBuffer().limit(PAGE_COUNT * Page.BYTES);
     try (DiskFile file = disk.openFile(name)) {
       BadSectors.readPages(disk, file, 0, buffer);
@@ -59,6 +62,11 @@ final class IdentityFile {
   }
 
   void write(DiskIdentity identity) throws IOException {
+    if (!isCreated) {
+      disk.createFile(name);
+      disk.syncDirectory();
+      isCreated = true;
+    }
     int index = nextPageIndex;
     byte[] payload = identity.toByteArray();
     ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES).put(Page.HEADER_BYTES, payload);

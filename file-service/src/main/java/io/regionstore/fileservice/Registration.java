@@ -96,7 +96,25 @@ final class Registration {
     return readIdentity(dataIdentityFile, "data directory", clusterId)
         .thenAccept(stored -> identity = stored)
         .thenCompose(_ -> readIdentity(journalIdentityFile, "journal", clusterId))
-        .thenAccept(stored -> journalIdentity = stored);
+        .thenAccept(stored -> journalIdentity = stored)
+        .thenRun(this::checkJournalHasMoved);
+  }
+
+  /** A wrong setting on all servers would otherwise make all their disks count as lost. */
+  private void checkJournalHasMoved() {
+    StoreException.checkArgument(
+        !identity.getHasJournal()
+            || identity.getJournalDirectory().equals(getJournalDirectory())
+            || journalIdentity.getGeneration() >= identity.getGeneration(),
+        "%s was '%s', and '%s' lacks that journal: move its files journal-* there, or restore the setting"
+            .formatted(
+                FileServiceSettings.JOURNAL_DIRECTORY.key(),
+                identity.getJournalDirectory(),
+                getJournalDirectory()));
+  }
+
+  private String getJournalDirectory() {
+    return context.settings().get(FileServiceSettings.JOURNAL_DIRECTORY);
   }
 
   private CompletableFuture<DiskIdentity> readIdentity(
@@ -190,6 +208,7 @@ final class Registration {
             .setDiskId(server.getDiskId())
             .setGeneration(generation)
             .setHasJournal(true)
+            .setJournalDirectory(getJournalDirectory())
             .build();
     return scheduler
         .run(

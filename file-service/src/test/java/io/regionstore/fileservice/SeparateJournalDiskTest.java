@@ -41,7 +41,23 @@ class SeparateJournalDiskTest extends OpenSegmentFixture {
   }
 
   @Test
-  void detectsRemovalOfTheSetting() {
+  void refusesChangedSettingUntilTheJournalHasMoved() {
+    SimulatedDisk journalDisk = first.journalDisk;
+    first.restartWithSetting(FileServiceSettings.JOURNAL_DIRECTORY, "journal");
+    first.process.kill();
+    first.settings = first.settings.withValue(FileServiceSettings.JOURNAL_DIRECTORY, "");
+    first.journalDisk = first.disk;
+
+    assertThat(cluster.awaitFailure(first.beginStart()))
+        .hasMessageContaining("was 'journal', and '' lacks that journal");
+
+    first.journalDisk = journalDisk;
+    first.restartWithSetting(FileServiceSettings.JOURNAL_DIRECTORY, "journal");
+    keepsSegmentsOfMovedJournal();
+  }
+
+  @Test
+  void detectsDataDiskInPlaceOfJournalDisk() {
     assertCountsAsOldAfter(() -> first.journalDisk = first.disk);
   }
 
