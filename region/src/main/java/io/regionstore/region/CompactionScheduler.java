@@ -61,7 +61,7 @@ final class CompactionScheduler {
                   assessment -> -assessment.plan.orElseThrow().priority())
               .thenComparingLong(Assessment::regionNumber));
 
-  private final Set<Region> regionsWithTooManyFiles = new HashSet<>();
+  private final Set<Region> regionsNearFileLimit = new HashSet<>();
   private long dueInputBytes;
   private long deferrableInputBytes;
   private long nextRegionNumber;
@@ -106,13 +106,21 @@ final class CompactionScheduler {
     }
   }
 
-  /** Compactions run at the maximum rate while a request or a region's writes wait for one. */
+  /**
+   * Compactions run at the maximum rate while a request waits for one, or a region near its file
+   * limit needs one. The backlog has only one plan per region, so it understates that region's.
+   */
   private long getBacklogBytes() {
-    return compactor.hasWaiter() || !regionsWithTooManyFiles.isEmpty()
+    return compactor.hasWaiter() || regionsNearFileLimit.stream().anyMatch(this::hasPlan)
         ? Long.MAX_VALUE
         : compactor.getRunningInputBytes()
             + dueInputBytes
             + (long) (deferrableInputBytes * getExcessReferenceShare());
+  }
+
+  private boolean hasPlan(Region region) {
+    Assessment assessment = assessmentsByRegion.get(region);
+    return assessment != null && assessment.plan.isPresent();
   }
 
   private boolean hasStartablePlan() {
@@ -156,10 +164,10 @@ final class CompactionScheduler {
   }
 
   private void updateAssessment(Region region) {
-    if (region.isOwned() && writeAdmission.hasTooManyFiles(region)) {
-      regionsWithTooManyFiles.add(region);
+    if (region.isOwned() && writeAdmission.isNearFileLimit(region)) {
+      regionsNearFileLimit.add(region);
     } else {
-      regionsWithTooManyFiles.remove(region);
+      regionsNearFileLimit.remove(region);
     }
     Assessment assessment = assessmentsByRegion.get(region);
     dequeueAssessment(assessment);
@@ -197,7 +205,7 @@ final class CompactionScheduler {
 
   private void forgetRegion(Region region) {
     dequeueAssessment(assessmentsByRegion.remove(region));
-    regionsWithTooManyFiles.remove(region);
+    regionsNearFileLimit.remove(region);
   }
 
   private Assessment assessRegion(Region region, @Nullable Assessment previous) {

@@ -53,13 +53,13 @@ final class WriteAdmission {
           .setDiscardedOperationTimeNanos(discardedTimeNanos)
           .build();
     }
-    if (hasTooManyFiles(region)) {
+    if (region.getRecord().getFilesCount() > maxFileCount) {
       return Refusals.createOverloaded(OverloadCause.FILE_COUNT);
     }
     return null;
   }
 
-  boolean hasTooManyFiles(Region region) {
-    return region.getRecord().getFilesCount() > maxFileCount;
+  boolean isNearFileLimit(Region region) {
+    return region.getRecord().getFilesCount() > maxFileCount / 2;
   }
 }

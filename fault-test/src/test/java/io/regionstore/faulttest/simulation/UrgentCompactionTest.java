@@ -12,16 +12,13 @@ import org.junit.jupiter.api.Test;
 
 /** Compactions that something waits for run at the maximum rate. All times are simulated. */
 class UrgentCompactionTest {
-  private final ScriptedCluster script =
-      new ScriptedCluster(
-          1,
-          defineTable(),
-          Map.of("storage.compaction-rate", "1MiB", "region.max-file-count", "3"));
+  private ScriptedCluster script;
   private final SplittableRandom random = new SplittableRandom(1);
 
   /** The table has 4 MiB. An automatic compaction of that backlog gets only 0.2 MiB/s. */
   @Test
   void speedsUpForARequest() {
+    startCluster(/* maxFileCount= */ 3);
     writeFile(64);
     script.simulation.runFor(Duration.ofMinutes(2)); // A recent flush would raise the maximum.
 
@@ -31,12 +28,37 @@ class UrgentCompactionTest {
 
   @Test
   void speedsUpForARegionThatRefusesWrites() {
+    startCluster(/* maxFileCount= */ 3);
     for (int fileIndex = 0; fileIndex < 4; fileIndex++) {
       writeFile(16);
     }
 
     assertThat(measureDuration(() -> script.put("row", "value")))
         .isBetween(Duration.ofMillis(500), Duration.ofSeconds(3));
+  }
+
+  @Test
+  void speedsUpBeforeARegionReachesItsFileLimit() {
+    startCluster(/* maxFileCount= */ 6);
+    for (int fileIndex = 0; fileIndex < 4; fileIndex++) {
+      writeFile(16);
+    }
+
+    script.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(script.await(script.admin.listRegions(TABLE)).getFirst().fileCount()).isOne();
+  }
+
+  private void startCluster(int maxFileCount) {
+    script =
+        new ScriptedCluster(
+            1,
+            defineTable(),
+            Map.of(
+                "storage.compaction-rate",
+                "1MiB",
+                "region.max-file-count",
+                Integer.toString(maxFileCount)));
   }
 
   /** Flushes {@code rowCount} rows of 64 KiB. */
