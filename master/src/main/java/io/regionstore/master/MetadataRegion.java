@@ -58,6 +58,9 @@ final class MetadataRegion implements MetadataStorage {
   /** Every row is also in the {@link MetadataState}, so a larger cache would only fill the heap. */
   private static final long MAX_BLOCK_CACHE_BYTES = 32 << 20;
 
+  /** A low limit for users' rows must not reject a region's record, which grows with its files. */
+  private static final long MIN_ROW_LIMIT_BYTES = 32 << 20;
+
   static final TableSchema SCHEMA =
       TableSchema.newBuilder()
           .setTableId(TABLE_ID)
@@ -170,8 +173,10 @@ final class MetadataRegion implements MetadataStorage {
     long flushSizeBytes = Math.min(settings.get(RegionSettings.FLUSH_SIZE), MAX_FLUSH_SIZE_BYTES);
     long cacheBytes =
         Math.min(settings.get(StorageSettings.BLOCK_CACHE_SIZE), MAX_BLOCK_CACHE_BYTES);
+    long maxRowBytes = Math.max(settings.get(StorageSettings.MAX_ROW_SIZE), MIN_ROW_LIMIT_BYTES);
     return context.withSettings(
         settings
+            .withValue(StorageSettings.MAX_ROW_SIZE, Long.toString(maxRowBytes))
             .withValue(RegionSettings.FLUSH_SIZE, Long.toString(flushSizeBytes))
             .withValue(StorageSettings.BLOCK_CACHE_SIZE, Long.toString(cacheBytes)));
   }
