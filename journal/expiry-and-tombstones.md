@@ -60,7 +60,18 @@ One run each, on a busy machine.
 | Most files | 17 | 49 |
 
 **The first attempt failed.** With ten flushes a second of twice the size, the region reached 201 files and 2.1 times its live size (0.1.0: 144 and 1.8). A region runs one compaction at a
-time, merges fell behind, and removing expired cells had the lowest priority. It now precedes ordinary merges. That faster run was not repeated.
+time, merges fell behind, and removing expired cells had the lowest priority. It now precedes ordinary merges.
+
+That bounded the space but not the files. The [paced](compaction-pacing.md) backlog has one plan per region, however many windows wait for their merge, so compactions kept their lowest rate
+until the region rejected writes at 201 files. The faster load, on a server with four shards, one run each on a busy machine:
+
+| | peak space | most files |
+| --- | --- | --- |
+| Expired cells first | 1.29 | 201 |
+| That, with ten times `storage.compaction-rate`, to confirm the cause | 1.13 | 51 |
+| **That, with the maximum rate from half of `region.max-file-count` on** | 1.18 | 123 |
+
+The region no longer reaches the limit, but it stays near 100 files, and **misses the target of 1.15**. A rate that rises with the file count was not built, because it would change the pacing of every table.
 
 ## Tombstones
 
