@@ -15,10 +15,8 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,15 +40,10 @@ final class ServerMonitor {
   /** Bounds the periodic reports at 50,000 regions a second. */
   private static final Duration REPORT_INTERVAL_PER_REGION = Duration.ofNanos(20_000);
 
-  /** Bounds the map updates in flight, so that heartbeats do not queue behind them. */
-  private static final int MAX_MAP_BYTES_IN_FLIGHT = 8 << 20;
-
-  /** A server answers no heartbeat while it receives and applies an update of this size. */
-  private static final int LARGE_MAP_UPDATE_BYTES = 128 << 10;
-
   private final MasterTerm term;
   private final MetadataStore store;
   private final MapPublisher publisher;
+  private final MapPropagator propagator;
   private final ClusterClock clock;
   private final ClockVoters clockVoters;
   private final Duration heartbeatInterval;
@@ -58,12 +51,6 @@ final class ServerMonitor {
   private final FailureDetector detector;
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
-  private final Deque<MapWaiter> mapWaiters = new ArrayDeque<>();
-
-  /** A server whose map is below this version gets an update without waiting for the interval. */
-  private long urgentMapVersion = 1;
-
-  private long mapBytesInFlight;
   private long lastJoinNanos;
 
   ServerMonitor(
@@ -77,6 +64,7 @@ final class ServerMonitor {
     this.publisher = publisher;
     this.clock = clock;
     this.clockVoters = clockVoters;
+    propagator = new MapPropagator(publisher);
     heartbeatInterval = term.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
     Duration failureTimeout = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
     heartbeatTimeout = failureTimeout.multipliedBy(2);
@@ -176,11 +164,10 @@ final class ServerMonitor {
 
   /** Completes once every server that may be serving has the present map, or is dead. */
   CompletableFuture<Void> awaitMapPropagated() {
-    var waiter = new MapWaiter(publisher.getMap().getVersion(), new CompletableFuture<>());
-    mapWaiters.add(waiter);
+    CompletableFuture<Void> propagated = propagator.addWaiter();
     pushMap();
-    completeMapWaiters();
-    return term.bind(waiter.propagated());
+    propagator.completeWaiters(this::isPropagated);
+    return term.bind(propagated);
   }
 
   /** Completes once every live server has sent a new report or has failed to. */
@@ -252,12 +239,12 @@ final class ServerMonitor {
   }
 
   private void pushMap() {
-    urgentMapVersion = publisher.getMap().getVersion();
+    propagator.markCurrentVersionUrgent();
     List.copyOf(sessionsById.values()).forEach(this::pushMapTo);
   }
 
   private void pushMapTo(ServerSession session) {
-    if (session.mapVersion < urgentMapVersion && canSendMapUpdate(session)) {
+    if (canSendTime(session) && propagator.canSendUrgentUpdate(session)) {
       term.runInBackground(sendHeartbeat(session, /* isReportRequested= */ false), "heartbeat");
     }
   }
@@ -282,14 +269,6 @@ final class ServerMonitor {
     return session.hasAnswered && clock.isAvailable();
   }
 
-  /** A server that has a map serves requests, so the first map goes with the cluster time. */
-  private boolean canSendMapUpdate(ServerSession session) {
-    return canSendTime(session)
-        && !session.isMapUpdateInFlight
-        && session.mapVersion < publisher.getMap().getVersion()
-        && mapBytesInFlight < MAX_MAP_BYTES_IN_FLIGHT;
-  }
-
   /** Sends one heartbeat. The future completes normally once its outcome has been processed. */
   private CompletableFuture<Void> sendHeartbeat(ServerSession session, boolean isReportRequested) {
     HeartbeatRequest.Builder builder =
@@ -300,31 +279,23 @@ final class ServerMonitor {
             .setIsClusterTimeLowerBound(!clock.isConfirmed())
             .setMaxClusterTimeLagMicros(clock.getMaxLagMicros())
             .setIsReportRequested(isReportRequested);
-    Duration timeout = heartbeatTimeout;
-    if (canSendMapUpdate(session)) {
-      builder.setMapUpdate(publisher.createUpdate(session));
-      session.isMapUpdateInFlight = true;
-      mapBytesInFlight += builder.getMapUpdate().getSerializedSize();
-      if (builder.getMapUpdate().getSerializedSize() >= LARGE_MAP_UPDATE_BYTES) {
-        timeout = timeout.multipliedBy(2);
-        detector.excuseSilence(session.getId(), heartbeatTimeout);
-      }
-    } else if (canSendTime(session) && session.mapVersion == 0 && session.mapDigest == 0) {
-      builder
-          .addAllInitialSchemas(publisher.getMap().listSchemas())
-          .setInitialSchemasMapVersion(publisher.getMap().getVersion());
+    // A server that has a map serves requests, so the first map goes with the cluster time.
+    if (canSendTime(session)) {
+      propagator.attachUpdate(session, builder);
     }
     HeartbeatRequest request = builder.build();
+    Duration timeout = heartbeatTimeout;
+    if (MapPropagator.hasLargeUpdate(request)) {
+      timeout = timeout.multipliedBy(2);
+      detector.excuseSilence(session.getId(), heartbeatTimeout);
+    }
     long sendNanos = term.getNowNanos();
     return term.getContext()
         .transport()
         .call(session.address, ClusterMethods.HEARTBEAT, request, timeout)
         .handle(
             (response, failure) -> {
-              if (request.hasMapUpdate()) {
-                session.isMapUpdateInFlight = false;
-                mapBytesInFlight -= request.getMapUpdate().getSerializedSize();
-              }
+              propagator.finishUpdate(session, request);
               if (term.isActive() && sessionsById.containsKey(session.getId())) {
                 if (failure == null) {
                   processResponse(session, request, response, sendNanos);
@@ -348,21 +319,20 @@ final class ServerMonitor {
     session.logStall = Duration.ofMillis(response.getLogStallMillis());
     detector.recordResponse(session.getId(), session.logStall);
     clockVoters.recordHeartbeat(session.record, response, sendNanos);
-    if (response.getSilenceGraceMillis() > 0) {
-      detector.excuseSilence(session.getId(), Duration.ofMillis(response.getSilenceGraceMillis()));
+    if (response.getTimeoutExtensionMillis() > 0) {
+      detector.excuseSilence(
+          session.getId(), Duration.ofMillis(response.getTimeoutExtensionMillis()));
     }
     session.isDraining |= response.getIsDraining();
     session.isNewProcess = response.getIsNewProcess();
     session.isWarmingUp = response.getIsWarmingUp();
-    if (request.getMapUpdate().getSerializedSize() < LARGE_MAP_UPDATE_BYTES) {
+    if (!MapPropagator.hasLargeUpdate(request)) {
       session.latency.recordRoundTrip(nowNanos - sendNanos);
     }
     session.mapDigest = response.getMapDigest();
     // Responses can overtake each other, and a map's version never falls within a term.
     session.mapVersion = Math.max(session.mapVersion, response.getMapVersion());
-    boolean wasAtBound =
-        mapBytesInFlight + request.getMapUpdate().getSerializedSize() >= MAX_MAP_BYTES_IN_FLIGHT;
-    if (wasAtBound || isFirstAnswer) {
+    if (propagator.wasAtBound(request) || isFirstAnswer) {
       // Either can release an update that was withheld from another server.
       List.copyOf(sessionsById.values()).forEach(this::pushMapTo);
     } else {
@@ -379,7 +349,7 @@ final class ServerMonitor {
       reportListeners.forEach(listener -> listener.accept(session));
     }
     if (request.hasMapUpdate()) {
-      completeMapWaiters();
+      propagator.completeWaiters(this::isPropagated);
     }
   }
 
@@ -404,19 +374,11 @@ final class ServerMonitor {
         store.update(edit -> edit.removeRow(MetadataRows.of(session.record))), "barring a server");
     session.pendingCalls.failAll(
         new StoreException(ErrorCode.OUTCOME_UNKNOWN, session.record.getName() + " is dead"));
-    completeMapWaiters();
-  }
-
-  private void completeMapWaiters() {
-    while (!mapWaiters.isEmpty() && isPropagated(mapWaiters.getFirst().version())) {
-      mapWaiters.removeFirst().propagated().complete(null);
-    }
+    propagator.completeWaiters(this::isPropagated);
   }
 
   private boolean isPropagated(long mapVersion) {
     return sessionsById.values().stream()
         .allMatch(session -> session.mapVersion >= mapVersion || !mayBeServing(session));
   }
-
-  private record MapWaiter(long version, CompletableFuture<Void> propagated) {}
 }

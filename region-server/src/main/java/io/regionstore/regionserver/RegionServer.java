@@ -285,7 +285,7 @@ public final class RegionServer implements Service {
         .setLogStallMillis(
             Math.clamp(
                 incarnation.log.getStallDuration().toMillis() - graceMillis, 0, Integer.MAX_VALUE))
-        .setSilenceGraceMillis((int) graceMillis)
+        .setTimeoutExtensionMillis((int) graceMillis)
         .setIsDraining(isDraining)
         .setIsNewProcess(isNewProcess)
         .setIsWarmingUp(isWarmingUp && isNewProcess)

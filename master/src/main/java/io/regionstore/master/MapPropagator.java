@@ -1,0 +1,91 @@
+package io.regionstore.master;
+
+import io.regionstore.protocol.HeartbeatRequest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+
+/**
+ * Decides which heartbeats carry an update of the cluster map, bounds the updates in flight, and
+ * tracks the callers that wait for a map version. {@link ServerMonitor} sends the heartbeats.
+ */
+final class MapPropagator {
+  /** Bounds the map updates in flight, so that heartbeats do not queue behind them. */
+  private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
+
+  /** A server responds to no heartbeat while it receives and applies an update of this size. */
+  private static final int LARGE_UPDATE_BYTES = 128 << 10;
+
+  private final MapPublisher publisher;
+  private final Deque<MapWaiter> waiters = new ArrayDeque<>();
+
+  /** A server whose map is below this version gets an update without waiting for the interval. */
+  private long urgentMapVersion = 1;
+
+  private long bytesInFlight;
+
+  MapPropagator(MapPublisher publisher) {
+    this.publisher = publisher;
+  }
+
+  static boolean hasLargeUpdate(HeartbeatRequest request) {
+    return request.getMapUpdate().getSerializedSize() >= LARGE_UPDATE_BYTES;
+  }
+
+  void markCurrentVersionUrgent() {
+    urgentMapVersion = publisher.getMap().getVersion();
+  }
+
+  boolean canSendUrgentUpdate(ServerSession session) {
+    return session.mapVersion < urgentMapVersion && canSendUpdate(session);
+  }
+
+  /** Adds an update to {@code request} if one may be sent, or else a new server's first schemas. */
+  void attachUpdate(ServerSession session, HeartbeatRequest.Builder request) {
+    if (canSendUpdate(session)) {
+      request.setMapUpdate(publisher.createUpdate(session));
+      session.isMapUpdateInFlight = true;
+      bytesInFlight += request.getMapUpdate().getSerializedSize();
+    } else if (session.mapVersion == 0 && session.mapDigest == 0) {
+      request
+          .addAllInitialSchemas(publisher.getMap().listSchemas())
+          .setInitialSchemasMapVersion(publisher.getMap().getVersion());
+    }
+  }
+
+  /** Records that {@code request} is no longer in flight, whether it succeeded or failed. */
+  void finishUpdate(ServerSession session, HeartbeatRequest request) {
+    if (request.hasMapUpdate()) {
+      session.isMapUpdateInFlight = false;
+      bytesInFlight -= request.getMapUpdate().getSerializedSize();
+    }
+  }
+
+  /** Returns whether the bytes in flight were at their bound with {@code finishedRequest}. */
+  boolean wasAtBound(HeartbeatRequest finishedRequest) {
+    return bytesInFlight + finishedRequest.getMapUpdate().getSerializedSize()
+        >= MAX_BYTES_IN_FLIGHT;
+  }
+
+  /** Returns a future that {@link #completeWaiters} completes for the current map version. */
+  CompletableFuture<Void> addWaiter() {
+    var waiter = new MapWaiter(publisher.getMap().getVersion(), new CompletableFuture<>());
+    waiters.add(waiter);
+    return waiter.propagated();
+  }
+
+  void completeWaiters(LongPredicate isVersionPropagated) {
+    while (!waiters.isEmpty() && isVersionPropagated.test(waiters.getFirst().version())) {
+      waiters.removeFirst().propagated().complete(null);
+    }
+  }
+
+  private boolean canSendUpdate(ServerSession session) {
+    return !session.isMapUpdateInFlight
+        && session.mapVersion < publisher.getMap().getVersion()
+        && bytesInFlight < MAX_BYTES_IN_FLIGHT;
+  }
+
+  private record MapWaiter(long version, CompletableFuture<Void> propagated) {}
+}
