@@ -16,6 +16,11 @@ public final class StorageSettings {
           "384MiB",
           "The heap memory for blocks of store files. Two thirds hold compressed blocks.");
 
+  /**
+   * A factor above 1 saves disk reads when the working set exceeds the cache. It is off because the
+   * growth is outside the heap, and a server cannot know how much memory the machine's other
+   * processes need. Turn it on where that memory is free. See journal/background-pacing.md.
+   */
   public static final Setting<Integer> BLOCK_CACHE_GROWTH =
       Setting.ofCount(
           "storage.block-cache-growth",
