@@ -33,7 +33,7 @@ class WriteTest extends SimulatedClientTest {
   }
 
   @Test
-  void combinesFrequentWritesOnlyWhileThreeRequestsAreUnanswered() {
+  void combinesFrequentWritesOnlyWhileThreeRequestsAreInFlight() {
     await(putValue("first", "v"));
     network.delayMessages(NetworkRule.matchReplies(DataMethods.WRITE), Duration.ofMillis(20));
     firstServer.writeRequests.clear();

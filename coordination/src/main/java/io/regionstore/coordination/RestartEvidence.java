@@ -24,11 +24,11 @@ record RestartEvidence(
 
   /** An empty disk is new only if no peer knows it, so every peer is required. */
   boolean isNewDiskConfirmed() {
-    return countAnsweredOrLostPeers() == ensemble.getMemberCount() - 1;
+    return countRespondingOrLostPeers() == ensemble.getMemberCount() - 1;
   }
 
   boolean isUsedDiskConfirmed(boolean hasTimedOut) {
-    long peerCount = countAnsweredOrLostPeers();
+    long peerCount = countRespondingOrLostPeers();
     if (peerCount != ensemble.getQuorumPeerCount()) {
       return peerCount > ensemble.getQuorumPeerCount();
     }
@@ -86,7 +86,7 @@ record RestartEvidence(
         && voterCount <= ensemble.getQuorumPeerCount();
   }
 
-  private long countAnsweredOrLostPeers() {
+  private long countRespondingOrLostPeers() {
     return ensemble.listPeerIndexes().stream()
         .filter(index -> peers.hasAnswered(index) || generations.isDeclaredLost(index))
         .count();

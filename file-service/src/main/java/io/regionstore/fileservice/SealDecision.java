@@ -92,12 +92,12 @@ record SealDecision(
     return answers.stream()
         .filter(answer -> answer.location().equals(replica))
         .findFirst()
-        .map(SealDecision::classifyAnswer)
+        .map(SealDecision::classifyResponse)
         .orElse(
             lostServerNames.contains(replica.getServerName()) ? Evidence.LOST : Evidence.ABSENT);
   }
 
-  private static Evidence classifyAnswer(Answer answer) {
+  private static Evidence classifyResponse(Answer answer) {
     if (!answer.isIntact() || !answer.isCurrent()) {
       return Evidence.LOST;
     }

@@ -101,7 +101,7 @@ class SealDecisionTest {
       }
       locations.add(location.build());
       if (replica.condition().isResponsive()) {
-        answers.add(createAnswer(location.build(), replica));
+        answers.add(createResponse(location.build(), replica));
       } else if (replica.condition() == Condition.DECLARED_LOST) {
         lostServerNames.add(location.getServerName());
       }
@@ -109,7 +109,7 @@ class SealDecisionTest {
     return new SealDecision(locations, answers, lostServerNames).decideLength();
   }
 
-  private static Answer createAnswer(ReplicaLocation location, ReplicaState replica) {
+  private static Answer createResponse(ReplicaLocation location, ReplicaState replica) {
     Condition condition = replica.condition();
     return new Answer(
         location,

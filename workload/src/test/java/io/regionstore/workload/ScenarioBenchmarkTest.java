@@ -84,7 +84,7 @@ class ScenarioBenchmarkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void checksAnswersOfHeavyWork(boolean dropsMatches) throws Exception {
+  void checksResultsOfHeavyWork(boolean dropsMatches) throws Exception {
     store.openConnection("bench-heavy").dropsMatches = dropsMatches;
     Report report = runScenario(Scenario.REGEX_SCANS, duration -> {});
 
