@@ -5,7 +5,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 
 | entry | subject |
 | --- | --- |
-| [one-event-loop](one-event-loop.md) | Why one thread owns all of a process's protocol state |
+| [one-event-loop](one-event-loop.md) | Why one thread owns all protocol state of a process, and later of a [shard](shards.md) |
 | [rpc-transport](rpc-transport.md) | Framing, buffers and timeouts on Netty, instead of gRPC |
 | [process-sizing](process-sizing.md) | Garbage collectors, heap sizes and start time |
 | [coordination-reads-and-failover](coordination-reads-and-failover.md) | Linearizable reads and fast failover on ZooKeeper |
@@ -37,7 +37,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [other-workloads](other-workloads.md) | Large values, ascending keys, scans, and the main job through a gateway or with TLS |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
 | [shards](shards.md) | Several event loops in one region server, against pipelining one loop's work |
-| [cpu-scheduling](cpu-scheduling.md) | Work taken off the event loop, scheduling groups, a CPU for each loop, and shorter turns |
+| [cpu-scheduling](cpu-scheduling.md) | Work taken off the event loop, scheduling groups, a CPU for each loop (since removed), and shorter turns |
 | [settled-receipts](settled-receipts.md) | Leaving out the receipts that no retry can need |
 | [store-file-recycling](store-file-recycling.md) | Why freeing disk blocks delayed commits |
 | [buffers](buffers.md) | Pooled buffers, their ownership, and cheaper memtable inserts |
@@ -70,7 +70,10 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [shaded-client](shaded-client.md) | One client jar that works beside HBase's |
 | [fault-testing](fault-testing.md) | Fault injection and history checks on real processes |
 | [failure-catalog](failure-catalog.md) | Public bugs of other stores, and the test that would find each here |
-| [separate-machines](separate-machines.md) | Real power losses and partitions, two soaks, what slowed recovery, and the check of the final code |
+| [separate-machines](separate-machines.md) | Testing with real power losses and partitions |
+| [machine-loss](machine-loss.md) | What slowed the recovery from the loss of a machine |
+| [soaks](soaks.md) | Finding leaks by sampling resources in long runs |
+| [independent-checks](independent-checks.md) | Checks of version 0.1 by models that had written none of the code |
 | [write-path-check](write-path-check.md) | An independent check of the journal, shards and the upgrade under 46 power losses |
 | [benchmark-design](benchmark-design.md) | Checking every answer at full load, and driving HBase with the same code |
 | [baseline](baseline.md) | The first complete run, with which later measurements are compared |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The [first soak of an hour](separate-machines.md#open) showed no plateau for three resources. Its scripts were not part of the repository.
+The [first soak of an hour](soaks.md#an-hour-before-the-bounds) showed no plateau for three resources. Its scripts were not part of the repository.
 The causes below were found by reading. Each had a bound, but one that a cluster needs hours or days to reach.
 
 | resource | cause | old bound | now |

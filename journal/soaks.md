@@ -1,0 +1,56 @@
+# Finding leaks with a soak
+
+**Problem.** A history checker does not see a leak. Three soaks of version 0.1 sampled the processes' resources under faults.
+The first was too short, the second found three resources that grew, and the third verified [their bounds](resource-plateaus.md).
+
+## 19 minutes
+
+These are runs E to H [on separate machines](separate-machines.md#method).
+The largest value of any process of the role, sampled every 10 s. Each run ends at a similar size, so a leak would show as a rise.
+
+| at the end of run | E | F | G | H |
+| --- | --- | --- | --- | --- |
+| Threads: coordinator, file server, region server | 73, 43, 27 | 72, 43, 27 | 73, 43, 27 | 72, 43, 27 |
+| Descriptors: file server, region server | 2,275, 57 | 2,380, 55 | 2,397, 57 | 2,295, 54 |
+| Direct memory in MB: file server, region server | 31, 24 | 36, 23 | 31, 20 | 40, 16 |
+| Znodes | 1,970 | 2,106 | 2,190 | 2,120 |
+| Disk use of all machines in GB | 8.0 | 8.5 | 8.7 | 7.5 |
+
+With no table left, there were 342 znodes, 66 descriptors on a file server, and 2.8 GB, mostly recycled log segments.
+The heap after a full collection was measured once, after 14 minutes: 285 to 719 MB on region servers, which
+retained one `RegionHost` after up to six incarnations, and 17 MB on file servers. Nothing expired, and 19 minutes
+cannot show a slow leak. At the end, all three coordinators held equal records.
+
+## An hour, before the bounds
+
+This soak was part of [the check before the speed work](independent-checks.md#the-check-before-the-speed-work).
+
+- **The disk use of a file server that never restarts showed no plateau in an hour.** The suspect is its pool of 32 recycled log
+  segments, each of which keeps its largest size, up to 128 MiB. The directory was not examined.
+- **A region server keeps the catalog records of deleted files** until its cache has 100,000, which would take about 30 MB.
+- **The master's live heap rose by 12 MiB in the hour**, mostly in byte arrays. The metadata's block cache and the map's history are
+  the suspects, and both are bounded.
+
+## An hour, with the bounds
+
+[`fault-test soak --duration 1h`](../docs/fault-testing.md#soak) ran commit `daec0ef` for 61 minutes on a 6-core virtual machine. Its 27 cycles had 909 faults,
+17,740 splits, 6,254 moves and 3.0 million recorded operations, and no violation. The split stall p99 of a cycle was at most 0.7 s, and the longest stall 19 s.
+Among the splits that a fault overlapped, the p99 was over 2 s in three cycles, and at most 2.5 s.
+
+Every resource had the trend `plateau`. Each cell has the medians of the run's three thirds, for a process that ran the whole time.
+
+| role | live heap, MiB | direct memory, MiB | threads | file descriptors | disk, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `coordinator` | 12, 13, 13 | 8, 8, 8 | 62, 62, 61 | 40, 42, 42 | 81, 106, 90 |
+| `file-server` | 23, 25, 25 | 40, 48, 48 | 42, 42, 42 | 879, 927, 862 | 44, 40, 39 |
+| `master` | 17, 18, 17 | 16, 16, 16 | 21, 22, 22 | 43, 42, 43 | |
+| `region-server` | 30, 31, 34 | 128, 128, 128 | 24, 24, 25 | 44, 44, 44 | |
+
+| resource | medians |
+| --- | --- |
+| Znodes | 866, 936, 918 |
+| A region server's log, MiB | 1.2, 1.2, 1.0 |
+| Its cached catalog records | 1,075, 1,481, 792 |
+| The expiring table, MiB, of 3.6 million rows written | 14, 14, 14 |
+
+The region server's live heap had medians of 29 to 32 MiB in the first five sixths, and 37 MiB in the last. That is below the threshold of `growing`. The [likely cause](resource-plateaus.md#a-region-servers-heap), the block cache of a fenced incarnation, was then freed at once. The run was not repeated after that fix.
