@@ -41,6 +41,7 @@ No run had a wrong answer.
 | `slow-server`, 110,000 rows/s | Shared | Weight 0 after 3 s. All 18 regions had moved, and the p99 fell from about 1,400 to 23 ms, after 14 s |
 | `server-restart` at 70%, 162,000 rows/s | Shared | 14 moves. 3 of the 35 seconds after the return had a p99 above 100 ms, the worst 141 ms |
 | `server-restart` at 70%, 445,000 rows/s | Dedicated | **A miss:** the p99 rose to 3.8 s, and was 2.3 s after 32 s |
+| The same **without** weights and the request warm-up, 377,000 rows/s | Dedicated | 5 of 32 seconds above 100 ms, the worst 394 ms |
 | `server-restart` at 90%, 260,000 rows/s, 2 shards, first rules | Shared | **No recovery** in 25 s, and operations failed |
 | The same with the final rules, 325,000 rows/s | Shared | No result: the cluster was overloaded before the kill |
 
@@ -49,7 +50,10 @@ In the first row, the moves took 10.5 s, as two batches, because the master's re
 In the third row, two event loops had 70% of the capacity of three. The p99 had reached 0.9 s before the first move, which waited 7 s for the warm-up, and the ramp then took 12 s for 12 regions.
 The weight rose in its small steps, so the master did not see an overload: probably the backlog was in the clients. Utilization should be tried as the trigger of the fast ramp.
 
-The fourth row disproved two rules:
+The older code did better in the fourth row. Its load was 15% lower, and its two survivors kept up, so the rows are not a fair pair. Still, the slow start probably
+does harm when the survivors are saturated.
+
+The run at 90% disproved two rules:
 
 - An overloaded cluster did not wait for the warm-up. The cold server's first moves then took 9 s, and the p99 rose from 0.5 to 6 s. It now always waits.
 - A shard with a p90 of 512 ms was demoted beside a median of 128 ms. Request latencies now count only while the median is within the thresholds.
