@@ -87,7 +87,7 @@ final class MetadataRegion implements MetadataStorage {
     this.rootStore = rootStore;
     host =
         new RegionHost(
-            limitMemory(term.getContext()), log, logService, fileService, rootStore, new View());
+            adjustSettings(term.getContext()), log, logService, fileService, rootStore, new View());
     term.addCleanup(host::close);
   }
 
@@ -168,7 +168,7 @@ final class MetadataRegion implements MetadataStorage {
     return log.awaitReadBarrier();
   }
 
-  private static ProcessContext limitMemory(ProcessContext context) {
+  private static ProcessContext adjustSettings(ProcessContext context) {
     Settings settings = context.settings();
     long flushSizeBytes = Math.min(settings.get(RegionSettings.FLUSH_SIZE), MAX_FLUSH_SIZE_BYTES);
     long cacheBytes =
