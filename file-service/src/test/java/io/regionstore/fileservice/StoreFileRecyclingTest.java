@@ -56,6 +56,21 @@ class StoreFileRecyclingTest {
   }
 
   @Test
+  void deletesRecycledFileThatItsLastReplicaUsedLessThanHalfOf() {
+    FileWriter writer = createFile(DELETED_BYTES);
+    byte[] content = createContent(2, 3 * FileMethods.CHUNK_BYTES);
+    cluster.append(writer, content, 0, content.length);
+    cluster.runForSeconds(1);
+    assertThat(getDiskBytes(writer)).isGreaterThan(DELETED_BYTES);
+
+    client.process().kill();
+    cluster.await(cluster.startClient().files().deleteFile(writer.getFileId()));
+    cluster.runForSeconds(1);
+
+    assertThat(node.disk.getUsedBytes()).isLessThan(100_000);
+  }
+
+  @Test
   void givesNoLargeFileToASmallOne() {
     assertThat(getDiskBytes(createFile(DELETED_BYTES / 2))).isZero();
   }
