@@ -30,8 +30,8 @@ get_test_pattern = io/regionstore/$(notdir $(wildcard $1/src/test/java/io/region
 comma := ,
 report_time = && echo "$@ passed in $$SECONDS s"
 
-.PHONY: all build check-code simulate-cluster $(MODULE_JOBS) $(CI_JOBS)
-all: build check-code $(CI_JOBS) simulate-cluster $(MODULE_JOBS)
+.PHONY: all build check-code check-mutants simulate-cluster $(MODULE_JOBS) $(CI_JOBS)
+all: build check-code check-mutants $(CI_JOBS) simulate-cluster $(MODULE_JOBS)
 
 # Running a few tests downloads the test engine once, before the jobs that share it start.
 build:
@@ -40,6 +40,14 @@ build:
 # The formatter check, Error Prone and NullAway.
 check-code:
 	$(MAVEN) --threads 1C --fail-at-end -Doutput.directory=target/checked test-compile $(report_time)
+
+# Each patch applies by itself. Running their tests is left to mutants/run.
+check-mutants:
+	exit_code=0; \
+	for patch in mutants/*.patch; do \
+	  git apply --check "$$patch" || { echo "error: $$patch no longer applies"; exit_code=1; }; \
+	done; \
+	((exit_code == 0)) $(report_time)
 
 $(MODULE_JOBS): test-%: build
 	$(call run_tests,$*,$(call get_test_pattern,$*)$(comma)!ClusterSimulationTest) $(report_time)
