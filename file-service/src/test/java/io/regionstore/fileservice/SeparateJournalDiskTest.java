@@ -19,10 +19,7 @@ class SeparateJournalDiskTest extends OpenSegmentFixture {
 
   @Test
   void keepsSegmentsOfMovedJournal() {
-    Client client = cluster.startClient();
-
-    cluster.assertReplica(client, first, fileId, CONTENT);
-    assertThat(cluster.getStatus(client, first).getFirstCurrentIncarnation()).isEqualTo(1);
+    assertKeepsSegments();
   }
 
   @Test
@@ -53,7 +50,7 @@ class SeparateJournalDiskTest extends OpenSegmentFixture {
 
     first.journalDisk = journalDisk;
     first.restartWithSetting(FileServiceSettings.JOURNAL_DIRECTORY, "journal");
-    keepsSegmentsOfMovedJournal();
+    assertKeepsSegments();
   }
 
   @Test
@@ -97,6 +94,13 @@ class SeparateJournalDiskTest extends OpenSegmentFixture {
         .returns(false, ServerStatus::getAcceptsLogSegments)
         .returns(true, ServerStatus::getAcceptsStoreFiles);
     cluster.assertReplica(client, first, fileId, CONTENT);
+  }
+
+  private void assertKeepsSegments() {
+    Client client = cluster.startClient();
+
+    cluster.assertReplica(client, first, fileId, CONTENT);
+    assertThat(cluster.getStatus(client, first).getFirstCurrentIncarnation()).isEqualTo(1);
   }
 
   private void assertCountsAsOldAfter(Runnable diskFault) {
