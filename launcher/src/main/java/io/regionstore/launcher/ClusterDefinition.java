@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -71,6 +72,7 @@ record ClusterDefinition(
           ServerSettings.NAME,
           ServerSettings.ADDRESS,
           ServerSettings.DATA_DIRECTORY,
+          ServerSettings.EVENT_LOOP_CPU,
           SecuritySettings.CREDENTIAL,
           CoordinatorSettings.COORDINATORS,
           FileServiceSettings.FAILURE_DOMAIN,
@@ -141,6 +143,28 @@ record ClusterDefinition(
 
   List<ProcessDefinition> getProcesses(Role role) {
     return processes.stream().filter(process -> process.role() == role).toList();
+  }
+
+  Optional<Integer> findLoopCpu(ProcessDefinition process) {
+    List<ProcessDefinition> regionServers = getProcesses(Role.REGION_SERVER);
+    return process.role() != Role.REGION_SERVER
+        ? Optional.empty()
+        : selectLoopCpus().stream().skip(regionServers.indexOf(process)).findFirst();
+  }
+
+  /** Returns the cluster's CPUs, without those of other processes' event loops. */
+  CpuList getCpus(ProcessDefinition process) {
+    List<Integer> loopCpus = selectLoopCpus();
+    return cpuList.removeCpus(
+        cpu -> loopCpus.contains(cpu) && !findLoopCpu(process).equals(Optional.of(cpu)));
+  }
+
+  /** Returns no CPU if region servers have several shards, since only the first can be pinned. */
+  private List<Integer> selectLoopCpus() {
+    ResourcePlan plan = ResourcePlan.createForMachine(this);
+    return plan.selectShardCount(settings) == 1
+        ? cpuList.selectLoopCpus(plan.regionServerCount())
+        : List.of();
   }
 
   /** Returns the addresses of the masters and region servers. */

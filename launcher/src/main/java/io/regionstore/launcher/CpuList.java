@@ -4,7 +4,9 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +30,20 @@ record CpuList(String text) {
 
   int countCpus() {
     return text.isEmpty() ? Runtime.getRuntime().availableProcessors() : listCpus().size();
+  }
+
+  /** Returns a CPU for each region server's event loop, or none unless more remain for the rest. */
+  List<Integer> selectLoopCpus(int regionServerCount) {
+    List<Integer> cpus = listCpus();
+    return cpus.size() < 2 * regionServerCount + 2 ? List.of() : cpus.subList(0, regionServerCount);
+  }
+
+  CpuList removeCpus(Predicate<Integer> isRemoved) {
+    return new CpuList(
+        listCpus().stream()
+            .filter(isRemoved.negate())
+            .map(String::valueOf)
+            .collect(Collectors.joining(",")));
   }
 
   /** Returns the words that confine the command after them to these CPUs. */

@@ -139,7 +139,7 @@ final class LocalProcess {
 
     var command = new ArrayList<String>();
     command.addAll(List.of("sh", "-c", LAUNCH_SCRIPT, definition.getName()));
-    command.addAll(cluster.cpuList().getCommandPrefix());
+    command.addAll(cluster.getCpus(definition).getCommandPrefix());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // First, because the JDK reads only the first page of another process's command line.
     command.add(marker);
@@ -212,7 +212,9 @@ final class LocalProcess {
   private Settings createSettings(ClusterDefinition cluster, ResourcePlan plan) {
     var values =
         new TreeMap<>(plan.getDefaultSettings(definition.role(), cluster.settings()).values());
-
+    cluster
+        .findLoopCpu(definition)
+        .ifPresent(cpu -> values.put(ServerSettings.EVENT_LOOP_CPU.key(), cpu.toString()));
     values.putAll(cluster.settings().values());
     if (definition.role() == Role.REGION_SERVER) {
       values.put(

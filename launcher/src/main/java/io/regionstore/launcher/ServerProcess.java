@@ -95,6 +95,7 @@ public final class ServerProcess {
         configuration.role().getHttpAddress(configuration.address()),
         target,
         accessControl.orElse(null));
+    settings.get(ServerSettings.EVENT_LOOP_CPU).ifPresent(cpu -> LoopPinner.start(loop, cpu));
     startup.join();
     LOGGER.info(
         "started {} with name={} address={}",

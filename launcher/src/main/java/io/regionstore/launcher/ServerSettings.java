@@ -7,6 +7,7 @@ import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** The settings that every server process has. */
 public final class ServerSettings {
@@ -39,12 +40,15 @@ public final class ServerSettings {
           "server.disk-threads",
           Integer.toString(FileServer.DISK_THREAD_COUNT),
           "The threads for blocking disk calls.");
-  private static final Setting<String> EVENT_LOOP_CPU =
-      Setting.ofText(
+  public static final Setting<OptionalInt> EVENT_LOOP_CPU =
+      new Setting<>(
           "server.event-loop-cpu",
           "",
-          "Ignored: event loops are not pinned to CPUs (journal/shards.md). The key is accepted so that configuration files of 0.1.0 remain valid.");
-
+          "On Linux, a CPU that the first shard's event loop shares only with the process's background threads. On a machine with busy CPUs, that lowers a region server's write p99 (journal/peak-rate.md). It is off by default, because other programs must keep off that CPU. `cluster start --cpus` sets it.",
+          text ->
+              text.isEmpty()
+                  ? OptionalInt.empty()
+                  : OptionalInt.of(Integer.parseUnsignedInt(text)));
   public static final Setting<Boolean> WARMUP_ENABLED =
       Setting.ofBoolean(
           "server.warmup-enabled",

@@ -1,27 +1,82 @@
 package io.regionstore.launcher;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The functions of the C library for which the JDK has no method. Thread-safe. */
 final class SystemCalls {
+  /** Holds a {@code cpu_set_t} for the highest CPU number that a {@link CpuList} allows. */
+  private static final int CPU_SET_BYTES = 1280;
+
+  private static final int PRIO_PROCESS = 0;
+  private static final Map<String, MethodHandle> FUNCTIONS_BY_NAME = new ConcurrentHashMap<>();
+
   private SystemCalls() {}
 
   /** Makes this process the leader of a new process group. A session leader is one already. */
-  @SuppressWarnings("restricted") // The JVM options enable native access.
   static void startProcessGroup() {
+    callFunction("setpgid", List.of(JAVA_INT, JAVA_INT), 0, 0);
+  }
+
+  /** Returns the kernel's id of the calling thread. Linux only, as are the following methods. */
+  static int getThreadId() {
+    return callFunction("gettid", List.of());
+  }
+
+  static int getNiceValue(int threadId) {
+    return callFunction("getpriority", List.of(JAVA_INT, JAVA_INT), PRIO_PROCESS, threadId);
+  }
+
+  /** Returns the CPUs on which the calling thread may run. */
+  static BitSet getAffinity() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment cpuSet = arena.allocate(CPU_SET_BYTES);
+      callFunction(
+          "sched_getaffinity", List.of(JAVA_INT, JAVA_LONG, ADDRESS), 0, cpuSet.byteSize(), cpuSet);
+      return BitSet.valueOf(cpuSet.asByteBuffer());
+    }
+  }
+
+  /** Does nothing if the thread has exited. */
+  static void setAffinity(int threadId, BitSet cpus) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment cpuSet = arena.allocateFrom(JAVA_BYTE, cpus.toByteArray());
+      callFunction(
+          "sched_setaffinity",
+          List.of(JAVA_INT, JAVA_LONG, ADDRESS),
+          threadId,
+          cpuSet.byteSize(),
+          cpuSet);
+    }
+  }
+
+  @SuppressWarnings("restricted") // The JVM options enable native access.
+  private static int callFunction(String name, List<MemoryLayout> parameters, Object... arguments) {
     Linker linker = Linker.nativeLinker();
     MethodHandle function =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("setpgid"),
-            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+        FUNCTIONS_BY_NAME.computeIfAbsent(
+            name,
+            _ ->
+                linker.downcallHandle(
+                    linker.defaultLookup().findOrThrow(name),
+                    FunctionDescriptor.of(JAVA_INT, parameters.toArray(MemoryLayout[]::new))));
     try {
-      function.invokeWithArguments(0, 0);
+      return (int) function.invokeWithArguments(arguments);
     } catch (Throwable failure) {
-      throw new IllegalStateException("cannot call setpgid", failure);
+      throw new IllegalStateException("cannot call " + name, failure);
     }
   }
 }

@@ -10,9 +10,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.io.TempDir;
 
 class ClusterDefinitionTest {
   private static final long GIB = 1L << 30;
@@ -120,5 +120,31 @@ class ClusterDefinitionTest {
     var plan = new ResourcePlan(cpuCount, 128L << 30, serverCount);
 
     assertThat(plan.selectShardCount(new Settings(Map.of()))).isEqualTo(expectedShardCount);
+  }
+
+  @Test
+  void pinsNoEventLoopOfARegionServerWithSeveralShards() {
+    ClusterDefinition cluster =
+        ClusterDefinition.EMPTY.applyOptions(new ClusterOptions().setCpuList("0-31"));
+    ProcessDefinition regionServer = cluster.getProcesses(Role.REGION_SERVER).getFirst();
+
+    assertThat(cluster.findLoopCpu(regionServer)).isEmpty();
+    assertThat(cluster.getCpus(regionServer).countCpus()).isEqualTo(32);
+  }
+
+  @Test
+  void givesEachRegionServerACpuOfItsOwnIfEnoughRemain() {
+    ClusterDefinition eightCpus =
+        ClusterDefinition.EMPTY.applyOptions(new ClusterOptions().setCpuList("8-15"));
+    ClusterDefinition sevenCpus = eightCpus.applyOptions(new ClusterOptions().setCpuList("8-14"));
+    ProcessDefinition regionServer = eightCpus.getProcesses(Role.REGION_SERVER).get(1);
+    ProcessDefinition fileServer = eightCpus.getProcesses(Role.FILE_SERVER).get(1);
+
+    assertThat(eightCpus.findLoopCpu(regionServer)).contains(9);
+    assertThat(eightCpus.getCpus(regionServer).text()).isEqualTo("9,11,12,13,14,15");
+    assertThat(eightCpus.findLoopCpu(fileServer)).isEmpty();
+    assertThat(eightCpus.getCpus(fileServer).text()).isEqualTo("11,12,13,14,15");
+    assertThat(sevenCpus.findLoopCpu(regionServer)).isEmpty();
+    assertThat(sevenCpus.getCpus(fileServer).countCpus()).isEqualTo(7);
   }
 }
