@@ -5,14 +5,17 @@ import java.util.Arrays;
 /**
  * One memtable's memory. An address is a chunk index in the high 32 bits and an offset in the low.
  *
- * <p>Shared chunks start small and double up to the pooled size, so a nearly empty memtable is
- * cheap. A large allocation gets a dedicated chunk, which can be freed by itself.
+ * <p>Shared chunks start small and grow to the pooled sizes, so a nearly empty memtable is cheap. A
+ * large allocation gets a dedicated chunk, which can be freed by itself.
  */
 final class Arena {
   static final long NULL_ADDRESS = -1;
   static final int MAX_SHARED_ALLOCATION_BYTES = 4 << 10;
 
   private static final int FIRST_CHUNK_BYTES = 4 << 10;
+
+  /** From this size on, the unused part of a large chunk is at most an eighth of the arena. */
+  private static final long LARGE_CHUNK_THRESHOLD_BYTES = 8L * ChunkPool.LARGE_CHUNK_BYTES;
 
   private final ChunkPool pool;
   private byte[][] chunks = new byte[0][];
@@ -58,7 +61,10 @@ final class Arena {
     if (length > remainingBytes) {
       nextAddress = addChunk(nextChunkBytes);
       remainingBytes = nextChunkBytes;
-      nextChunkBytes = Math.min(2 * nextChunkBytes, ChunkPool.CHUNK_BYTES);
+      nextChunkBytes =
+          sizeBytes >= LARGE_CHUNK_THRESHOLD_BYTES
+              ? ChunkPool.LARGE_CHUNK_BYTES
+              : Math.min(2 * nextChunkBytes, ChunkPool.CHUNK_BYTES);
     }
     remainingBytes -= length;
     nextAddress += length;

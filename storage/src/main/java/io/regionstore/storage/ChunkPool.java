@@ -2,6 +2,7 @@ package io.regionstore.storage;
 
 import io.regionstore.runtime.BufferPoisoning;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +17,44 @@ final class ChunkPool {
   /** With their array headers, chunks fill a collector's region without a remainder. */
   static final int CHUNK_BYTES = (64 << 10) - ARRAY_HEADER_BYTES;
 
+  /** In a heap below 8 GiB, such a chunk has whole regions, and the collector never copies it. */
+  static final int LARGE_CHUNK_BYTES = (2 << 20) - ARRAY_HEADER_BYTES;
+
   // G1 and Shenandoah choose a power of two in this range as the size of their heap regions.
   private static final long MIN_HEAP_REGION_BYTES = 256 << 10;
   private static final long MAX_HEAP_REGION_BYTES = 32 << 20;
 
   private final AtomicLong usedBytes = new AtomicLong();
 
-  /** Guarded by this object's monitor. */
-  private final ArrayDeque<byte[]> freeChunks = new ArrayDeque<>();
+  // The remaining state is guarded by this object's monitor.
+  private final List<FreeList> freeLists =
+      List.of(new FreeList(CHUNK_BYTES), new FreeList(LARGE_CHUNK_BYTES));
 
-  // A period lasts until twice the pool's chunks have been acquired. Guarded as above.
-  private long periodAcquireCount;
-  private int periodMinFreeCount;
+  /** A period lasts until twice the pool's bytes have been acquired. */
+  private long periodAcquiredBytes;
+
+  /** The newly allocated bytes for which no free chunk has been dropped yet. */
+  private long excessBytes;
+
+  /** The free chunks of one length, most recently released first. */
+  private static final class FreeList {
+    final int chunkBytes;
+    final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+    int periodMinCount;
+
+    FreeList(int chunkBytes) {
+      this.chunkBytes = chunkBytes;
+    }
+
+    /** Returns the dropped bytes. */
+    long dropChunks(long maxCount) {
+      long droppedCount = Math.min(maxCount, chunks.size());
+      for (long count = 0; count < droppedCount; count++) {
+        chunks.removeLast();
+      }
+      return droppedCount * chunkBytes;
+    }
+  }
 
   /**
    * Returns the heap that a chunk of {@code length} bytes may occupy. A collector leaves the end of
@@ -49,20 +76,21 @@ final class ChunkPool {
   byte[] acquireChunk(int length) {
     long footprintBytes = getFootprintBytes(length);
     usedBytes.addAndGet(footprintBytes);
-    if (length == CHUNK_BYTES) {
-      byte[] chunk = pollFreeChunk();
-      return chunk != null ? chunk : new byte[length];
+    byte[] chunk = pollFreeChunk(length);
+    if (chunk != null) {
+      return chunk;
     }
-    // Free chunks make way for other sizes, so that the pool never outgrows the peak of its use.
-    dropFreeChunks((int) (footprintBytes / CHUNK_BYTES) + 1);
+    dropFreeBytes(footprintBytes);
     return new byte[length];
   }
 
   synchronized void releaseChunk(byte[] chunk) {
     usedBytes.addAndGet(-getFootprintBytes(chunk.length));
     BufferPoisoning.poisonArray(chunk);
-    if (chunk.length == CHUNK_BYTES) {
-      freeChunks.push(chunk);
+    for (FreeList freeList : freeLists) {
+      if (chunk.length == freeList.chunkBytes) {
+        freeList.chunks.push(chunk);
+      }
     }
   }
 
@@ -70,27 +98,40 @@ final class ChunkPool {
     return usedBytes.get();
   }
 
-  private synchronized void dropFreeChunks(int maxCount) {
-    for (int count = Math.min(maxCount, freeChunks.size()); count > 0; count--) {
-      freeChunks.removeLast();
+  synchronized long getFreeBytes() {
+    long freeBytes = 0;
+    for (FreeList freeList : freeLists) {
+      freeBytes += (long) freeList.chunks.size() * freeList.chunkBytes;
     }
+    return freeBytes;
   }
 
-  synchronized int getFreeChunkCount() {
-    return freeChunks.size();
+  /** Compensates for a new chunk, so that the pool exceeds its peak use by less than one chunk. */
+  private synchronized void dropFreeBytes(long allocatedBytes) {
+    excessBytes = Math.min(excessBytes + allocatedBytes, getFreeBytes());
+    for (FreeList freeList : freeLists) {
+      excessBytes -= freeList.dropChunks(excessBytes / freeList.chunkBytes);
+    }
   }
 
   /**
    * Also drops the chunks that a whole period has not needed. After a burst of writes, they would
    * leave the collector so little free heap that it ran constantly.
    */
-  private synchronized byte @Nullable [] pollFreeChunk() {
-    byte[] chunk = freeChunks.poll();
-    periodMinFreeCount = Math.min(periodMinFreeCount, freeChunks.size());
-    if (++periodAcquireCount > 2 * (usedBytes.get() / CHUNK_BYTES + freeChunks.size())) {
-      dropFreeChunks(periodMinFreeCount);
-      periodAcquireCount = 0;
-      periodMinFreeCount = Integer.MAX_VALUE;
+  private synchronized byte @Nullable [] pollFreeChunk(int length) {
+    periodAcquiredBytes += length;
+    boolean endsPeriod = periodAcquiredBytes > 2 * (usedBytes.get() + getFreeBytes());
+    byte[] chunk = null;
+    for (FreeList freeList : freeLists) {
+      if (length == freeList.chunkBytes) {
+        chunk = freeList.chunks.poll();
+      }
+      freeList.periodMinCount = Math.min(freeList.periodMinCount, freeList.chunks.size());
+      if (endsPeriod) {
+        freeList.dropChunks(freeList.periodMinCount);
+        freeList.periodMinCount = Integer.MAX_VALUE;
+        periodAcquiredBytes = 0;
+      }
     }
     return chunk;
   }

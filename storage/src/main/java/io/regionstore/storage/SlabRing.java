@@ -12,9 +12,7 @@ import org.jspecify.annotations.Nullable;
  * needs no room for them. Confined to the event loop.
  */
 final class SlabRing {
-  /** With its array header, a slab fills whole regions of a collector, which never moves it. */
-  private static final int MAX_SLAB_BYTES = (2 << 20) - 64;
-
+  private static final int MAX_SLAB_BYTES = ChunkPool.LARGE_CHUNK_BYTES;
   private static final int MIN_SLAB_COUNT = 8;
 
   private final int slabBytes;

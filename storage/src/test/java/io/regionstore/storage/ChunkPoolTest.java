@@ -15,12 +15,37 @@ class ChunkPoolTest {
   void keepsOnlyTheChunksThatRecentMemtablesNeeded() {
     for (int count = 0; count < 10; count++) {
       fillAndReleaseMemtable(100);
-      assertThat(pool.getFreeChunkCount()).isEqualTo(100);
+      assertThat(pool.getFreeBytes()).isEqualTo(100L * ChunkPool.CHUNK_BYTES);
     }
     for (int count = 0; count < 30; count++) {
       fillAndReleaseMemtable(20);
     }
-    assertThat(pool.getFreeChunkCount()).isEqualTo(20);
+    assertThat(pool.getFreeBytes()).isEqualTo(20L * ChunkPool.CHUNK_BYTES);
+  }
+
+  @Test
+  void reusesTheLargeChunksOfALargeArena() {
+    var arena = new Arena(pool);
+    byte[] lastChunk = arena.getChunk(fillArena(arena, 32 << 20));
+    arena.freeAllChunks();
+
+    assertThat(pool.acquireChunk(ChunkPool.LARGE_CHUNK_BYTES)).isSameAs(lastChunk);
+  }
+
+  @Test
+  void replacesFreeLargeChunksWithSmallOnes() {
+    var arena = new Arena(pool);
+    fillArena(arena, 64 << 20);
+    long peakBytes = pool.getUsedBytes();
+    arena.freeAllChunks();
+
+    fillAndReleaseMemtable(512);
+    assertThat(pool.getFreeBytes()).isLessThan(peakBytes + ChunkPool.LARGE_CHUNK_BYTES);
+
+    for (int count = 0; count < 12; count++) {
+      fillAndReleaseMemtable(512);
+    }
+    assertThat(pool.getFreeBytes()).isEqualTo(512L * ChunkPool.CHUNK_BYTES);
   }
 
   @ParameterizedTest
@@ -42,6 +67,15 @@ class ChunkPoolTest {
     pool.releaseChunk(chunk);
 
     assertThat(chunk).containsOnly(BufferPoisoning.POISON_BYTE);
+  }
+
+  /** Returns the address of the last allocation. */
+  private static long fillArena(Arena arena, long sizeBytes) {
+    long address = Arena.NULL_ADDRESS;
+    while (arena.getSizeBytes() < sizeBytes) {
+      address = arena.allocate(Arena.MAX_SHARED_ALLOCATION_BYTES);
+    }
+    return address;
   }
 
   private void fillAndReleaseMemtable(int chunkCount) {
