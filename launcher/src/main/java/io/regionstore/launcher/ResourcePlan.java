@@ -141,6 +141,10 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     if (role == Role.FILE_SERVER || role == Role.REGION_SERVER) {
       options.addAll(JvmOptionFile.THREAD_PRIORITY.readOptions());
     }
+    if (settings.get(ServerSettings.EVENT_LOOP_CPU).isPresent()) {
+      // At the nice value 12, background threads take an eighth of a pinned loop's CPU.
+      options.add("-XX:JavaPriority1_To_OSPriority=19");
+    }
     if ((role == Role.FILE_SERVER || role == Role.REGION_SERVER) && hasTransparentHugePages()) {
       options.add("-XX:+UseTransparentHugePages");
     }
