@@ -79,6 +79,7 @@ final class CompactionScheduler {
   }
 
   void start() {
+    host.engine().setLogDelaySource(host.log()::getAppendDelayNanos);
     host.regions().addRemovalListener(this::forgetRegion);
     host.repeatWhileRunning(CHECK_INTERVAL, this::startCompactions);
   }

@@ -1,7 +1,11 @@
 package io.regionstore.storage;
 
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * Chooses the bytes a second that all compactions together may append, so that a server's flushes
@@ -23,6 +27,17 @@ final class CompactionPacer {
   /** Below this flush rate, further rewrites do not compete with ingest for the disks. */
   private static final double BUSY_FLUSH_BYTES_PER_SECOND = 1 << 20;
 
+  /** Twice the longest default group commit interval. See journal/peak-rate.md. */
+  private static final Duration MAX_LOG_DELAY = Duration.ofMillis(8);
+
+  private static final Duration PAUSE = Duration.ofMillis(5);
+  private static final int MAX_PAUSES_PER_STEP = 10;
+
+  /** The share of time that all pauses together may take, so that a slow log starves no job. */
+  private static final double MAX_PAUSE_SHARE = 0.5;
+
+  private static final Duration MAX_PAUSE_BUDGET = Duration.ofSeconds(1);
+
   private final EventLoop loop;
   private final long baseBytesPerSecond;
   private final Throttle throttle;
@@ -30,11 +45,15 @@ final class CompactionPacer {
   private long lastFlushNanos;
   private int runningFlushCount;
   private long backlogBytes;
+  private LongSupplier logDelayNanos = () -> 0;
+  private double pauseBudgetNanos;
+  private long lastBudgetUpdateNanos;
 
   CompactionPacer(EventLoop loop, long baseBytesPerSecond) {
     this.loop = loop;
     this.baseBytesPerSecond = baseBytesPerSecond;
     throttle = new Throttle(loop, this::getBytesPerSecond);
+    lastBudgetUpdateNanos = loop.getMonotonicNanos();
     lastFlushNanos = loop.getMonotonicNanos();
   }
 
@@ -50,6 +69,15 @@ final class CompactionPacer {
     this.backlogBytes = backlogBytes;
   }
 
+  void setLogDelaySource(LongSupplier logDelayNanos) {
+    this.logDelayNanos = logDelayNanos;
+  }
+
+  /** Completes when a compaction may run its next step. It pauses while the log is delayed. */
+  CompletableFuture<Void> awaitStepPermit() {
+    return pauseWhileLogIsDelayed(MAX_PAUSES_PER_STEP);
+  }
+
   void recordFlushStart() {
     runningFlushCount++;
   }
@@ -58,6 +86,31 @@ final class CompactionPacer {
     runningFlushCount--;
     flushBytesPerSecond = getFlushBytesPerSecond() + fileBytes / DECAY_SECONDS;
     lastFlushNanos = loop.getMonotonicNanos();
+  }
+
+  private CompletableFuture<Void> pauseWhileLogIsDelayed(int maxPauseCount) {
+    if (maxPauseCount == 0
+        || logDelayNanos.getAsLong() <= MAX_LOG_DELAY.toNanos()
+        || backlogBytes == Long.MAX_VALUE
+        || !isBusy()
+        || !trySpendPauseBudget()) {
+      return Futures.completedVoid();
+    }
+    return Futures.sleep(loop, PAUSE).thenCompose(_ -> pauseWhileLogIsDelayed(maxPauseCount - 1));
+  }
+
+  private boolean trySpendPauseBudget() {
+    long nowNanos = loop.getMonotonicNanos();
+    pauseBudgetNanos =
+        Math.min(
+            (double) MAX_PAUSE_BUDGET.toNanos(),
+            pauseBudgetNanos + MAX_PAUSE_SHARE * (nowNanos - lastBudgetUpdateNanos));
+    lastBudgetUpdateNanos = nowNanos;
+    if (pauseBudgetNanos < PAUSE.toNanos()) {
+      return false;
+    }
+    pauseBudgetNanos -= PAUSE.toNanos();
+    return true;
   }
 
   private double getBytesPerSecond() {

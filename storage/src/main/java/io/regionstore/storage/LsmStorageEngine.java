@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -65,6 +66,7 @@ public final class LsmStorageEngine implements StorageEngine {
             (int) blockBytes,
             settings.get(StorageSettings.MAX_FILE_SIZE),
             compactionPacer.getThrottle(),
+            compactionPacer::awaitStepPermit,
             /* cachesDataBlocks= */ false,
             /* expectedOutputBytes= */ 0);
     loader = new BlockLoader(fileAccess, cache);
@@ -132,7 +134,11 @@ public final class LsmStorageEngine implements StorageEngine {
     }
     var job =
         new FlushJob(
-            jobResources.withOutput(throttle, /* cachesOutput= */ true, (long) expectedFileBytes),
+            jobResources.withOutput(
+                throttle,
+                Futures::completedVoid,
+                /* cachesOutput= */ true,
+                (long) expectedFileBytes),
             inputs,
             nowMicros,
             getMinOperationTimeNanos(nowMicros));
@@ -178,6 +184,11 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public void setCompactionBacklog(long inputBytes) {
     compactionPacer.setBacklog(inputBytes);
+  }
+
+  @Override
+  public void setLogDelaySource(LongSupplier logDelayNanos) {
+    compactionPacer.setLogDelaySource(logDelayNanos);
   }
 
   @Override
@@ -306,7 +317,10 @@ public final class LsmStorageEngine implements StorageEngine {
   private MergeJob.Resources selectResources(CompactionPlan plan) {
     long inputBytes = plan.getInputBytes();
     return jobResources.withOutput(
-        compactionPacer.getThrottle(), inputBytes <= maxCachedOutputBytes, inputBytes);
+        compactionPacer.getThrottle(),
+        compactionPacer::awaitStepPermit,
+        inputBytes <= maxCachedOutputBytes,
+        inputBytes);
   }
 
   private CompactionPolicy createPolicy(TableSchema schema, long nowMicros) {

@@ -40,9 +40,14 @@ final class MergeJob {
       int blockBytes,
       long maxFileBytes,
       Throttle throttle,
+      Supplier<CompletableFuture<Void>> stepPermits,
       boolean cachesDataBlocks,
       long expectedOutputBytes) {
-    Resources withOutput(Throttle outputThrottle, boolean cachesOutput, long outputBytes) {
+    Resources withOutput(
+        Throttle outputThrottle,
+        Supplier<CompletableFuture<Void>> outputStepPermits,
+        boolean cachesOutput,
+        long outputBytes) {
       return new Resources(
           environment,
           fileAccess,
@@ -50,6 +55,7 @@ final class MergeJob {
           blockBytes,
           maxFileBytes,
           outputThrottle,
+          outputStepPermits,
           cachesOutput,
           outputBytes);
     }
@@ -206,6 +212,7 @@ final class MergeJob {
     private CompletableFuture<Void> runSteps(SourceCursor source, Supplier<Boolean> step) {
       return source
           .refillInput()
+          .thenCompose(_ -> resources.stepPermits().get())
           .thenCompose(_ -> resources.runInBackground(step))
           .thenCompose(
               isDone ->

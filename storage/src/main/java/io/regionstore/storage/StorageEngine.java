@@ -9,6 +9,7 @@ import io.regionstore.runtime.Throttle;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -67,6 +68,12 @@ public interface StorageEngine {
 
   /** Sets the input size of the compactions that are running or due, which their pace follows. */
   void setCompactionBacklog(long inputBytes);
+
+  /**
+   * Sets the source of the age of the oldest log entry that is not durable. While that is high and
+   * the engine {@link #isBusy}, compactions pause, unless the backlog is {@link Long#MAX_VALUE}.
+   */
+  void setLogDelaySource(LongSupplier logDelayNanos);
 
   /**
    * Merges the plan's inputs, within their bounds, into files that take their position in {@code

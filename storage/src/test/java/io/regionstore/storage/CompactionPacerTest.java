@@ -7,6 +7,8 @@ import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** All times are simulated. */
 class CompactionPacerTest {
@@ -64,6 +66,38 @@ class CompactionPacerTest {
     assertThat(measureRate(1)).isCloseTo(1000 + 16_000 * FIRST_SECOND_DECAY, TOLERANCE);
     simulation.runFor(Duration.ofMinutes(5));
     assertThat(measureRate(10)).isCloseTo(1000, TOLERANCE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 1000, false, 50", "8, 1000, false, 0", "9, 1, false, 0", "9, 1000, true, 0"})
+  void pausesOnlyNonUrgentStepsOfABusyEngineWhileTheLogIsDelayed(
+      long logDelayMillis, long flushedMib, boolean isUrgent, long expectedPauseMillis) {
+    pacer.setLogDelaySource(Duration.ofMillis(logDelayMillis)::toNanos);
+    pacer.setBacklog(isUrgent ? Long.MAX_VALUE : 0);
+    recordFlush(flushedMib << 20);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(measurePauseMillis()).isEqualTo(expectedPauseMillis);
+  }
+
+  @Test
+  void pausesForHalfOfTheTimeIfTheLogIsAlwaysDelayed() {
+    pacer.setLogDelaySource(() -> Long.MAX_VALUE);
+    recordFlush(1 << 30);
+
+    long pauseMillis = 0;
+    for (int stepCount = 0; stepCount < 200; stepCount++) {
+      simulation.runFor(Duration.ofMillis(10));
+      pauseMillis += measurePauseMillis();
+    }
+
+    assertThat(pauseMillis).isCloseTo(2000, Percentage.withPercentage(5));
+  }
+
+  private long measurePauseMillis() {
+    long startNanos = simulation.getNowNanos();
+    simulation.await(pacer.awaitStepPermit(), TIMEOUT);
+    return Duration.ofNanos(simulation.getNowNanos() - startNanos).toMillis();
   }
 
   private void recordFlush(long fileBytes) {
