@@ -17,8 +17,11 @@ final class ChunkPool {
   /** With their array headers, chunks fill a collector's region without a remainder. */
   static final int CHUNK_BYTES = (64 << 10) - ARRAY_HEADER_BYTES;
 
-  /** In a heap below 8 GiB, such a chunk has whole regions, and the collector never copies it. */
-  static final int LARGE_CHUNK_BYTES = (2 << 20) - ARRAY_HEADER_BYTES;
+  /**
+   * The collector does not copy an array that is larger than a heap region. With huge pages,
+   * Shenandoah's regions have 2 MiB in heaps below 8 GiB. See journal/peak-rate.md.
+   */
+  static final int LARGE_CHUNK_BYTES = (4 << 20) - ARRAY_HEADER_BYTES;
 
   // G1 and Shenandoah choose a power of two in this range as the size of their heap regions.
   private static final long MIN_HEAP_REGION_BYTES = 256 << 10;
