@@ -105,4 +105,4 @@ Offered 380,000 rows/s, the cluster wrote that with all cores busy, at 19 µs a 
 
 ## Later
 
-Pinning was removed: see [shards.md](shards.md).
+Pinning was [removed](shards.md), and then [restored](peak-rate.md).

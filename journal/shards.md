@@ -89,8 +89,8 @@ measured. Memory is divided statically, so a single hot region can use only its 
 
 All six fleet runs were seconds behind, with 7.4 to 7.9 cores busy, so CPU time per row limits that rate, and not the number of loops. Neither 400,000 rows/s at a p99 of 50 ms nor the read targets were met.
 
-**Pinning is unsettled.** `fc4cbdf` removed it after the single run at 280,000 rows/s, and because it covered only shard 0. Here its median under overload is 17% better. The ranges overlap, and the
-unpinned runs had the busier second cluster beside them. Long runs at a sustainable rate must decide.
+**Pinning was unsettled.** `fc4cbdf` removed it after the single run at 280,000 rows/s, and because it covered only shard 0. Here its median under overload is 17% better. The ranges overlap, and the
+unpinned runs had the busier second cluster beside them. Longer runs [restored it](peak-rate.md) for servers with one shard.
 
 ## Recovery
 
