@@ -26,7 +26,7 @@ class ChunkPoolTest {
   @Test
   void reusesTheLargeChunksOfALargeArena() {
     var arena = new Arena(pool);
-    byte[] lastChunk = arena.getChunk(fillArena(arena, 32 << 20));
+    byte[] lastChunk = arena.getChunk(fillArena(arena, 64 << 20));
     arena.freeAllChunks();
 
     assertThat(pool.acquireChunk(ChunkPool.LARGE_CHUNK_BYTES)).isSameAs(lastChunk);
