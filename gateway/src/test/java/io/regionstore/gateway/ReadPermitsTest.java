@@ -34,7 +34,8 @@ class ReadPermitsTest {
   void refusesReadWhenQueueIsFull() {
     addWaiters(4 + ReadPermits.MAX_WAITER_COUNT);
     assertThatThrownBy(() -> addWaiters(1))
-        .hasMessage("10000 reads are waiting, and gateway.max-read-pages is 4");
+        .hasMessage(
+            "10000 reads are waiting, and this shard's share of gateway.max-read-pages is 4");
   }
 
   private List<Runnable> addWaiters(int waiterCount) {
