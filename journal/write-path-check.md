@@ -75,3 +75,29 @@ Commit `5455578` lets the checker allow the expiry that a wrong majority of the 
 - With every jump raised to over 100 days, the real code passed, and the rules explained all 31 deviating probes of 360.
 - The mutant `clock-known-hosts` **survived** 60 s of `minority-clock-jump`: the four file servers still respond, and form a correct majority. `ClockMajorityTest` is that mutant's test.
 - After a forward jump of a majority, the probe's assigned timestamp stays ahead, so the rest of that run does not detect a timestamp that is behind.
+
+## The repeat after the last fixes
+
+Another model that wrote none of the code repeated the check on commit `e085593`, and wrote this section. Each test ran once, and none lost a write or gave a wrong answer.
+Runs 7 and 8 used the method above for 200 s, with the page cache. Run 8 used the client of 0.1.0, and upgraded all machines together, with 858 references
+and 70 MB of memtables. It later started 0.1.0 on all of them for 15 s, and every file server rejected the record's format version.
+
+| run | seed | power losses of one, two, all machines | rows/s | acknowledged operations in the history | its splits | their stall p99; maximum | audited fleet rows | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7 | 71843 | 1, 1, 2 | 50,000 | 55,668 | 501 | 0.5; 15 s | 11.0 million | none |
+| 8 | 58217 | 1, 0, 3 | 10,000 | 98,111 | 706 | 0.3; 13 s | 2.7 million | none |
+
+- The fleet's split probes had a p99 of 0.8 s in run 7, but **2.4 s** in run 8, above promise 4's 2 s. That is the slowest of 99 probed splits. Whether it met a power loss was not determined.
+- Consecutive power losses of all machines stopped writes for about 30 s in run 7 and 33 s in run 8. With a timeout of 30 s, 5,001 and 3,467 fleet requests failed.
+  Run 7 then needed another 30 s to clear its backlog. It also had a few failures while it caught up after the loss of two machines.
+- Both runs ended with a passing `check` and no under-replicated file.
+
+Two scenarios that lost data in 0.1.0 were then repeated with the command line, because the file servers' storage had changed since their fixes were checked.
+These cases had no background load. A scan was compared with every key and value that `import` had acknowledged.
+
+| case | method | result |
+| --- | --- | --- |
+| One wrong clock | Five machines held 10,000 flushed rows with `max-age=100d`. The clock of the active master's machine was 200 days ahead for 35 s. The other four region servers were paused for 30 s, and were declared dead. The table was compacted during the step and after it | `count` gave 10,000 during the step, and no row differed afterwards. A later write had the correct timestamp. The other machines' file servers still responded, so cluster time stayed confirmed |
+| A rolled-back disk | Three machines held 10,000 rows. File server C and all coordinators were paused, and B's directory was copied. Another 16,000 rows were written in 9 s, and all machines lost power. B's copy was restored, and every process but file server A started | B did not detect its rollback. The cluster waited for all 3 minutes of A's absence: `count` failed, and `check`, `node list` and both masters' logs named A. About 2 s after A's start, a scan returned exactly the 26,000 rows. Repair had finished at the next `check`, 75 s later |
+
+The repeat did not cover a rollback of a coordinator's disk, or a power loss with direct I/O.
