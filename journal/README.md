@@ -37,6 +37,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [other-workloads](other-workloads.md) | Large values, ascending keys, scans, and the main job through a gateway or with TLS |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
 | [shards](shards.md) | Several event loops in one region server, against pipelining one loop's work |
+| [performance-0.1](performance-0.1.md) | The runs of the main job that led to the redesign of the write path |
 | [peak-rate](peak-rate.md) | Pinning, compaction pauses and large chunks, against the slow seconds at 400,000 rows/s |
 | [cpu-scheduling](cpu-scheduling.md) | Work taken off the event loop, scheduling groups, a CPU for each loop, and shorter turns |
 | [settled-receipts](settled-receipts.md) | Leaving out the receipts that no retry can need |

@@ -28,7 +28,7 @@ used 65% of the cluster's CPU time. A profile omits the collector and the compil
 | The same, scaled to all servers | 1.2% | 1.2% |
 | Share of the samples in Java code alone | 3.9% | 3.2% |
 
-Whole runs disagree with the profile, and **miss the budget of 2%**. These are the servers' microseconds of CPU time per row from
+On a busy machine, whole runs disagreed with the profile, and exceeded the budget of 2%. These are the servers' microseconds of CPU time per row from
 `bench local`, with 20 s of warm-up and 20 s measured, in the order without, with, without, with, with, without:
 
 | build | runs | mean |
@@ -38,7 +38,10 @@ Whole runs disagree with the profile, and **miss the budget of 2%**. These are t
 
 One more run with them, beside a script that polled its output, gave 21.20. The cause of the difference from the profile is not known.
 Untested candidates: compilation of the new code within so short a run, changed inlining on the write path, and the four clock reads and
-the extra future per request. The next steps are a longer warm-up, and reusing the scheduler's clock reads.
+the extra future per request.
+
+On an idle machine with 35 s of warm-up, `ab9fd3b` and `9c8163a` then ran by turns at 200,000 rows/s. They took 23.59, 24.36 and 23.22 µs a row without the statistics,
+and 23.72, 23.68 and 23.80 with them. The medians differ by **0.6%**, which is within the noise and agrees with the profile.
 
 With generated reports, and the C1 compiler that masters use:
 
