@@ -53,4 +53,4 @@ The target was to need no pinning, and that is missed. zstd is still 31% of the 
 ## The full fleet
 
 **Wrong guess:** that these runs predicted 340,000 to 400,000 rows/s. With 400,000 vehicles and an idle machine, 400,000 rows/s fell behind after 150 s and never recovered, and 300,000 was
-[at the limit](../docs/performance.md#the-main-job). By the end of the first run, regions had 23 files each and the block caches had grown. So the cost of reads that miss the cache is the next suspect. It was not profiled.
+[at the limit](../docs/performance.md#the-main-job). By the end of the first run, regions had 23 files each and the region servers held 8.6 GiB. So the cost of reads that miss the cache is the next suspect. It was not profiled.
