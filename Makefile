@@ -6,7 +6,7 @@ CLIENT_CPUS ?=
 # Further options of `regionstore bench fleet` and of `regionstore cluster start`.
 BENCH_ARGS ?=
 CLUSTER_ARGS ?=
-# Options of compare/run.
+# Options of bench/hbase/run.
 COMPARE_ARGS ?=
 
 .PHONY: build dist demo test bench compare format docs clean
@@ -29,7 +29,7 @@ bench: build
 		-- --rate $(RATE) --duration $(DURATION) $(BENCH_ARGS)
 
 compare: build
-	@compare/run $(COMPARE_ARGS)
+	@bench/hbase/run $(COMPARE_ARGS)
 
 format:
 	@scripts/maven --quiet spotless:apply
@@ -38,4 +38,4 @@ docs: build
 	bin/regionstore settings >docs/configuration.md
 
 clean:
-	rm -rf .build target */target compare/*/target
+	rm -rf .build target */target */*/target bench/hbase/*/target

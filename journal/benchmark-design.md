@@ -16,7 +16,7 @@ collector copying, and its pauses would count as the store's latency. Neither wa
 complete exactly when it has as many previously acknowledged rows as the ledger had in the range it
 covers. One check serves gets, both scan directions and the audit.
 
-**A module of its own.** `workload` compiles for Java 17 and knows no client. `compare/` builds it
+**A module of its own.** `workload` compiles for Java 17 and knows no client. `bench/hbase/` builds it
 in a second reactor. HBase's jars come from a POM with no parent, because our dependency management
 would replace its ZooKeeper, Netty and protobuf.
 

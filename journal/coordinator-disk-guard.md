@@ -114,7 +114,7 @@ by zxid, as the election does. By zxid alone, a member with an uncommitted tail 
 | Comparing generations | `keepsARolledBackMemberFromVoting`, `neverMistakesTwoWipedMembersForANewEnsemble` |
 | Waiting for the absent member | `waitsForTheOnlyMemberThatKnowsOfARollback` |
 | Waiting beyond the optional timeout | `waitsPastTheOptionalTimeoutForTheOnlyMemberOfItsLastQuorum` |
-| The rules of the pin and the declaration | See `mutants/pin-*` and `mutants/lost-member-*` |
+| The rules of the pin and the declaration | See `testing/mutants/pin-*` and `testing/mutants/lost-member-*` |
 
 Two of those mutants survived at first. One removed a check that the own pin is not obsolete. The check was redundant, since a peer's
 response releases such a pin, and it was deleted. The other accepted a pin on one member alone. Its test had restarted both members, so the one without a pin

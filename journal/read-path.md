@@ -134,7 +134,7 @@ file's row delete without a merge.
 
 Alternating runs on these VMs differed by up to 1.6 times with the host's load, so the old and the new version ran **side
 by side** on one 8-core VM, with one region server each and a third of the records and concurrency of
-`compare/scenarios-short.txt`. Cells are the ratio of new to old operations a second, in three runs on two VMs. The new
+`bench/hbase/scenarios-short.txt`. Cells are the ratio of new to old operations a second, in three runs on two VMs. The new
 version also had the unrelated commits of that hour.
 
 | workload | ratio |

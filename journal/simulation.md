@@ -83,7 +83,7 @@ identity, and refused to start. That is correct, so the simulation now restarts 
 
 ## Can the checks fail?
 
-Each rule was removed by itself. `mutants/run` repeats such removals, with a test for each.
+Each rule was removed by itself. `testing/mutants/run` repeats such removals, with a test for each.
 
 | removed | result |
 | --- | --- |

@@ -11,13 +11,13 @@ memtables hold 8 rows of each vehicle during the reads. Times are that thread's 
 collector's threads, and include the copies of the in-memory files.
 
 ```
-mvn -q -Dquick test -pl storage -am -Dtest=ReadPathTest
+mvn -q -Dquick test -pl engine/storage -am -Dtest=ReadPathTest
 java -Xms3g -Xmx3g -XX:+UseTransparentHugePages -cp TEST_CLASS_PATH \
   io.regionstore.storage.StorageBenchmark storage.block-cache-size=64MiB
 ```
 
 `TEST_CLASS_PATH` is the property `surefire.test.class.path` in the XML report that the first command
-writes to `storage/target/surefire-reports`.
+writes to `engine/storage/target/surefire-reports`.
 
 The 32-core machine was overloaded throughout (load average 28 to 89). Variants ran side by side, so
 compare figures only within one table row or one sentence. No run on an idle machine exists yet.

@@ -9,14 +9,15 @@ SHELL := bash
 SIMULATION_RUN_COUNT ?= $(shell echo $$((64 * $(CORE_COUNT))))
 
 # The slowest modules start first. The job `build` runs the tests of runtime.
-SLOW_MODULES := cli fault-test coordination gateway-test storage file-service workload master
+SLOW_MODULES := tools/cli testing/fault-test common/coordination testing/gateway-test \
+  engine/storage engine/file-service bench/workload server/master
 MODULES := $(SLOW_MODULES) \
-  $(filter-out $(SLOW_MODULES) runtime,$(patsubst %/src/test,%,$(wildcard */src/test)))
+  $(filter-out $(SLOW_MODULES) common/runtime,client $(subst /src/test,,$(wildcard */*/src/test)))
 MAVEN := scripts/maven --quiet
 
 ifdef CI
 CI_JOBS := install-tools test-tarball test-alerts
-MODULES += compare/hbase-driver
+MODULES += bench/hbase/driver
 MAVEN += --activate-profiles compare
 endif
 
@@ -35,16 +36,16 @@ all: build check-code check-mutants $(CI_JOBS) simulate-cluster $(MODULE_JOBS)
 
 # Running a few tests downloads the test engine once, before the jobs that share it start.
 build:
-	$(MAVEN) -Dquick --threads 1C -Dtest='$(call get_test_pattern,runtime)' verify $(report_time)
+	$(MAVEN) -Dquick --threads 1C -Dtest='$(call get_test_pattern,common/runtime)' verify $(report_time)
 
 # The formatter check, Error Prone and NullAway.
 check-code:
 	$(MAVEN) --threads 1C --fail-at-end -Doutput.directory=target/checked test-compile $(report_time)
 
-# Each patch applies by itself. Running their tests is left to mutants/run.
+# Each patch applies by itself. Running their tests is left to testing/mutants/run.
 check-mutants:
 	exit_code=0; \
-	for patch in mutants/*.patch; do \
+	for patch in testing/mutants/*.patch; do \
 	  git apply --check "$$patch" || { echo "error: $$patch no longer applies"; exit_code=1; }; \
 	done; \
 	((exit_code == 0)) $(report_time)
@@ -62,7 +63,7 @@ simulate-cluster: build
 	  -Dtest.jvm-options='-XX:+UseParallelGC -XX:-StackTraceInThrowable' $(report_time)
 
 ifdef CI
-test-gateway-test test-operations: install-tools
+test-testing/gateway-test test-server/monitoring: install-tools
 
 install-tools:
 	.ci/install-tools $(report_time)

@@ -1,0 +1,16 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>io.regionstore</groupId>
+  <artifactId>regionstore-compare</artifactId>
+  <version>0.2.0</version>
+  <packaging>pom</packaging>
+  <description>The comparison with HBase. No module of the product depends on it.</description>
+
+  <modules>
+    <module>../../common/runtime</module>
+    <module>../workload</module>
+    <module>driver</module>
+    <module>jars</module>
+  </modules>
+</project>

@@ -1,0 +1,337 @@
+package io.regionstore.storage;
+
+import static io.regionstore.protocol.FileReferences.sumSizes;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.JobOutput;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.BackgroundQueue;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.Throttle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The log-structured {@link StorageEngine}. */
+public final class LsmStorageEngine implements StorageEngine {
+  private static final int MAX_BLOCK_BYTES = 16 << 20;
+
+  /** A smaller flush says little about how well its table compresses. */
+  private static final long MIN_RATIO_SAMPLE_BYTES = 64 << 10;
+
+  private final ChunkPool chunkPool = new ChunkPool();
+  private final MergeJob.Resources jobResources;
+  private final CompactionPacer compactionPacer;
+  private final BlockLoader loader;
+  private final ReceiptSplitter receiptSplitter;
+  private final RowReader rowReader;
+  private final RowSizeLimit rowSizeLimit;
+  private final Duration receiptRetention;
+  private final long maxCachedOutputBytes;
+
+  /** File bytes per memtable row byte in each table's last flush, by table id. */
+  private final Map<Long, Double> storedBytesRatios = new HashMap<>();
+
+  public LsmStorageEngine(Environment environment, FileAccess fileAccess, Settings settings) {
+    long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
+    Limits.checkLength("setting " + StorageSettings.BLOCK_SIZE.key(), blockBytes, MAX_BLOCK_BYTES);
+    var cache =
+        new BlockCache(
+            environment.getEventLoop(),
+            settings.get(StorageSettings.BLOCK_CACHE_SIZE),
+            settings.get(StorageSettings.BLOCK_CACHE_GROWTH));
+    compactionPacer =
+        new CompactionPacer(
+            environment.getEventLoop(), settings.get(StorageSettings.COMPACTION_RATE));
+    jobResources =
+        new MergeJob.Resources(
+            environment,
+            fileAccess,
+            cache,
+            (int) blockBytes,
+            settings.get(StorageSettings.MAX_FILE_SIZE),
+            compactionPacer.getThrottle(),
+            compactionPacer::awaitStepPermit,
+            /* cachesDataBlocks= */ false,
+            /* expectedOutputBytes= */ 0);
+    loader = new BlockLoader(fileAccess, cache);
+    receiptSplitter = new ReceiptSplitter(jobResources);
+    rowReader =
+        new RowReader(
+            settings.get(StorageSettings.SCAN_PAGE_SIZE),
+            new LargeRowPacer(environment.getEventLoop()),
+            new BackgroundQueue(environment, "costly filters"));
+    rowSizeLimit =
+        new RowSizeLimit(environment.getEventLoop(), settings.get(StorageSettings.MAX_ROW_SIZE));
+    receiptRetention = settings.get(StorageSettings.RECEIPT_RETENTION);
+    maxCachedOutputBytes = settings.get(StorageSettings.BLOCK_CACHE_SIZE) / 4;
+  }
+
+  @Override
+  public Memtable createMemtable() {
+    return new ArenaMemtable(chunkPool);
+  }
+
+  @Override
+  public long getMemtableBytes() {
+    return chunkPool.getUsedBytes();
+  }
+
+  @Override
+  public void reportMetrics(MetricSink sink) {
+    jobResources.cache().reportMetrics(sink);
+  }
+
+  @Override
+  public void releaseCache() {
+    jobResources.cache().shrink();
+  }
+
+  @Override
+  public ReadContext createReadContext() {
+    return new RequestContext();
+  }
+
+  @Override
+  public CompletableFuture<?> prefetchFile(FileReference file) {
+    return FilePrefetcher.prefetchFile(loader, file);
+  }
+
+  @Override
+  public RegionStore openStore(
+      KeyRange range, List<Memtable> memtables, List<FileReference> files) {
+    return new LsmRegionStore(
+        SourceSet.of(loader, range, memtables, files), rowReader, rowSizeLimit);
+  }
+
+  @Override
+  public CompletableFuture<List<JobOutput>> flush(
+      List<FlushInput> inputs, long nowMicros, Throttle throttle) {
+    var rowBytesByTableId = new HashMap<Long, Long>();
+    double expectedFileBytes = 0;
+    for (FlushInput input : inputs) {
+      long tableId = input.schema().getTableId();
+      for (Memtable memtable : input.memtables()) {
+        long rowBytes = estimateRowBytes(memtable, input.range());
+        rowBytesByTableId.merge(tableId, rowBytes, Long::sum);
+        expectedFileBytes += rowBytes * getStoredBytesRatio(tableId);
+      }
+    }
+    var job =
+        new FlushJob(
+            jobResources.withOutput(
+                throttle,
+                Futures::completedVoid,
+                /* cachesOutput= */ true,
+                (long) expectedFileBytes),
+            inputs,
+            nowMicros,
+            getMinOperationTimeNanos(nowMicros));
+    compactionPacer.recordFlushStart();
+    return Futures.invoke(job::runJob)
+        .whenComplete(
+            (outputs, failure) -> {
+              compactionPacer.recordFlushEnd(
+                  failure == null
+                      ? outputs.stream().mapToLong(LsmStorageEngine::sumFileSizes).sum()
+                      : 0);
+              if (failure == null) {
+                updateStoredBytesRatios(inputs, outputs, rowBytesByTableId);
+              }
+            });
+  }
+
+  private void updateStoredBytesRatios(
+      List<FlushInput> inputs, List<JobOutput> outputs, Map<Long, Long> rowBytesByTableId) {
+    var fileBytesByTableId = new HashMap<Long, Long>();
+    for (int index = 0; index < inputs.size(); index++) {
+      fileBytesByTableId.merge(
+          inputs.get(index).schema().getTableId(), sumFileSizes(outputs.get(index)), Long::sum);
+    }
+    rowBytesByTableId.forEach(
+        (tableId, rowBytes) -> {
+          if (rowBytes >= MIN_RATIO_SAMPLE_BYTES) {
+            long fileBytes = fileBytesByTableId.getOrDefault(tableId, 0L);
+            storedBytesRatios.put(tableId, Math.min(1, (double) fileBytes / rowBytes));
+          }
+        });
+  }
+
+  private static long sumFileSizes(JobOutput output) {
+    return output.files().stream().mapToLong(FileReference::getFileSizeBytes).sum();
+  }
+
+  @Override
+  public boolean isBusy() {
+    return compactionPacer.isBusy();
+  }
+
+  @Override
+  public void setCompactionBacklog(long inputBytes) {
+    compactionPacer.setBacklog(inputBytes);
+  }
+
+  @Override
+  public void setLogDelaySource(LongSupplier logDelayNanos) {
+    compactionPacer.setLogDelaySource(logDelayNanos);
+  }
+
+  @Override
+  public Optional<CompactionPlan> planCompaction(
+      List<FileReference> files,
+      Predicate<FileReference> isMostlyLive,
+      TableSchema schema,
+      long nowMicros) {
+    return createPolicy(schema, nowMicros).planCompaction(files, isMostlyLive, isBusy());
+  }
+
+  @Override
+  public CompletableFuture<JobOutput> compact(
+      RegionStore store,
+      CompactionPlan plan,
+      Supplier<Stream<FileReference>> hostedFiles,
+      TableSchema schema,
+      long nowMicros) {
+    // A generation is resolved only by a merge that sees all of it.
+    boolean keepsDeletes =
+        !plan.includesOldestFile()
+            || ((LsmRegionStore) store).getMinGenerationAbove(plan.inputs())
+                < Generations.getCurrent(schema);
+    long minOperationTimeNanos = getMinOperationTimeNanos(nowMicros);
+    Retention retention =
+        new ReclaimPolicy(new Retention(schema, nowMicros), minOperationTimeNanos)
+            .selectRetention(plan.olderFiles());
+    var policy = new ReclaimPolicy(retention, minOperationTimeNanos);
+    var files = new ArrayList<FileReference>();
+    for (FileReference file : plan.inputs()) {
+      if (!policy.isDroppable(file, plan.includesOldestFile() && files.isEmpty())) {
+        files.addFirst(file);
+      }
+    }
+    long discardedOperationTimeNanos =
+        plan.inputs().stream()
+            .filter(file -> !policy.hasLiveReceipts(file))
+            .mapToLong(FileReference::getMaxOperationTimeNanos)
+            .reduce(0, Math::max);
+    List<CompletableFuture<FileExtent>> extents =
+        files.stream().map(file -> FileExtent.locateRows(loader, file)).toList();
+    CompletableFuture<List<Supplier<SourceCursor>>> receipts =
+        Futures.collectAll(extents)
+            .thenCompose(
+                located ->
+                    Futures.collectAll(
+                        located.stream()
+                            .filter(extent -> policy.hasLiveReceipts(extent.file()))
+                            .map(extent -> receiptSplitter.loadReceipts(extent, hostedFiles))
+                            .toList()));
+    return receipts.thenCompose(
+        receiptCursors -> {
+          var input =
+              new MergeJob.Input(
+                  extents.stream()
+                      .map(extent -> extent.join().streamRows(jobResources.fileAccess()))
+                      .toList(),
+                  () -> receiptCursors.stream().map(Supplier::get).toList(),
+                  files.stream().map(KeyBounds::of).reduce(KeyBounds::span).orElse(KeyBounds.ALL),
+                  CellFilter.forRewrite(schema, retention.nowMicros()),
+                  keepsDeletes,
+                  minOperationTimeNanos,
+                  FileHistory.ofMerge(files, nowMicros));
+          var job = new MergeJob(selectResources(plan), input, discardedOperationTimeNanos);
+          return ((LsmRegionStore) store)
+              .findGuards(SplitGuards.selectFileCount(sumSizes(files), schema))
+              .thenCompose(job::runJob);
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<FileReference>> narrowReferences(
+      List<FileReference> files, KeyRange range) {
+    return Futures.collectAll(
+        files.stream()
+            .filter(file -> range.overlaps(KeyRange.of(file)))
+            .map(file -> narrowReference(file, range))
+            .toList());
+  }
+
+  @Override
+  public long estimateRowBytes(Memtable memtable, KeyRange range) {
+    return ((ArenaMemtable) memtable).getRows().estimateWeight(KeyBounds.of(range));
+  }
+
+  @Override
+  public double getStoredBytesRatio(long tableId) {
+    return storedBytesRatios.getOrDefault(tableId, 1.0);
+  }
+
+  @Override
+  public void forgetTables(Predicate<Long> isDropped) {
+    storedBytesRatios.keySet().removeIf(isDropped);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ByteString>> findSplitKey(
+      KeyRange range, List<Memtable> memtables, List<FileReference> files) {
+    SourceSet sources = SourceSet.of(loader, range, memtables, files);
+    double ratio =
+        sources.memtables().stream()
+            .mapToDouble(memtable -> getStoredBytesRatio(memtable.getTableId()))
+            .min()
+            .orElse(1);
+    return new SplitKeyFinder(sources, ratio).findSplitKey();
+  }
+
+  private CompletableFuture<FileReference> narrowReference(FileReference file, KeyRange range) {
+    KeyRange bounds = range.intersect(KeyRange.of(file));
+    if (bounds.equals(KeyRange.of(file))) {
+      return completedFuture(file);
+    }
+    FileReference narrowed =
+        file.toBuilder()
+            .setLowerBound(bounds.start())
+            .setUpperBound(bounds.end())
+            .setIsPartial(true)
+            .build();
+    return FileExtent.locateRows(loader, narrowed)
+        .thenApply(
+            extent ->
+                narrowed.toBuilder().setSizeEstimateBytes(extent.sizeEstimateBytes()).build());
+  }
+
+  /** A small output replaces its inputs in the cache. A large one would evict everything else. */
+  private MergeJob.Resources selectResources(CompactionPlan plan) {
+    long inputBytes = plan.getInputBytes();
+    return jobResources.withOutput(
+        compactionPacer.getThrottle(),
+        compactionPacer::awaitStepPermit,
+        inputBytes <= maxCachedOutputBytes,
+        inputBytes);
+  }
+
+  private CompactionPolicy createPolicy(TableSchema schema, long nowMicros) {
+    return new CompactionPolicy(
+        new Retention(schema, nowMicros),
+        getMinOperationTimeNanos(nowMicros),
+        jobResources.maxFileBytes());
+  }
+
+  private long getMinOperationTimeNanos(long nowMicros) {
+    return TimeUnit.MICROSECONDS.toNanos(nowMicros) - receiptRetention.toNanos();
+  }
+}

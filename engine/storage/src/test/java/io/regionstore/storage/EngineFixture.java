@@ -1,0 +1,87 @@
+package io.regionstore.storage;
+
+import io.regionstore.protocol.JobOutput;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.Throttle;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** An engine in a simulated process, with a schema and a time that tests may change. */
+final class EngineFixture {
+  static final long START_MICROS = 1_800_000_000_000_000L;
+
+  final MemoryFileAccess fileAccess;
+
+  /** The regions whose references a compaction is told about. */
+  List<TestRegion> hostedRegions = List.of();
+
+  StorageEngine engine;
+  TableSchema schema;
+  long nowMicros = START_MICROS;
+
+  private final Simulation simulation;
+  private final Environment environment;
+  private final Settings settings;
+
+  EngineFixture(long seed, TableSchema schema, Map<String, String> settingValues) {
+    this.schema = schema;
+    simulation = new Simulation(seed);
+    settings = new Settings(settingValues);
+    environment = simulation.startProcess("server", settings).getContext().environment();
+    EventLoop loop = environment.getEventLoop();
+    fileAccess =
+        new MemoryFileAccess(
+            task ->
+                loop.schedule(Duration.ofNanos(simulation.getRandom().nextInt(1, 500_000)), task));
+    restartEngine();
+  }
+
+  /** Replaces the engine with one that has nothing cached. */
+  void restartEngine() {
+    engine = new LsmStorageEngine(environment, fileAccess, settings);
+  }
+
+  /** Replaces a family's rule, as the master does. */
+  void changeRule(int familyId, RetentionRule rule) {
+    TableSchema.Builder next = schema.toBuilder();
+    next.addRetiredRulesBuilder()
+        .setRetiredAtMicros(nowMicros)
+        .getRulesBuilder()
+        .addFamilies(schema.getFamilies(familyId - 1));
+    next.getFamiliesBuilder(familyId - 1).setRetention(rule);
+    schema = next.build();
+  }
+
+  CompletableFuture<List<JobOutput>> startFlush(List<FlushInput> inputs) {
+    return engine.flush(inputs, nowMicros, Throttle.createUnlimited(environment.getEventLoop()));
+  }
+
+  /** Waits out the pause that follows a write to a row near its size limit. */
+  void runForOneSecond() {
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    return simulation.await(future, Duration.ofHours(1));
+  }
+
+  /** Repeats {@code attempt} with one context until it lacks no block. */
+  <T> T runRead(Function<ReadContext, T> attempt) {
+    ReadContext context = engine.createReadContext();
+    while (true) {
+      try {
+        return attempt.apply(context);
+      } catch (BlockMissException miss) {
+        await(miss.awaitBlocks());
+      }
+    }
+  }
+}

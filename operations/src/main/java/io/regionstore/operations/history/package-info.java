@@ -1,5 +1,0 @@
-/** The last hour of requests and events, which every master keeps in memory for the console. */
-@NullMarked
-package io.regionstore.operations.history;
-
-import org.jspecify.annotations.NullMarked;

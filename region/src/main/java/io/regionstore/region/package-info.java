@@ -1,5 +1,0 @@
-/** Regions: reads, writes, flush, compaction, split, move and record transitions. */
-@NullMarked
-package io.regionstore.region;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,168 @@
+package io.regionstore.launcher;
+
+import io.regionstore.coordination.Coordinator;
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.ZooKeeperStore;
+import io.regionstore.fileservice.FileServer;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.LocalDisk;
+import io.regionstore.gateway.Gateway;
+import io.regionstore.master.Master;
+import io.regionstore.monitoring.MeteredTransport;
+import io.regionstore.monitoring.Monitoring;
+import io.regionstore.monitoring.history.ClusterHistory;
+import io.regionstore.monitoring.node.NodeServices;
+import io.regionstore.regionserver.ShardedRegionServer;
+import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.rpc.NettyShard;
+import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Settings;
+import io.regionstore.security.AccessControl;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Wires a process's role to the shards of its runtime. */
+record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, ProcessHooks hooks) {
+  /** Returns the role's service, which has not started, with the loop and transport of shard 0. */
+  Monitoring.Target createRole(Optional<AccessControl> accessControl) throws IOException {
+    Role role = configuration.role();
+    Settings settings = configuration.settings();
+    Shard shard = wrapShard(0);
+    var history = new ClusterHistory(shard.environment()::getWallClockMicros);
+    var metricSources = new ArrayList<Monitoring.MetricSource>();
+    Service service =
+        switch (role) {
+          case MASTER -> createSeedService(createContext(shard), Master::new, history);
+          case REGION_SERVER ->
+              createSeedService(
+                  createContext(shard),
+                  context -> createRegionServer(context, metricSources),
+                  history);
+          case FILE_SERVER -> createFileServer(createContext(shard));
+          case GATEWAY -> createGateway(shard, accessControl, metricSources);
+          case COORDINATOR ->
+              new Coordinator(
+                  configuration.name(),
+                  settings,
+                  configuration.address(),
+                  configuration.dataDirectory(),
+                  shard.environment(),
+                  shard.transport());
+        };
+    if (service instanceof ShardedRegionServer regionServer) {
+      accessControl.ifPresent(control -> control.setTableNameFinder(regionServer::findTableName));
+    }
+    return new Monitoring.Target(
+        configuration.name(),
+        role.toString(),
+        configuration.address(),
+        Optional.of(configuration.dataDirectory()).filter(_ -> role.hasDataDirectory()),
+        shard.environment().getEventLoop(),
+        shard.transport(),
+        service,
+        history,
+        metricSources);
+  }
+
+  /** Adds what each shard measures on its own loop to {@code metricSources}. */
+  private Service createRegionServer(
+      ProcessContext firstContext, List<Monitoring.MetricSource> metricSources) {
+    var contexts = new ArrayList<>(List.of(firstContext));
+    for (int index = 1; index < runtime.getShards().size(); index++) {
+      Shard shard = wrapShard(index);
+      contexts.add(createContext(shard));
+      metricSources.add(
+          new Monitoring.MetricSource(
+              shard.environment().getEventLoop(), shard.transport()::reportMetrics));
+    }
+    var server = new ShardedRegionServer(contexts);
+    for (ProcessContext context : contexts) {
+      metricSources.add(
+          new Monitoring.MetricSource(
+              context.environment().getEventLoop(),
+              sink -> server.reportShardMetrics(context.address().shardIndex(), sink)));
+    }
+    return server;
+  }
+
+  private Service createGateway(
+      Shard firstShard,
+      Optional<AccessControl> accessControl,
+      List<Monitoring.MetricSource> metricSources) {
+    List<Shard> otherShards =
+        IntStream.range(1, runtime.getShards().size()).mapToObj(this::wrapShard).toList();
+    var gateway =
+        new Gateway(
+            configuration.settings(),
+            configuration.address(),
+            runtime,
+            Stream.concat(Stream.of(firstShard), otherShards.stream())
+                .map(Shard::transport)
+                .toList(),
+            accessControl.orElse(null));
+    for (Shard shard : otherShards) {
+      metricSources.add(
+          new Monitoring.MetricSource(shard.environment().getEventLoop(), gateway::reportMetrics));
+    }
+    return gateway;
+  }
+
+  /** Creates a role that clients use as a seed, and that therefore handles the node commands. */
+  private static Service createSeedService(
+      ProcessContext context,
+      Function<ProcessContext, Service> serviceFactory,
+      ClusterHistory history) {
+    Service service = serviceFactory.apply(context);
+    context
+        .environment()
+        .getEventLoop()
+        .execute(() -> NodeServices.serveAdminMethods(context, service, history));
+    return service;
+  }
+
+  private Shard wrapShard(int index) {
+    NettyShard shard = runtime.getShards().get(index);
+    Environment environment = hooks.wrapEnvironment(shard.getEnvironment());
+    return new Shard(
+        index,
+        environment,
+        new MeteredTransport(
+            hooks.wrapTransport(shard.getTransport()), environment.getEventLoop()));
+  }
+
+  private ProcessContext createContext(Shard shard) {
+    return new ProcessContext(
+        configuration.name(),
+        configuration.address().withShardIndex(shard.index()),
+        configuration.settings(),
+        shard.environment(),
+        shard.transport(),
+        hooks.wrapCoordinationStore(
+            ZooKeeperStore.connect(
+                shard.environment(),
+                configuration.settings().get(CoordinatorSettings.COORDINATORS))));
+  }
+
+  private record Shard(int index, Environment environment, MeteredTransport transport) {}
+
+  private FileServer createFileServer(ProcessContext context) throws IOException {
+    Path dataDirectory = configuration.dataDirectory();
+    Disk dataDisk = hooks.wrapDisk(LocalDisk.open(dataDirectory), dataDirectory);
+    Path journalDirectory =
+        dataDirectory.resolve(context.settings().get(FileServiceSettings.JOURNAL_DIRECTORY));
+    return Files.exists(journalDirectory) && Files.isSameFile(journalDirectory, dataDirectory)
+        ? new FileServer(context, dataDisk)
+        : new FileServer(
+            context, dataDisk, hooks.wrapDisk(LocalDisk.open(journalDirectory), journalDirectory));
+  }
+}

@@ -1,0 +1,175 @@
+package io.regionstore.launcher;
+
+import io.regionstore.gateway.GatewaySettings;
+import io.regionstore.monitoring.Monitoring;
+import io.regionstore.monitoring.node.NodeServices;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.regionserver.ShardSettings;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.compression.Codec;
+import io.regionstore.security.AccessControl;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one role in this JVM until the JVM exits. */
+public final class ServerProcess {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerProcess.class);
+  private static final int FAILURE_STATUS = 1;
+
+  private ServerProcess() {}
+
+  /** Takes {@code ROLE CONFIGURATION_FILE}. */
+  public static void main(String[] arguments) {
+    runUntilExit(() -> ServerConfiguration.parseArguments(arguments), ProcessHooks.NONE);
+  }
+
+  /**
+   * Starts the role and never returns. SIGTERM stops the role within its stop timeout. If the role
+   * cannot start, or a thread dies of an exception, the JVM exits with status 1.
+   */
+  public static void runUntilExit(
+      Supplier<ServerConfiguration> configurationLoader, ProcessHooks hooks) {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltWithError(failure));
+    try {
+      if (System.getProperty(LocalProcess.MARKER_PROPERTY) != null) {
+        SystemCalls.startProcessGroup();
+      }
+      startRole(configurationLoader.get(), hooks);
+      Thread.currentThread().join();
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      haltWithError(Futures.unwrap(failure));
+    }
+  }
+
+  private static void startRole(ServerConfiguration configuration, ProcessHooks hooks)
+      throws IOException {
+    Settings settings = configuration.settings();
+    LoggingConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
+    checkHeapSize(configuration);
+    if (configuration.role().hostsRegions()) {
+      Codec.loadLibraries();
+    }
+    NettyRuntime runtime =
+        NettyRuntime.create(
+            configuration.name(),
+            settings.get(ServerSettings.BACKGROUND_THREADS),
+            settings.get(ServerSettings.DISK_THREADS));
+    IntStream.range(1, selectShardCount(configuration)).forEach(_ -> runtime.addShard());
+    // Binding comes first, so that a second process with this configuration touches no data.
+    Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
+    Monitoring.Target target =
+        new RoleFactory(configuration, runtime, hooks).createRole(accessControl);
+    EventLoop loop = target.loop();
+    Service service = target.service();
+    if (configuration.role() != Role.COORDINATOR && configuration.role() != Role.GATEWAY) {
+      Futures.handleOutcome(
+          Futures.invokeOn(
+              loop, () -> ProcessSecurity.probeCoordinators(settings, runtime.getTransport())),
+          _ -> {},
+          failure -> haltWithError(Futures.unwrap(failure)));
+    }
+    Duration stopTimeout = settings.get(ServerSettings.STOP_TIMEOUT);
+    CompletableFuture<Void> startup = Futures.invokeOn(loop, service::start);
+    loop.execute(() -> startNodeHeartbeats(configuration, loop, target.transport(), service));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
+    Monitoring.serve(
+        configuration.role().getHttpAddress(configuration.address()),
+        target,
+        accessControl.orElse(null));
+    settings.get(ServerSettings.EVENT_LOOP_CPU).ifPresent(cpu -> LoopPinner.start(loop, cpu));
+    startup.join();
+    LOGGER.info(
+        "started {} with name={} address={}",
+        configuration.role(),
+        configuration.name(),
+        configuration.address());
+    if (configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)) {
+      new ProcessWarmup(service, loop, settings.get(ServerSettings.REQUEST_WARMUP_ENABLED)).start();
+    }
+  }
+
+  private static int selectShardCount(ServerConfiguration configuration) {
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    return switch (configuration.role()) {
+      case REGION_SERVER -> ShardSettings.selectShardCount(configuration.settings(), cpuCount);
+      case GATEWAY -> GatewaySettings.selectShardCount(configuration.settings(), cpuCount);
+      case MASTER, FILE_SERVER, COORDINATOR -> 1;
+    };
+  }
+
+  private static void startNodeHeartbeats(
+      ServerConfiguration configuration, EventLoop loop, Transport transport, Service service) {
+    Role role = configuration.role();
+    if (role == Role.COORDINATOR) {
+      NodeServices.serveHeartbeatTable(loop, transport);
+    }
+    NodeIdentity identity =
+        NodeIdentity.newBuilder()
+            .setName(configuration.name())
+            .setRole(role.getNodeRole())
+            .setAddress(configuration.address().toString())
+            .build();
+    List<Address> receivers =
+        role == Role.GATEWAY
+            ? configuration.settings().get(GatewaySettings.SEEDS)
+            : NodeServices.listCoordinatorRpcAddresses(configuration.settings());
+    NodeServices.startHeartbeats(loop, transport, identity, service, receivers);
+  }
+
+  private static void checkHeapSize(ServerConfiguration configuration) {
+    long requiredBytes =
+        ResourcePlan.getRegionMemoryBytes(configuration.settings())
+            + ResourcePlan.REGION_BASE_HEAP_BYTES;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (configuration.role() == Role.REGION_SERVER && requiredBytes > heapBytes) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          ("region.memtable-memory, storage.block-cache-size and %d MiB for requests and jobs add up to %d MiB, but the maximum"
+                  + " heap size is %d MiB: lower the settings, or raise -Xmx")
+              .formatted(
+                  ResourcePlan.REGION_BASE_HEAP_BYTES >> 20, requiredBytes >> 20, heapBytes >> 20));
+    }
+  }
+
+  private static void stopService(Service service, EventLoop loop, Duration timeout) {
+    LOGGER.info("stopping");
+    try {
+      Futures.invokeOn(loop, service::stop).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      LOGGER.info("stopped");
+    } catch (ExecutionException | InterruptedException | TimeoutException failure) {
+      LOGGER.warn("exiting without a complete handover: {}", failure.toString());
+    }
+  }
+
+  /** Skips the shutdown hook, because a role that has failed cannot hand over its work. */
+  private static void haltWithError(Throwable failure) {
+    try {
+      if (!(failure instanceof StoreException || failure instanceof IOException)) {
+        LOGGER.error("unexpected failure", failure);
+      }
+      System.err.println(
+          "error: " + (failure instanceof StoreException ? failure.getMessage() : failure));
+    } finally {
+      Runtime.getRuntime().halt(FAILURE_STATUS);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.regionstore.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.security.SecurityDirectory;
+import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.NetworkInterface;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerConfigurationTest {
+  /** The second address is reserved for documentation. Loading a file connects to nothing. */
+  private static final String REMOTE_COORDINATOR_SETTING =
+      "coordinators=127.0.0.1:7430,203.0.113.7:7430";
+
+  @TempDir Path directory;
+
+  @Test
+  void resolvesDataDirectoryAgainstConfigurationFile() throws IOException {
+    ServerConfiguration configuration =
+        load(Role.FILE_SERVER, "server.address = 127.0.0.1:9 \nserver.data-directory=data");
+    assertThat(configuration.dataDirectory().getParent()).isEqualTo(directory);
+    assertThat(configuration.name()).isEqualTo("127.0.0.1:9");
+  }
+
+  @Test
+  void refusesUnknownKeyAndNamesNearestKey() {
+    assertThatThrownBy(() -> load(Role.MASTER, "storage.blockcache_size=1GiB"))
+        .hasMessage(
+            "unknown setting storage.blockcache_size=1GiB: the nearest known key is"
+                + " storage.block-cache-size");
+  }
+
+  @Test
+  void refusesInvalidValueOfAnotherRole() {
+    assertThatThrownBy(() -> load(Role.MASTER, "server.disk-threads=many"))
+        .hasMessageContainingAll("server.disk-threads=many", "a positive integer");
+  }
+
+  @Test
+  void refusesNonLoopbackAddressByDefault() {
+    assertThatThrownBy(() -> load(Role.MASTER, "server.address=0.0.0.0:9"))
+        .hasMessageContainingAll("not a loopback address", "security.mode=none");
+  }
+
+  @Test
+  void refusesWildcardAddressWithoutSecurity() {
+    assertThatThrownBy(() -> load(Role.MASTER, "server.address=0.0.0.0:9\nsecurity.mode=none"))
+        .hasMessageContaining("cannot be a wildcard");
+  }
+
+  @Test
+  void refusesLoopbackAddressWithRemoteCoordinator() {
+    assertThatThrownBy(() -> load(Role.REGION_SERVER, REMOTE_COORDINATOR_SETTING))
+        .hasMessageStartingWith(
+            "invalid setting server.address=127.0.0.1:7400: 127.0.0.1 is a loopback address, but"
+                + " the coordinator 203.0.113.7:7430 is on another machine");
+    assertThatThrownBy(
+            () -> load(Role.MASTER, "server.address=localhost:9\n" + REMOTE_COORDINATOR_SETTING))
+        .hasMessageContainingAll("server.address=localhost:9", "is a loopback address");
+  }
+
+  @Test
+  void acceptsLoopbackGatewayWithRemoteCoordinator() throws IOException {
+    assertThat(load(Role.GATEWAY, REMOTE_COORDINATOR_SETTING).name()).isEqualTo("127.0.0.1:7400");
+  }
+
+  @Test
+  void acceptsLoopbackAddressWithCoordinatorsOnAnyLocalInterface() throws IOException {
+    String coordinators =
+        NetworkInterface.networkInterfaces()
+            .flatMap(NetworkInterface::inetAddresses)
+            .filter(Inet4Address.class::isInstance)
+            .map(host -> host.getHostAddress() + ":7430")
+            .collect(Collectors.joining(","));
+    assertThat(load(Role.MASTER, "coordinators=" + coordinators).name())
+        .isEqualTo("127.0.0.1:7400");
+  }
+
+  @Test
+  void tlsRequiresCredentialForOwnHost() throws IOException {
+    new SecurityDirectory(directory).initialize(List.of("db1"), Duration.ofDays(1));
+    assertThatThrownBy(() -> load(Role.MASTER, "security.mode=tls"))
+        .hasMessage("security.mode=tls requires the setting security.credential");
+    assertThatThrownBy(
+            () ->
+                load(
+                    Role.MASTER,
+                    "security.mode=tls\ncoordinators=127.0.0.1:9\nsecurity.credential=servers/db1"))
+        .hasMessageContaining("was not issued for 127.0.0.1");
+  }
+
+  @Test
+  void refusesCredentialWithoutTls() {
+    assertThatThrownBy(() -> load(Role.MASTER, "security.credential=servers/db1"))
+        .hasMessageContaining("has no effect without security.mode=tls");
+  }
+
+  @Test
+  void requiresDataDirectoryForCoordinator() {
+    assertThatThrownBy(() -> load(Role.COORDINATOR, ""))
+        .hasMessage("a coordinator requires the setting server.data-directory");
+  }
+
+  @Test
+  void namesRequiredSettingThatIsAbsent() {
+    assertThatThrownBy(() -> load(Role.MASTER, "").settings().get(CoordinatorSettings.COORDINATORS))
+        .hasMessageStartingWith("the setting coordinators is required. The client addresses");
+  }
+
+  @Test
+  void ignoresByteOrderMark() throws IOException {
+    assertThat(load(Role.MASTER, "\uFEFFserver.name=first\r\n").name()).isEqualTo("first");
+  }
+
+  @Test
+  void configurationReferenceIsCurrent() {
+    assertThat(Path.of("../../docs/configuration.md"))
+        .as("docs/configuration.md, which 'make docs' rewrites")
+        .content(StandardCharsets.UTF_8)
+        .isEqualTo(SettingCatalog.formatReference());
+  }
+
+  private ServerConfiguration load(Role role, String text) throws IOException {
+    return ServerConfiguration.load(
+        role, Files.writeString(directory.resolve("server.properties"), text));
+  }
+}

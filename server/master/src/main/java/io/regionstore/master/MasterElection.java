@@ -1,0 +1,303 @@
+package io.regionstore.master;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.metadata.MasterRegistry;
+import io.regionstore.protocol.ClusterInfo;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.MasterRecord;
+import io.regionstore.rpc.Lane;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Alternates between watching the holder of the newest term and holding a term. Two masters may
+ * both believe that they are active; fencing, not this class, keeps the older one from committing.
+ *
+ * <p>A standby claims the next term when its {@link HolderWatch} ends. A holder resigns when it is
+ * fenced or superseded, or when it is impaired and a standby may do better. Two rules stop flapping
+ * when the standby is no better: a process resigns as impaired at most once per {@link
+ * #RESIGNATION_COOLDOWN}, and it doubles its timeout after each of its terms until a holder is
+ * stable.
+ */
+final class MasterElection {
+  /** Succeeds while the callee holds or is claiming a term, and fails with NOT_FOUND otherwise. */
+  static final RpcMethod<Empty, ClusterInfo> WATCH_MASTER =
+      RpcMethod.ofProtobuf(203, "WatchMaster", Lane.CONTROL, Empty.parser(), ClusterInfo.parser());
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(MasterElection.class);
+  private static final Duration RESIGNATION_COOLDOWN = Duration.ofSeconds(30);
+
+  /** How long a process leaves the next term to others after its own has ended. */
+  private static final Duration HANDOVER_DELAY = Duration.ofMillis(500);
+
+  private static final Duration REGISTRY_POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Longer than a leader election among the coordinators, which no change of master speeds up. */
+  private static final Duration MAX_COORDINATION_OUTAGE = Duration.ofSeconds(10);
+
+  private static final Duration MAX_ACTIVATION_TIME = Duration.ofSeconds(20);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+
+  private sealed interface Role {}
+
+  /** Knows the cluster only as far as the last holder has told it. */
+  private record Standby(ClusterInfo clusterInfo) implements Role {}
+
+  private record Claiming() implements Role {}
+
+  private record Activating(MasterTerm term, FileServiceClient fileService, long startNanos)
+      implements Role {}
+
+  private record Active(ActiveMaster master) implements Role {}
+
+  private record Stopped() implements Role {}
+
+  private final ProcessContext context;
+  private final EventLoop loop;
+  private final MasterRegistry registry;
+  private final Duration probeInterval;
+  private final Duration failureTimeout;
+  private Role role = new Standby(ClusterInfo.getDefaultInstance());
+  private int timeoutDoublings;
+  private long lastWatchedNanos;
+  private long lastResignationNanos;
+  private long lastRegistryReadNanos;
+  private Consumer<ActiveMaster> activationListener = _ -> {};
+
+  MasterElection(ProcessContext context) {
+    this.context = context;
+    loop = context.environment().getEventLoop();
+    registry = new MasterRegistry(context.coordinationStore());
+    probeInterval = context.settings().get(MasterSettings.HEARTBEAT_INTERVAL);
+    failureTimeout = context.settings().get(MasterSettings.FAILURE_TIMEOUT);
+    lastWatchedNanos = loop.getMonotonicNanos() - failureTimeout.toNanos();
+    lastResignationNanos = loop.getMonotonicNanos() - RESIGNATION_COOLDOWN.toNanos();
+  }
+
+  void start() {
+    context.transport().serve(WATCH_MASTER, request -> answerProbe());
+    runRound();
+  }
+
+  void stop() {
+    Role lastRole = role;
+    role = new Stopped();
+    switch (lastRole) {
+      case Activating activating -> activating.term().end("the process is stopping");
+      case Active(var master) -> master.term.end("the process is stopping");
+      case Standby _, Claiming _, Stopped _ -> {}
+    }
+  }
+
+  void setActivationListener(Consumer<ActiveMaster> listener) {
+    activationListener = listener;
+  }
+
+  @Nullable ActiveMaster findActiveMaster() {
+    return role instanceof Active(var master) && master.term.isActive() ? master : null;
+  }
+
+  ClusterInfo getClusterInfo() {
+    return switch (role) {
+      case Active(var master) -> master.getClusterInfo();
+      case Standby(var clusterInfo) -> clusterInfo;
+      case Claiming _, Activating _, Stopped _ -> ClusterInfo.getDefaultInstance();
+    };
+  }
+
+  /** Returns the file servers that the activation, or a recovery in the present term, waits for. */
+  Set<String> getAwaitedFileServerNames() {
+    return switch (role) {
+      case Activating activating -> activating.fileService().getAwaitedServerNames();
+      case Active(var master) -> master.fileService.getAwaitedServerNames();
+      case Standby _, Claiming _, Stopped _ -> Set.of();
+    };
+  }
+
+  private CompletableFuture<ClusterInfo> answerProbe() {
+    if (role instanceof Standby || role instanceof Stopped) {
+      return Futures.fail(ErrorCode.NOT_FOUND, context.name() + " holds no term");
+    }
+    lastWatchedNanos = loop.getMonotonicNanos();
+    return completedFuture(getClusterInfo());
+  }
+
+  /** Waits for the newest holder to fail, tries to succeed it, and holds the term until it ends. */
+  private void runRound() {
+    if (role instanceof Stopped) {
+      return;
+    }
+    CompletableFuture<Void> round =
+        retry(registry::read)
+            .thenCompose(
+                holder ->
+                    holder.isEmpty()
+                        ? claimTerm(1)
+                        : awaitFailure(holder.get())
+                            .thenCompose(_ -> claimTerm(holder.get().getTerm() + 1)));
+    Futures.logFailure(
+        round.whenComplete(
+            (_, failure) -> {
+              changeRole(new Standby(ClusterInfo.getDefaultInstance()));
+              loop.schedule(failure == null ? Duration.ZERO : HANDOVER_DELAY, this::runRound);
+            }),
+        "the master election");
+  }
+
+  private CompletableFuture<Void> awaitFailure(MasterRecord holder) {
+    if (holder.getAddress().equals(context.address().toString())) {
+      // An earlier term of this process, or an earlier process at its address.
+      return timeoutDoublings == 0 ? Futures.completedVoid() : Futures.sleep(loop, HANDOVER_DELAY);
+    }
+    return HolderWatch.awaitFailure(context, holder, new WatchListener());
+  }
+
+  private CompletableFuture<Void> claimTerm(long termNumber) {
+    if (!changeRole(new Claiming())) {
+      return Futures.completedVoid();
+    }
+    MasterRecord claim =
+        MasterRecord.newBuilder()
+            .setTerm(termNumber)
+            .setName(context.name())
+            .setAddress(context.address().toString())
+            .build();
+    // A claim whose outcome is unknown is not repeated: the holder may have recovered meanwhile. If
+    // it did succeed, the next round finds this process's own address and claims the next term.
+    return registry
+        .claimTerm(claim)
+        .thenCompose(
+            isClaimed ->
+                isClaimed
+                    ? holdTerm(new MasterTerm(context, termNumber))
+                    : Futures.completedVoid());
+  }
+
+  /** Completes when {@code term} has ended. */
+  private CompletableFuture<Void> holdTerm(MasterTerm term) {
+    if (role instanceof Stopped) {
+      return Futures.completedVoid();
+    }
+    var fileService = new FileServiceClient(context);
+    changeRole(new Activating(term, fileService, term.getNowNanos()));
+    LOGGER.info("{} has claimed term {}", context.name(), term.getNumber());
+    term.reachFailpoint(Failpoint.MASTER_ELECTED);
+    timeoutDoublings = Math.min(timeoutDoublings + 1, MAX_TIMEOUT_DOUBLINGS);
+    lastRegistryReadNanos = term.getNowNanos();
+    var ended = new CompletableFuture<Void>();
+    term.addCleanup(() -> ended.complete(null));
+    term.addCleanup(fileService::close);
+    term.runInBackground(
+        term.require(
+                Futures.invoke(() -> ActiveMaster.activate(term, fileService)), "the activation")
+            .thenAccept(
+                master -> {
+                  LOGGER.info(
+                      "{} is the active master of term {}", context.name(), term.getNumber());
+                  activationListener.accept(master);
+                  changeRole(new Active(master));
+                }),
+        "the activation");
+    term.repeatTask(
+        REGISTRY_POLL_INTERVAL, "reading the master record", () -> endIfSuperseded(term));
+    term.runPeriodically(probeInterval, () -> resignIfImpaired(term));
+    return ended;
+  }
+
+  /**
+   * A successor that dies before it fences this term would leave the record naming nobody alive.
+   */
+  private CompletableFuture<Void> endIfSuperseded(MasterTerm term) {
+    return registry
+        .read()
+        .thenAccept(
+            holder -> {
+              lastRegistryReadNanos = term.getNowNanos();
+              if (holder.isPresent() && holder.get().getTerm() > term.getNumber()) {
+                term.end(holder.get().getName() + " has claimed a later term");
+              }
+            });
+  }
+
+  private void resignIfImpaired(MasterTerm term) {
+    if (hasElapsed(lastWatchedNanos, failureTimeout)
+        || !hasElapsed(lastResignationNanos, RESIGNATION_COOLDOWN)) {
+      return;
+    }
+    findImpairment()
+        .ifPresent(
+            impairment -> {
+              lastResignationNanos = term.getNowNanos();
+              term.end(impairment);
+            });
+  }
+
+  private Optional<String> findImpairment() {
+    if (hasElapsed(lastRegistryReadNanos, MAX_COORDINATION_OUTAGE)) {
+      return Optional.of("the coordination store is unreachable");
+    }
+    // A fixed limit would end every term if the metadata takes longer than that to load.
+    Duration maxActivationTime =
+        MAX_ACTIVATION_TIME.multipliedBy(1L << Math.max(0, timeoutDoublings - 1));
+    if (role instanceof Activating activating
+        && hasElapsed(activating.startNanos(), maxActivationTime)) {
+      return Optional.of("the activation has not finished");
+    }
+    return role instanceof Active(var master) ? master.findImpairment() : Optional.empty();
+  }
+
+  private boolean hasElapsed(long startNanos, Duration duration) {
+    return loop.getMonotonicNanos() - startNanos >= duration.toNanos();
+  }
+
+  /** Returns false, and changes nothing, once the process is stopping. */
+  private boolean changeRole(Role newRole) {
+    if (role instanceof Stopped) {
+      return false;
+    }
+    role = newRole;
+    return true;
+  }
+
+  private <T> CompletableFuture<T> retry(Supplier<CompletableFuture<T>> attempt) {
+    return Futures.retry(
+        context.environment(),
+        failure -> Futures.isTransient(failure) && !(role instanceof Stopped),
+        attempt);
+  }
+
+  private final class WatchListener implements HolderWatch.Listener {
+    @Override
+    public void handleAnswer(ClusterInfo clusterInfo, boolean isStable) {
+      changeRole(new Standby(clusterInfo));
+      if (isStable) {
+        timeoutDoublings = 0;
+      }
+    }
+
+    @Override
+    public Duration getSilenceTimeout() {
+      return failureTimeout.multipliedBy(1L << timeoutDoublings);
+    }
+
+    @Override
+    public boolean isStopped() {
+      return role instanceof Stopped;
+    }
+  }
+}

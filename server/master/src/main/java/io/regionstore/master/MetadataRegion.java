@@ -1,0 +1,278 @@
+package io.regionstore.master;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.StoredMessages;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.log.LogService;
+import io.regionstore.log.WriteAheadLog;
+import io.regionstore.metadata.ClusterView;
+import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.MultiScanResponse;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.RegionLocation;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.region.RegionHost;
+import io.regionstore.region.RegionSettings;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.StorageSettings;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one region of the metadata table, in a {@link RegionHost} on this term's log. Each row has
+ * the key that {@link MetadataRows} derives, and one cell, {@code metadata:row}, with a {@link
+ * MetadataRow}. The root record carries the format version.
+ */
+final class MetadataRegion implements MetadataStorage {
+  static final long TABLE_ID = DataMethods.METADATA_TABLE_ID;
+  static final long REGION_ID = 1;
+  private static final int FAMILY_ID = 1;
+  private static final byte[] QUALIFIER = "row".getBytes(StandardCharsets.UTF_8);
+
+  /** Bounds the log that the next master replays before it is active. */
+  private static final long MAX_FLUSH_SIZE_BYTES = 16 << 20;
+
+  /** Every row is also in the {@link MetadataState}, so a larger cache would only fill the heap. */
+  private static final long MAX_BLOCK_CACHE_BYTES = 32 << 20;
+
+  /** A low limit for users' rows must not reject a region's record, which grows with its files. */
+  private static final long MIN_ROW_LIMIT_BYTES = 32 << 20;
+
+  static final TableSchema SCHEMA =
+      TableSchema.newBuilder()
+          .setTableId(TABLE_ID)
+          .setName(DataMethods.METADATA_TABLE_NAME)
+          .setVersion(1)
+          .addFamilies(FamilySchema.newBuilder().setFamilyId(FAMILY_ID).setName("metadata"))
+          .setLastFamilyId(FAMILY_ID)
+          .setMaxRegionSizeBytes(Long.MAX_VALUE)
+          .build();
+
+  private final MasterTerm term;
+  private final WriteAheadLog log;
+  private final MetadataStore rootStore;
+  private final RegionHost host;
+
+  MetadataRegion(
+      MasterTerm term,
+      WriteAheadLog log,
+      LogService logService,
+      FileService fileService,
+      MetadataStore rootStore) {
+    this.term = term;
+    this.log = log;
+    this.rootStore = rootStore;
+    host =
+        new RegionHost(
+            adjustSettings(term.getContext()), log, logService, fileService, rootStore, new View());
+    term.addCleanup(host::close);
+  }
+
+  /** Opens the region, which replays its predecessors' logs, and loads every row. */
+  CompletableFuture<MetadataState> loadState() {
+    var state = new MetadataState(/* minServerId= */ 1);
+    return term.retry(() -> host.openRegions(List.of(getRecord())))
+        .thenCompose(_ -> loadRows(state, ByteString.EMPTY, Futures.completedVoid()));
+  }
+
+  static StoreException createReadOnlyError() {
+    return new StoreException(
+        ErrorCode.INVALID_ARGUMENT, "table '" + SCHEMA.getName() + "' is read-only");
+  }
+
+  RegionRecord getRecord() {
+    return requireNonNull(rootStore.getState().findRegion(REGION_ID));
+  }
+
+  MetadataStore getRootStore() {
+    return rootStore;
+  }
+
+  Duration getLogStallDuration() {
+    return log.getStallDuration();
+  }
+
+  CompletableFuture<GetResponse> get(GetRequest request) {
+    return convertFenceFailure(host.get(request));
+  }
+
+  CompletableFuture<ScanResponse> scan(ScanRequest request) {
+    return convertFenceFailure(host.scan(request));
+  }
+
+  CompletableFuture<MultiScanResponse> scanRanges(MultiScanRequest request) {
+    return convertFenceFailure(host.scanRanges(request));
+  }
+
+  @Override
+  public CompletableFuture<Void> writeChanges(List<RowChange> changes) {
+    var entries = new ByteWriter(1024);
+    var mutations = new ByteWriter(1024);
+    for (RowChange change : changes) {
+      mutations.truncate(0);
+      PackedMutations.writeDeleteRow(mutations);
+      if (!change.isRemoval()) {
+        PackedMutations.writeSetCell(
+            mutations,
+            FAMILY_ID,
+            QUALIFIER,
+            /* timestampMicros= */ 0,
+            change.newRow().toByteArray());
+      }
+      RowEntryCursor.writeEntry(
+          entries,
+          change.key().getBytes(StandardCharsets.UTF_8),
+          RowEntryCursor.NO_CLIENT_ID,
+          /* operationTimeNanos= */ 0,
+          new byte[0],
+          mutations);
+    }
+    var request =
+        new WriteRequest(TABLE_ID, SCHEMA.getVersion(), entries.getArray(), entries.getLength());
+    return term.retry(
+        () ->
+            host.writeImmediately(request)
+                .thenAccept(
+                    response -> {
+                      if (response.getRefusalsCount() > 0) {
+                        throw createRefusalError(response.getRefusals(0));
+                      }
+                    }));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier() {
+    return log.awaitReadBarrier();
+  }
+
+  private static ProcessContext adjustSettings(ProcessContext context) {
+    Settings settings = context.settings();
+    long flushSizeBytes = Math.min(settings.get(RegionSettings.FLUSH_SIZE), MAX_FLUSH_SIZE_BYTES);
+    long cacheBytes =
+        Math.min(settings.get(StorageSettings.BLOCK_CACHE_SIZE), MAX_BLOCK_CACHE_BYTES);
+    long maxRowBytes = Math.max(settings.get(StorageSettings.MAX_ROW_SIZE), MIN_ROW_LIMIT_BYTES);
+    return context.withSettings(
+        settings
+            .withValue(StorageSettings.MAX_ROW_SIZE, Long.toString(maxRowBytes))
+            .withValue(RegionSettings.FLUSH_SIZE, Long.toString(flushSizeBytes))
+            .withValue(StorageSettings.BLOCK_CACHE_SIZE, Long.toString(cacheBytes)));
+  }
+
+  /**
+   * Scans a page while a background thread indexes the previous one. That thread owns {@code state}
+   * until {@code previousIndexing} completes.
+   */
+  private CompletableFuture<MetadataState> loadRows(
+      MetadataState state, ByteString startKey, CompletableFuture<?> previousIndexing) {
+    return scanPage(startKey)
+        .thenCombine(previousIndexing, (page, _) -> page)
+        .thenCompose(
+            page -> {
+              CompletableFuture<MetadataState> indexing =
+                  term.computeInBackground(
+                      () -> {
+                        decodeRows(page).forEach(state::loadRow);
+                        return state;
+                      });
+              return page.getResumeKey().isEmpty()
+                  ? indexing
+                  : loadRows(state, page.getResumeKey(), indexing);
+            });
+  }
+
+  private CompletableFuture<ScanResponse> scanPage(ByteString startKey) {
+    ScanRequest request =
+        ScanRequest.newBuilder()
+            .setTableId(TABLE_ID)
+            .setSchemaVersion(SCHEMA.getVersion())
+            .setStartKey(startKey)
+            .build();
+    return term.retry(
+        () ->
+            host.scan(request)
+                .thenApply(
+                    page -> {
+                      if (page.hasRefusal()) {
+                        throw createRefusalError(page.getRefusal());
+                      }
+                      return page;
+                    }));
+  }
+
+  static List<MetadataRow> decodeRows(ScanResponse page) {
+    byte[] rows = page.getRows().toByteArray();
+    var decodedRows = new ArrayList<MetadataRow>();
+    var reader = new ByteReader();
+    var cells = new MutationCursor();
+    reader.reset(rows, 0, rows.length);
+    while (reader.hasRemaining()) {
+      reader.skipBytes(reader.readVarint()); // The key follows from the value.
+      int cellsLength = reader.readVarint();
+      cells.reset(rows, reader.skipBytes(cellsLength), cellsLength);
+      while (cells.advance()) {
+        decodedRows.add(
+            StoredMessages.parse(MetadataRow.parser(), cells.copyValue(), "a metadata row"));
+      }
+    }
+    return decodedRows;
+  }
+
+  /** {@code FENCED} concerns this master; for its caller it means only "ask the next master". */
+  private static <T> CompletableFuture<T> convertFenceFailure(CompletableFuture<T> response) {
+    return response.exceptionallyCompose(
+        failure ->
+            StoreException.getCode(failure) == ErrorCode.FENCED
+                ? Futures.fail(ErrorCode.UNAVAILABLE, "this master has been deposed")
+                : response);
+  }
+
+  private static StoreException createRefusalError(Refusal refusal) {
+    boolean isRetryable =
+        refusal.getReason() == Refusal.Reason.OVERLOADED
+            || refusal.getReason() == Refusal.Reason.OFFLINE;
+    return new StoreException(
+        isRetryable ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL,
+        "the metadata region refused with " + refusal.getReason() + " " + refusal.getMessage());
+  }
+
+  /** The metadata has no age limit, assigned timestamp or operation id, so it needs no time. */
+  private record View() implements ClusterView {
+    @Override
+    public @Nullable TableSchema findSchema(long tableId) {
+      return tableId == TABLE_ID ? SCHEMA : null;
+    }
+
+    @Override
+    public @Nullable RegionLocation findLocation(long tableId, ByteString key, boolean isReverse) {
+      return null;
+    }
+
+    @Override
+    public long getClusterTimeMicros() {
+      return 0;
+    }
+  }
+}

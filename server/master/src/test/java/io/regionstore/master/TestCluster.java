@@ -1,0 +1,314 @@
+package io.regionstore.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileServer;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.metadata.MasterRegistry;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.CheckReport;
+import io.regionstore.protocol.ClusterStatus;
+import io.regionstore.protocol.CreateTableRequest;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.MasterRecord;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.RegionSummary;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ServerSummary;
+import io.regionstore.protocol.SplitRegionRequest;
+import io.regionstore.protocol.TableRequest;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.regionserver.RegionServer;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.simulation.SimulatedDisk;
+import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A simulated cluster of the production roles, with a minimal client for one table. */
+final class TestCluster {
+  static final String TABLE_NAME = "readings";
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration DATA_TIMEOUT = Duration.ofMillis(100);
+
+  final Simulation simulation;
+  final ProcessContext client;
+  final FileServiceClient fileService;
+  private final Settings settings;
+  private final Map<String, SimulatedProcess> processesByName = new TreeMap<>();
+  private final Map<String, Service> servicesByName = new TreeMap<>();
+  private final Map<String, SimulatedDisk> disksByName = new TreeMap<>();
+  private TableSchema schema = TableSchema.getDefaultInstance();
+
+  /** Starts three file servers, two masters and the region servers. */
+  TestCluster(long seed, int regionServerCount, Map<String, String> settingValues) {
+    simulation = new Simulation(seed);
+    settings = new Settings(settingValues);
+    client = simulation.startProcess("client", settings).getContext();
+    fileService = new FileServiceClient(client);
+    List.of("files-0", "files-1", "files-2", "master-0", "master-1").forEach(this::start);
+    IntStream.range(0, regionServerCount).forEach(index -> start("server-" + index));
+    waitUntil(() -> getStatus().getRegionServersCount() == regionServerCount);
+  }
+
+  static Address getAddress(String name) {
+    return Simulation.getDefaultAddress(name);
+  }
+
+  /** Starts the process whose role its name gives. */
+  void start(String name) {
+    start(name, getAddress(name));
+  }
+
+  void start(String name, Address address) {
+    SimulatedProcess process = simulation.startProcess(name, address, settings);
+    ProcessContext context = process.getContext();
+    Service service =
+        switch (name.substring(0, name.indexOf('-'))) {
+          case "master" -> new Master(context);
+          case "server" -> new RegionServer(context);
+          default ->
+              new FileServer(
+                  context,
+                  disksByName.computeIfAbsent(
+                      name, _ -> new SimulatedDisk(simulation.getRandom())));
+        };
+    processesByName.put(name, process);
+    servicesByName.put(name, service);
+    Futures.logFailure(service.start(), name);
+  }
+
+  void stop(String name) {
+    simulation.await(servicesByName.get(name).stop(), TIMEOUT);
+    getProcess(name).kill();
+  }
+
+  SimulatedProcess getProcess(String name) {
+    return processesByName.get(name);
+  }
+
+  List<String> listProcessNames() {
+    return List.copyOf(processesByName.keySet());
+  }
+
+  MasterRecord getMasterRecord() {
+    return await(
+        retry(
+            () ->
+                new MasterRegistry(client.coordinationStore())
+                    .read()
+                    .thenApply(Optional::orElseThrow)));
+  }
+
+  SimulatedProcess getActiveMaster() {
+    return getProcess(getMasterRecord().getName());
+  }
+
+  <Q, R> R callMaster(RpcMethod<Q, R> method, Q request) {
+    return await(startCall(method, request));
+  }
+
+  <Q, R> CompletableFuture<R> startCall(RpcMethod<Q, R> method, Q request) {
+    return retry(() -> sendToMaster(method, request, CALL_TIMEOUT));
+  }
+
+  List<MetadataRow> listMetadataRows() {
+    return MetadataRegion.decodeRows(
+        callMaster(DataMethods.SCAN, ScanRequest.newBuilder().setSchemaVersion(1).build()));
+  }
+
+  <Q, R> CompletableFuture<R> sendToMaster(RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return new MasterRegistry(client.coordinationStore())
+        .read()
+        .thenCompose(
+            holder ->
+                holder.isEmpty()
+                    ? Futures.fail(ErrorCode.UNAVAILABLE, "no term has been claimed")
+                    : client
+                        .transport()
+                        .call(Address.parse(holder.get().getAddress()), method, request, timeout));
+  }
+
+  static CreateTableRequest createTableRequest(int regionCount) {
+    return CreateTableRequest.newBuilder()
+        .setRequestId(1)
+        .setSchema(
+            TableSchema.newBuilder()
+                .setName(TABLE_NAME)
+                .addFamilies(FamilySchema.newBuilder().setName("f")))
+        .addAllSplitKeys(
+            IntStream.range(1, regionCount)
+                .mapToObj(index -> MetadataFixture.createKey(10 * index))
+                .toList())
+        .build();
+  }
+
+  /** Creates regions of 10 keys each. */
+  TableSchema createTable(int regionCount) {
+    schema = callMaster(AdminMethods.CREATE_TABLE, createTableRequest(regionCount));
+    return schema;
+  }
+
+  void callForTable(RpcMethod<TableRequest, Empty> method) {
+    callMaster(method, TableRequest.newBuilder().setTableName(TABLE_NAME).build());
+  }
+
+  static SplitRegionRequest createSplitRequest(int key) {
+    return SplitRegionRequest.newBuilder()
+        .setTableName(TABLE_NAME)
+        .setKey(MetadataFixture.createKey(key))
+        .build();
+  }
+
+  List<RegionSummary> listRegions() {
+    return callMaster(
+            AdminMethods.LIST_REGIONS, TableRequest.newBuilder().setTableName(TABLE_NAME).build())
+        .getRegionsList();
+  }
+
+  ClusterStatus getStatus() {
+    return callMaster(AdminMethods.GET_CLUSTER_STATUS, Empty.getDefaultInstance());
+  }
+
+  List<Integer> countRegionsPerServer() {
+    return getStatus().getRegionServersList().stream().map(ServerSummary::getRegionCount).toList();
+  }
+
+  CheckReport check() {
+    return callMaster(AdminMethods.CHECK, Empty.getDefaultInstance());
+  }
+
+  Set<Long> listStoreFileIds() {
+    return await(fileService.listFiles()).stream()
+        .filter(
+            file ->
+                file.kind() == FileService.FileKind.STORE_FILE
+                    && file.creatorId() < MasterTerm.INCARNATION_ID_BASE)
+        .map(FileService.FileSummary::fileId)
+        .collect(Collectors.toSet());
+  }
+
+  /** Writes the keys below {@code rowCount}, each with itself as the value. */
+  void writeRows(int rowCount) {
+    awaitRows(rowCount, this::writeRow);
+  }
+
+  /** Waits until every key below {@code rowCount} is served, and fails if one has no row. */
+  void assertRows(int rowCount) {
+    awaitRows(rowCount, this::checkRow);
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(simulation.getNowNanos())
+          .as("time with seed=%d", simulation.getSeed())
+          .isLessThan(deadlineNanos);
+      simulation.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    return simulation.await(future, TIMEOUT);
+  }
+
+  private void awaitRows(
+      int rowCount, BiFunction<Address, ByteString, CompletableFuture<Void>> operation) {
+    await(
+        Futures.awaitAll(
+            IntStream.range(0, rowCount)
+                .mapToObj(MetadataFixture::createKey)
+                .map(
+                    key ->
+                        retry(
+                            () ->
+                                locateKey(key)
+                                    .thenCompose(address -> operation.apply(address, key))))
+                .toList()));
+  }
+
+  private CompletableFuture<Address> locateKey(ByteString key) {
+    return sendToMaster(
+            DataMethods.LOCATE,
+            LocateRequest.newBuilder().setTableName(TABLE_NAME).setKey(key).build(),
+            DATA_TIMEOUT)
+        .thenApply(response -> response.getLocations(0).getAddress())
+        .thenApply(
+            address -> {
+              failIfRefused(address.isEmpty());
+              return Address.parse(address);
+            });
+  }
+
+  private CompletableFuture<Void> writeRow(Address address, ByteString key) {
+    var mutations = new ByteWriter(32);
+    PackedMutations.writeSetCell(mutations, 1, new byte[0], 1, key.toByteArray());
+    var entries = new ByteWriter(64);
+    RowEntryCursor.writeEntry(
+        entries, key.toByteArray(), RowEntryCursor.NO_CLIENT_ID, 0, new byte[0], mutations);
+    var request =
+        new WriteRequest(
+            schema.getTableId(), schema.getVersion(), entries.getArray(), entries.getLength());
+    return client
+        .transport()
+        .call(address, DataMethods.WRITE, request, DATA_TIMEOUT)
+        .thenAccept(response -> failIfRefused(response.getRefusalsCount() > 0));
+  }
+
+  private CompletableFuture<Void> checkRow(Address address, ByteString key) {
+    GetRequest request =
+        GetRequest.newBuilder()
+            .setTableId(schema.getTableId())
+            .setSchemaVersion(schema.getVersion())
+            .addKeys(key)
+            .build();
+    return client
+        .transport()
+        .call(address, DataMethods.GET, request, DATA_TIMEOUT)
+        .thenAccept(
+            response -> {
+              failIfRefused(response.getRefusalsCount() > 0);
+              assertThat(response.getRows(0).endsWith(key))
+                  .as("row %s exists", key.toStringUtf8())
+                  .isTrue();
+            });
+  }
+
+  private static void failIfRefused(boolean isRefused) {
+    if (isRefused) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, "the key is not served");
+    }
+  }
+
+  private <T> CompletableFuture<T> retry(Supplier<CompletableFuture<T>> attempt) {
+    return Futures.retry(client.environment(), Futures::isTransient, attempt);
+  }
+}

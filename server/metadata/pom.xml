@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.regionstore</groupId>
+    <artifactId>regionstore-parent</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>regionstore-metadata</artifactId>
+  <description>The cluster map, the transitions of region records, and the records kept in ZooKeeper.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.regionstore</groupId>
+      <artifactId>regionstore-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.regionstore</groupId>
+      <artifactId>regionstore-coordination</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

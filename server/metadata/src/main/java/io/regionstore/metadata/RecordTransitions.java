@@ -1,0 +1,171 @@
+package io.regionstore.metadata;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.JobOutput;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RedoPoint;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.SplitInTransition;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Every change to a {@link RegionRecord}, as a pure function. Each result has a higher version than
+ * its input, and takes effect only through a compare-and-set on the input's version.
+ */
+public final class RecordTransitions {
+  private RecordTransitions() {}
+
+  /** Returns the record of an empty region that {@code ownerId} has yet to open. */
+  public static RegionRecord createRegion(
+      long tableId, long regionId, KeyRange range, long ownerId) {
+    return RegionRecord.newBuilder()
+        .setTableId(tableId)
+        .setRegionId(regionId)
+        .setStartKey(range.start())
+        .setEndKey(range.end())
+        .setEpoch(1)
+        .setVersion(1)
+        .setOwnerId(ownerId)
+        .build();
+  }
+
+  /** Gives the region to {@code newOwnerId}. The caller has fenced the present owner's log. */
+  public static RegionRecord takeOver(RegionRecord record, long newOwnerId) {
+    return startNextEpoch(record).setOwnerId(newOwnerId).build();
+  }
+
+  /** Rolls back a split or a move: its commit, however delayed, can no longer succeed. */
+  public static RegionRecord raiseEpoch(RegionRecord record) {
+    return startNextEpoch(record).build();
+  }
+
+  /** Adds the owner's log, whose entries up to {@code fromLsn} do not concern the region. */
+  public static RegionRecord open(RegionRecord record, long fromLsn) {
+    checkArgument(!isOpenedByOwner(record), record, "its owner has opened it before");
+    return startNextVersion(record).addRedoPoints(createRedoPoint(record, fromLsn)).build();
+  }
+
+  /** Returns whether the last redo point names the owner's log. */
+  public static boolean isOpenedByOwner(RegionRecord record) {
+    return record.getRedoPointsCount() > 0
+        && record.getRedoPointsList().getLast().getLogId() == record.getOwnerId();
+  }
+
+  /** Adds files that hold all earlier logs, and the owner's log through {@code flushedLsn}. */
+  public static RegionRecord flush(
+      RegionRecord record, JobOutput output, long flushedLsn, long maxTimestampMicros) {
+    checkArgument(
+        isOpenedByOwner(record) && flushedLsn >= record.getRedoPointsList().getLast().getFromLsn(),
+        record,
+        "flushedLsn=" + flushedLsn + " is not at or after a redo point of its owner");
+    return startJobVersion(record, output)
+        .addAllFiles(output.files())
+        .clearRedoPoints()
+        .addRedoPoints(createRedoPoint(record, flushedLsn))
+        .setMaxTimestampMicros(Math.max(record.getMaxTimestampMicros(), maxTimestampMicros))
+        .build();
+  }
+
+  /**
+   * Puts the output in the position of the inputs. A descendant of the compacted region may hold
+   * only some of the inputs; if it holds none, the output has no row for it.
+   */
+  public static RegionRecord compact(
+      RegionRecord record, Set<Long> inputFileIds, JobOutput output) {
+    List<FileReference> files = record.getFilesList();
+    int[] inputIndexes =
+        IntStream.range(0, files.size())
+            .filter(index -> inputFileIds.contains(files.get(index).getFileId()))
+            .toArray();
+    if (inputIndexes.length == 0) {
+      return startNextVersion(record).build();
+    }
+    int startIndex = inputIndexes[0];
+    int endIndex = inputIndexes[inputIndexes.length - 1] + 1;
+    checkArgument(
+        endIndex - startIndex == inputIndexes.length,
+        record,
+        "inputFileIds=" + inputFileIds + " are not adjacent");
+    return startJobVersion(record, output)
+        .clearFiles()
+        .addAllFiles(files.subList(0, startIndex))
+        .addAllFiles(output.files())
+        .addAllFiles(files.subList(endIndex, files.size()))
+        .build();
+  }
+
+  /**
+   * Returns the lower and the upper daughter. Both inherit the parent's redo points, so either one
+   * recovers its part of the parent's unflushed rows.
+   */
+  public static List<RegionRecord> split(
+      RegionRecord parent,
+      SplitInTransition split,
+      List<FileReference> lowerFiles,
+      List<FileReference> upperFiles) {
+    ByteString splitKey = split.getSplitKey();
+    checkArgument(
+        KeyRange.of(parent).contains(splitKey) && !splitKey.equals(parent.getStartKey()),
+        parent,
+        "splitKey=" + ByteText.format(splitKey.toByteArray()) + " is not inside it");
+    return List.of(
+        startDaughter(parent, split.getLowerDaughterId(), lowerFiles).setEndKey(splitKey).build(),
+        startDaughter(parent, split.getUpperDaughterId(), upperFiles)
+            .setStartKey(splitKey)
+            .build());
+  }
+
+  /** Gives the region to a server whose log, after {@code fromLsn}, has all that the files lack. */
+  public static RegionRecord move(RegionRecord record, long newOwnerId, long fromLsn) {
+    return startNextEpoch(record)
+        .setOwnerId(newOwnerId)
+        .clearRedoPoints()
+        .addRedoPoints(RedoPoint.newBuilder().setLogId(newOwnerId).setFromLsn(fromLsn))
+        .build();
+  }
+
+  /** Returns whether the records differ at most by rollbacks. */
+  public static boolean hasSameContent(RegionRecord first, RegionRecord second) {
+    return clearHistory(first).equals(clearHistory(second));
+  }
+
+  private static RegionRecord clearHistory(RegionRecord record) {
+    return record.toBuilder().clearEpoch().clearVersion().clearCommitId().build();
+  }
+
+  private static RegionRecord.Builder startNextVersion(RegionRecord record) {
+    return record.toBuilder().setVersion(record.getVersion() + 1);
+  }
+
+  private static RegionRecord.Builder startNextEpoch(RegionRecord record) {
+    return startNextVersion(record).setEpoch(record.getEpoch() + 1);
+  }
+
+  private static RegionRecord.Builder startJobVersion(RegionRecord record, JobOutput output) {
+    return startNextVersion(record)
+        .setDiscardedOperationTimeNanos(
+            Math.max(
+                record.getDiscardedOperationTimeNanos(), output.discardedOperationTimeNanos()));
+  }
+
+  private static RegionRecord.Builder startDaughter(
+      RegionRecord parent, long regionId, List<FileReference> files) {
+    return startNextEpoch(parent).setRegionId(regionId).clearFiles().addAllFiles(files);
+  }
+
+  private static RedoPoint createRedoPoint(RegionRecord record, long fromLsn) {
+    return RedoPoint.newBuilder().setLogId(record.getOwnerId()).setFromLsn(fromLsn).build();
+  }
+
+  private static void checkArgument(boolean condition, RegionRecord record, String violation) {
+    if (!condition) {
+      throw new IllegalArgumentException(
+          "invalid transition of regionId=%d at version=%d: %s"
+              .formatted(record.getRegionId(), record.getVersion(), violation));
+    }
+  }
+}

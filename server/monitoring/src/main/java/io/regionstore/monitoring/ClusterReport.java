@@ -1,0 +1,120 @@
+package io.regionstore.monitoring;
+
+import io.regionstore.fileservice.FileServerSummary;
+import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.monitoring.RegionRow.Totals;
+import io.regionstore.runtime.MetricSink;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The aggregates of one snapshot, which the console and the master's metrics share. */
+final class ClusterReport {
+  private final ClusterSnapshot snapshot;
+  private final Map<String, List<RegionRow>> rowsByTableName = new TreeMap<>();
+  private final Map<Long, String> tableNamesById = new HashMap<>();
+  private final Map<Long, Totals> totalsByServerId = new HashMap<>();
+
+  ClusterReport(ClusterSnapshot snapshot) {
+    this.snapshot = snapshot;
+    var serversById = new HashMap<Long, ClusterSnapshot.Server>();
+    for (ClusterSnapshot.Server server : snapshot.servers()) {
+      server.regionsByServerId().keySet().forEach(serverId -> serversById.put(serverId, server));
+    }
+    for (ClusterSnapshot.Table table : snapshot.tables()) {
+      List<RegionRow> rows =
+          table.regions().stream()
+              .map(record -> RegionRow.join(record, serversById.get(record.getOwnerId())))
+              .toList();
+      rowsByTableName.put(table.schema().getName(), rows);
+      tableNamesById.put(table.schema().getTableId(), table.schema().getName());
+      rows.forEach(
+          row -> totalsByServerId.merge(row.record().getOwnerId(), row.totals(), Totals::add));
+    }
+  }
+
+  /** Returns each table's regions in key order, with the tables sorted by name. */
+  Map<String, List<RegionRow>> getRowsByTableName() {
+    return rowsByTableName;
+  }
+
+  /** Returns a placeholder for a table that was dropped, and for any table on a standby. */
+  String getTableName(long tableId) {
+    String name = tableNamesById.get(tableId);
+    return name != null ? name : "(table " + tableId + ")";
+  }
+
+  Totals getServerTotals(ClusterSnapshot.Server server) {
+    return server.regionsByServerId().keySet().stream()
+        .map(serverId -> totalsByServerId.getOrDefault(serverId, Totals.ZERO))
+        .reduce(Totals.ZERO, Totals::add);
+  }
+
+  Totals getClusterTotals() {
+    return totalsByServerId.values().stream().reduce(Totals.ZERO, Totals::add);
+  }
+
+  void reportMetrics(MetricSink sink) {
+    sink.addGauge("master.term", "Rises with every failover", (double) snapshot.term());
+    sink.addGauge("region.servers", "Live region servers", snapshot.servers().size());
+    sink.addGauge("garbage.files", "Files and logs that await deletion", snapshot.garbageCount());
+    sink.addGauge(
+        "split.journal.age.seconds",
+        "The age of the oldest record in the split journal",
+        snapshot.oldestSplitAge().toMillis() / 1e3);
+    rowsByTableName.forEach(
+        (name, rows) -> reportTableMetrics(sink, Totals.sumRows(rows), "table", name));
+    for (FileServerSummary.State state : FileServerSummary.State.values()) {
+      sink.addGauge(
+          "file.servers",
+          "File servers that have ever registered",
+          (double)
+              snapshot.fileServers().stream().filter(server -> server.state() == state).count(),
+          "state",
+          state.name().toLowerCase(Locale.ROOT));
+    }
+    snapshot
+        .fileHealth()
+        .ifPresent(
+            health -> {
+              sink.addGauge("files", "Files in the catalog", health.fileCount());
+              sink.addGauge(
+                  "under.replicated.files",
+                  "Files with intact replicas in fewer than three failure domains",
+                  health.underReplicatedFileCount());
+              sink.addGauge(
+                  "unavailable.files",
+                  "Files with no reachable intact replica",
+                  health.unavailableFiles().size());
+            });
+  }
+
+  private static void reportTableMetrics(MetricSink sink, Totals totals, String... labels) {
+    sink.addGauge("table.regions", "Regions", totals.regionCount(), labels);
+    sink.addGauge(
+        "table.unserved.regions",
+        "Regions that are unassigned or opening",
+        totals.unservedCount(),
+        labels);
+    sink.addGauge(
+        "table.size.bytes",
+        "Files and memtables, before replication",
+        (double) totals.sizeBytes(),
+        labels);
+    sink.addGauge(
+        "table.operation.rate",
+        "Rows read or written a second, smoothed",
+        totals.rowsPerSecond(),
+        labels);
+    sink.addGauge("table.files", "Files and references", totals.fileCount(), labels);
+    sink.addGauge(
+        "table.references", "References that await compaction", totals.referenceCount(), labels);
+    sink.addGauge(
+        "table.reference.bytes",
+        "The bytes that references cover",
+        (double) totals.referenceBytes(),
+        labels);
+  }
+}

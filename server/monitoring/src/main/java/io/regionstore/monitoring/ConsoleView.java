@@ -1,0 +1,81 @@
+package io.regionstore.monitoring;
+
+import io.regionstore.fileservice.FileHealthReport;
+import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.monitoring.RegionRow.Totals;
+import io.regionstore.monitoring.history.HistorySnapshot;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the console shows, as it is sent in JSON. Its size does not grow with the number of regions.
+ * Ids are strings, because a JavaScript number has only 53 bits.
+ *
+ * @param standby if true, only the health, the processes and the history have content
+ * @param activeMaster the RPC address of the active master, if it is another process and may be up
+ */
+record ConsoleView(
+    String masterName,
+    boolean standby,
+    @Nullable String activeMaster,
+    long term,
+    HealthCheck.Verdict health,
+    Totals totals,
+    List<ProcessView> processes,
+    HistoryView history,
+    List<TableView> tables,
+    @Nullable RangeView range,
+    List<RegionView.Match> matches,
+    Page<SplitView> splits,
+    int garbageCount,
+    @Nullable FileHealthView fileHealth) {
+  private static final ClusterSnapshot EMPTY_SNAPSHOT =
+      new ClusterSnapshot(
+          0, List.of(), List.of(), List.of(), Duration.ZERO, 0, List.of(), Optional.empty());
+
+  record TableView(String name, Totals totals) {}
+
+  record FileHealthView(int fileCount, int underReplicatedCount, int unavailableCount) {
+    static FileHealthView fromReport(FileHealthReport health) {
+      return new FileHealthView(
+          health.fileCount(), health.underReplicatedFileCount(), health.unavailableFiles().size());
+    }
+  }
+
+  static ConsoleView create(ConsoleState state, ConsoleQuery query) {
+    ClusterSnapshot snapshot = state.snapshot().orElse(EMPTY_SNAPSHOT);
+    HistorySnapshot history = state.history().selectWindow(query.window());
+    var report = new ClusterReport(snapshot);
+    Totals totals = report.getClusterTotals();
+    List<TableView> tables =
+        report.getRowsByTableName().entrySet().stream()
+            .map(table -> new TableView(table.getKey(), Totals.sumRows(table.getValue())))
+            .toList();
+    String tableName =
+        !query.tableName().isEmpty()
+            ? query.tableName()
+            : tables.stream()
+                .max(Comparator.comparingInt(table -> table.totals().regionCount()))
+                .map(TableView::name)
+                .orElse("");
+    List<RegionRow> rows = report.getRowsByTableName().get(tableName);
+    return new ConsoleView(
+        state.masterName(),
+        state.snapshot().isEmpty(),
+        state.findOtherActiveMaster().map(node -> node.getIdentity().getAddress()).orElse(null),
+        snapshot.term(),
+        HealthCheck.evaluateHealth(state, totals.unservedCount()),
+        totals,
+        ProcessView.listProcesses(state.nodes(), snapshot, report),
+        HistoryView.create(history, report::getTableName, query),
+        tables,
+        rows == null ? null : RangeView.create(tableName, rows, history, query),
+        RegionView.searchRegions(report, query),
+        SplitView.createPage(snapshot.splits(), report::getTableName, query),
+        snapshot.garbageCount(),
+        snapshot.fileHealth().map(FileHealthView::fromReport).orElse(null));
+  }
+}

@@ -1,0 +1,33 @@
+package io.regionstore.monitoring.history;
+
+import io.regionstore.protocol.HistoryInterval;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * An immutable copy of a {@link ClusterHistory}.
+ *
+ * @param closedUntilMillis the intervals that start at or after this time are incomplete
+ * @param intervals oldest first, without those that have neither a report nor an event
+ */
+public record HistorySnapshot(
+    long nowMillis, long closedUntilMillis, List<HistoryInterval> intervals) {
+  /** Returns the intervals that start within the last {@code window}. */
+  public HistorySnapshot selectWindow(Duration window) {
+    return new HistorySnapshot(
+        nowMillis,
+        closedUntilMillis,
+        intervals.stream()
+            .filter(interval -> interval.getStartMillis() >= nowMillis - window.toMillis())
+            .toList());
+  }
+
+  /** Returns the closed intervals that have reports, from which rates can be computed. */
+  public List<HistoryInterval> listMeasuredIntervals() {
+    return intervals.stream()
+        .filter(
+            interval ->
+                interval.getStartMillis() < closedUntilMillis && interval.getReportedMillis() > 0)
+        .toList();
+  }
+}

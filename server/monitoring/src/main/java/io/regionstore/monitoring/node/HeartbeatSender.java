@@ -1,0 +1,74 @@
+package io.regionstore.monitoring.node;
+
+import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeMethods;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.Service;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Sends one node's heartbeats: periodically, and without delay when its status changes. Confined to
+ * the event loop.
+ */
+final class HeartbeatSender {
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration STATUS_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  private final EventLoop loop;
+  private final NodeIdentity identity;
+  private final Service service;
+  private final Consumer<NodeHeartbeat> receiver;
+  private NodeHeartbeat lastHeartbeat = NodeHeartbeat.getDefaultInstance();
+  private long lastSendNanos;
+
+  HeartbeatSender(
+      EventLoop loop, NodeIdentity identity, Service service, Consumer<NodeHeartbeat> receiver) {
+    this.loop = loop;
+    this.identity = identity;
+    this.service = service;
+    this.receiver = receiver;
+  }
+
+  /**
+   * Sends {@code heartbeat} to each of {@code addresses} once. The next one replaces a lost one.
+   */
+  static void broadcastHeartbeat(
+      Transport transport, List<Address> addresses, NodeHeartbeat heartbeat) {
+    for (Address address : addresses) {
+      var _ =
+          transport.call(
+              address,
+              NodeMethods.RECORD_NODE_HEARTBEAT,
+              heartbeat,
+              HeartbeatTable.HEARTBEAT_TIMEOUT);
+    }
+  }
+
+  void start() {
+    PeriodicTasks.repeatAtInterval(
+        loop, STATUS_CHECK_INTERVAL, () -> true, this::sendHeartbeatIfDue);
+    sendHeartbeatIfDue();
+  }
+
+  private void sendHeartbeatIfDue() {
+    NodeHeartbeat.Builder heartbeat =
+        NodeHeartbeat.newBuilder()
+            .setIdentity(identity)
+            .setSequenceNumber(lastHeartbeat.getSequenceNumber())
+            .setUnreadyReason(NodeWaits.findUnreadyReason(service).orElse(""))
+            .addAllAwaitedNodeNames(service.getAwaitedNodeNames());
+    if (!heartbeat.build().equals(lastHeartbeat)
+        || loop.getMonotonicNanos() - lastSendNanos >= HEARTBEAT_INTERVAL.toNanos()) {
+      lastHeartbeat = heartbeat.setSequenceNumber(heartbeat.getSequenceNumber() + 1).build();
+      lastSendNanos = loop.getMonotonicNanos();
+      receiver.accept(lastHeartbeat);
+    }
+  }
+}

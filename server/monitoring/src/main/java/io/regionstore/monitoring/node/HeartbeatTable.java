@@ -1,0 +1,55 @@
+package io.regionstore.monitoring.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeHeartbeatList;
+import io.regionstore.protocol.NodeMethods;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.PeriodicTasks;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A coordinator's newest heartbeat from each running node, in memory. Time is counted in ticks, so
+ * that a pause of this process expires no heartbeat. Confined to the event loop.
+ */
+final class HeartbeatTable {
+  static final Duration HEARTBEAT_TIMEOUT = HeartbeatSender.HEARTBEAT_INTERVAL.multipliedBy(3);
+
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+  private static final long TIMEOUT_TICK_COUNT = HEARTBEAT_TIMEOUT.dividedBy(TICK_INTERVAL);
+
+  private record Entry(NodeHeartbeat heartbeat, long expiryTick) {}
+
+  private final Map<String, Entry> entriesByName = new TreeMap<>();
+  private long currentTick;
+
+  void start(EventLoop loop, Transport transport) {
+    transport.serve(NodeMethods.RECORD_NODE_HEARTBEAT, this::recordHeartbeat);
+    transport.serve(NodeMethods.LIST_NODE_HEARTBEATS, _ -> completedFuture(listHeartbeats()));
+    PeriodicTasks.repeatAtInterval(loop, TICK_INTERVAL, () -> true, this::advanceTick);
+  }
+
+  private CompletableFuture<Empty> recordHeartbeat(NodeHeartbeat heartbeat) {
+    entriesByName.put(
+        heartbeat.getIdentity().getName(), new Entry(heartbeat, currentTick + TIMEOUT_TICK_COUNT));
+    return completedFuture(Empty.getDefaultInstance());
+  }
+
+  private NodeHeartbeatList listHeartbeats() {
+    return NodeHeartbeatList.newBuilder()
+        .addAllHeartbeats(entriesByName.values().stream().map(Entry::heartbeat).toList())
+        .setIsComplete(currentTick >= TIMEOUT_TICK_COUNT)
+        .build();
+  }
+
+  private void advanceTick() {
+    currentTick++;
+    entriesByName.values().removeIf(entry -> entry.expiryTick() <= currentTick);
+  }
+}

@@ -1,0 +1,113 @@
+package io.regionstore.monitoring.node;
+
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeHeartbeatList;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeMethods;
+import io.regionstore.protocol.NodeRole;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Which nodes run, according to the coordinators that responded. One heartbeat at any of them
+ * suffices.
+ *
+ * @param isComplete whether a node without a heartbeat is down
+ * @param unresponsiveCoordinators addresses from the setting {@code coordinators}
+ */
+record Liveness(
+    Map<String, NodeHeartbeat> heartbeatsByName,
+    boolean isComplete,
+    int responsiveCoordinatorCount,
+    List<Address> unresponsiveCoordinators) {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Calls every coordinator once. The result never fails. */
+  static CompletableFuture<Liveness> fetchFromCoordinators(ProcessContext context) {
+    List<Address> coordinators = context.settings().get(CoordinatorSettings.COORDINATORS);
+    var responsesByCoordinator = new HashMap<Address, NodeHeartbeatList>();
+    List<CompletableFuture<Void>> calls =
+        coordinators.stream()
+            .map(
+                coordinator ->
+                    context
+                        .transport()
+                        .call(
+                            CoordinatorSettings.getRpcAddress(coordinator),
+                            NodeMethods.LIST_NODE_HEARTBEATS,
+                            Empty.getDefaultInstance(),
+                            CALL_TIMEOUT)
+                        .thenAccept(response -> responsesByCoordinator.put(coordinator, response)))
+            .toList();
+    return Futures.awaitEnd(Futures.awaitAll(calls))
+        .thenApply(_ -> mergeResponses(coordinators, responsesByCoordinator));
+  }
+
+  boolean isReady(String nodeName) {
+    NodeHeartbeat heartbeat = heartbeatsByName.get(nodeName);
+    return heartbeat != null && heartbeat.getUnreadyReason().isEmpty();
+  }
+
+  List<Address> listMasterAddresses() {
+    return heartbeatsByName.values().stream()
+        .map(NodeHeartbeat::getIdentity)
+        .filter(node -> node.getRole() == NodeRole.MASTER)
+        .map(node -> Address.parse(node.getAddress()))
+        .toList();
+  }
+
+  /** A ready coordinator is in a quorum, even if this process cannot reach the other members. */
+  boolean hasCoordinatorMajority() {
+    return responsiveCoordinatorCount > unresponsiveCoordinators.size()
+        || heartbeatsByName.values().stream()
+            .map(NodeHeartbeat::getIdentity)
+            .anyMatch(node -> node.getRole() == NodeRole.COORDINATOR && isReady(node.getName()));
+  }
+
+  /** Returns the nodes that any running node waits for, without their addresses, by name. */
+  Map<String, NodeIdentity> getAwaitedNodes() {
+    var nodesByName = new TreeMap<String, NodeIdentity>();
+    for (NodeHeartbeat heartbeat : heartbeatsByName.values()) {
+      NodeRole role =
+          heartbeat.getIdentity().getRole() == NodeRole.COORDINATOR
+              ? NodeRole.COORDINATOR
+              : NodeRole.FILE_SERVER;
+      for (String name : heartbeat.getAwaitedNodeNamesList()) {
+        nodesByName.put(name, NodeIdentity.newBuilder().setName(name).setRole(role).build());
+      }
+    }
+    return nodesByName;
+  }
+
+  private static Liveness mergeResponses(
+      List<Address> coordinators, Map<Address, NodeHeartbeatList> responsesByCoordinator) {
+    Collection<NodeHeartbeatList> responses = responsesByCoordinator.values();
+    return new Liveness(
+        responses.stream()
+            .flatMap(response -> response.getHeartbeatsList().stream())
+            .collect(
+                Collectors.toMap(
+                    heartbeat -> heartbeat.getIdentity().getName(),
+                    heartbeat -> heartbeat,
+                    BinaryOperator.maxBy(
+                        Comparator.comparingLong(NodeHeartbeat::getSequenceNumber)),
+                    TreeMap::new)),
+        responses.stream().anyMatch(NodeHeartbeatList::getIsComplete),
+        responses.size(),
+        coordinators.stream().filter(Predicate.not(responsesByCoordinator::containsKey)).toList());
+  }
+}

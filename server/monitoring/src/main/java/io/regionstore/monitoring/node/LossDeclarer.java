@@ -1,0 +1,150 @@
+package io.regionstore.monitoring.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.coordination.CoordinatorAdmin;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeRecord;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies an operator's declaration that a node is permanently lost. Confined to the event loop.
+ */
+final class LossDeclarer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LossDeclarer.class);
+  private static final Duration HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(250);
+
+  private final ProcessContext context;
+  private final NodeRegistry registry;
+  private final NodeQueries queries;
+  private final CoordinatorAdmin coordinatorAdmin;
+
+  LossDeclarer(
+      ProcessContext context,
+      NodeRegistry registry,
+      NodeQueries queries,
+      CoordinatorAdmin coordinatorAdmin) {
+    this.context = context;
+    this.registry = registry;
+    this.queries = queries;
+    this.coordinatorAdmin = coordinatorAdmin;
+  }
+
+  /**
+   * Fails with {@code INVALID_ARGUMENT} if the node runs, and {@code NOT_FOUND} if it is unknown.
+   */
+  CompletableFuture<Void> declareLost(String nodeName) {
+    return queries
+        .fetchInventory()
+        .thenCompose(
+            inventory ->
+                checkNodeIsDown(nodeName, inventory.liveness())
+                    .thenCompose(
+                        _ ->
+                            inventory
+                                .findMember(nodeName)
+                                .map(
+                                    member ->
+                                        coordinatorAdmin.declareLost(member.address().toString()))
+                                .orElseGet(() -> storeDeclaration(nodeName, inventory))))
+        .thenRun(() -> LOGGER.warn("an operator has declared {} lost", nodeName));
+  }
+
+  /**
+   * The heartbeat of a node that has just died is still listed, so only a later one proves that it
+   * runs.
+   */
+  private CompletableFuture<Void> checkNodeIsDown(String nodeName, Liveness liveness) {
+    NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(nodeName);
+    if (heartbeat == null) {
+      return liveness.isComplete()
+          ? Futures.completedVoid()
+          : Futures.fail(
+              ErrorCode.UNAVAILABLE,
+              "cannot verify that node '%s' is down: the coordinators %s do not respond"
+                  .formatted(nodeName, liveness.unresponsiveCoordinators()));
+    }
+    return Futures.sleep(context.environment().getEventLoop(), HEARTBEAT_POLL_INTERVAL)
+        .thenCompose(_ -> Liveness.fetchFromCoordinators(context))
+        .thenCompose(
+            laterLiveness -> {
+              StoreException.checkArgument(
+                  laterLiveness
+                      .heartbeatsByName()
+                      .getOrDefault(nodeName, heartbeat)
+                      .equals(heartbeat),
+                  "node '%s' is running at %s: a live process cannot be declared lost, so stop it first"
+                      .formatted(nodeName, heartbeat.getIdentity().getAddress()));
+              return checkNodeIsDown(nodeName, laterLiveness);
+            });
+  }
+
+  /** Stores the declaration about any node but a coordinator, which requires a quorum. */
+  private CompletableFuture<Void> storeDeclaration(String nodeName, NodeInventory inventory) {
+    return registry
+        .readRecords()
+        .exceptionallyCompose(
+            failure -> failedFuture(explainReadFailure(nodeName, inventory, failure)))
+        .thenCompose(_ -> declareFileServerLost(nodeName))
+        .thenCompose(
+            isFileServer ->
+                registry.updateRecords(
+                    records -> completedFuture(markLost(nodeName, records, isFileServer))));
+  }
+
+  /**
+   * Returns false if the catalog has no such file server. It may have one that the registry lacks.
+   */
+  private CompletableFuture<Boolean> declareFileServerLost(String nodeName) {
+    var fileService = new FileServiceClient(context);
+    return fileService
+        .declareServerLost(nodeName)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.NOT_FOUND
+                    ? completedFuture(false)
+                    : failedFuture(failure))
+        .whenComplete((_, _) -> fileService.close());
+  }
+
+  private static List<NodeRecord> markLost(
+      String nodeName, List<NodeRecord> records, boolean isKnownElsewhere) {
+    Predicate<NodeRecord> hasName = record -> record.getIdentity().getName().equals(nodeName);
+    if (!isKnownElsewhere && records.stream().noneMatch(hasName)) {
+      throw new StoreException(
+          ErrorCode.NOT_FOUND,
+          "unknown node '%s': 'regionstore node list' prints the names".formatted(nodeName));
+    }
+    return records.stream()
+        .map(
+            record ->
+                hasName.test(record) ? record.toBuilder().setIsDeclaredLost(true).build() : record)
+        .toList();
+  }
+
+  private static Throwable explainReadFailure(
+      String nodeName, NodeInventory inventory, Throwable failure) {
+    if (!Futures.isTransient(failure)) {
+      return failure;
+    }
+    List<String> waits = NodeWaits.describeWaits(inventory.liveness(), inventory.records());
+    return new StoreException(
+        ErrorCode.UNAVAILABLE,
+        "'%s' is no coordinator, and the coordinators must have a quorum before another node can be declared lost: %s"
+            .formatted(
+                nodeName,
+                waits.isEmpty() ? Futures.unwrap(failure).getMessage() : String.join("; ", waits)));
+  }
+}

@@ -1,0 +1,119 @@
+package io.regionstore.monitoring.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.coordination.CoordinatorAdmin;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.NodeList;
+import io.regionstore.protocol.NodeMethods;
+import io.regionstore.protocol.NodeRecord;
+import io.regionstore.protocol.NodeRegistryRecord;
+import io.regionstore.protocol.NodeWaitList;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Lists the nodes and the waits for them, within a bounded time. Confined to the event loop. */
+final class NodeQueries {
+  /** Without a quorum, a read of the coordination store takes several seconds to fail. */
+  private static final Duration REGISTRY_READ_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration MASTER_CALL_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ProcessContext context;
+  private final NodeRegistry registry;
+  private final CoordinatorAdmin coordinatorAdmin;
+
+  NodeQueries(ProcessContext context, NodeRegistry registry, CoordinatorAdmin coordinatorAdmin) {
+    this.context = context;
+    this.registry = registry;
+    this.coordinatorAdmin = coordinatorAdmin;
+  }
+
+  CompletableFuture<NodeList> listNodes() {
+    return fetchInventory()
+        .thenApply(inventory -> inventory.listNodes(context.environment().getWallClockMicros()));
+  }
+
+  CompletableFuture<NodeWaitList> listWaits() {
+    return Liveness.fetchFromCoordinators(context)
+        .thenCompose(
+            liveness ->
+                // The records only supply the names of coordinators that do not respond.
+                (liveness.hasCoordinatorMajority()
+                        ? completedFuture(registry.getCachedRecords())
+                        : fetchCachedRecords(liveness))
+                    .thenApply(records -> NodeWaits.describeWaits(liveness, records)))
+        .thenApply(
+            descriptions -> NodeWaitList.newBuilder().addAllDescriptions(descriptions).build());
+  }
+
+  /** Fails with {@code UNAVAILABLE} for the first seconds after all coordinators have started. */
+  CompletableFuture<NodeInventory> fetchInventory() {
+    CompletableFuture<Optional<List<NodeRecord>>> storedRecords = tryReadRecords();
+    CompletableFuture<List<CoordinatorAdmin.Member>> members = coordinatorAdmin.listMembers();
+    return Liveness.fetchFromCoordinators(context)
+        .thenCompose(
+            liveness -> {
+              if (liveness.responsiveCoordinatorCount() > 0 && !liveness.isComplete()) {
+                return Futures.fail(
+                    ErrorCode.UNAVAILABLE,
+                    "the coordinators have just started, and are collecting heartbeats");
+              }
+              return storedRecords
+                  .thenCompose(
+                      stored ->
+                          stored
+                              .map(CompletableFuture::completedFuture)
+                              .orElseGet(() -> fetchCachedRecords(liveness)))
+                  .thenCombine(
+                      members,
+                      (records, memberList) -> new NodeInventory(liveness, records, memberList));
+            });
+  }
+
+  /** Returns nothing if the coordination store fails or is slow. */
+  private CompletableFuture<Optional<List<NodeRecord>>> tryReadRecords() {
+    var result = new CompletableFuture<Optional<List<NodeRecord>>>();
+    context
+        .environment()
+        .getEventLoop()
+        .schedule(REGISTRY_READ_TIMEOUT, () -> result.complete(Optional.empty()));
+    Futures.handleOutcome(
+        registry.readRecords(),
+        records -> result.complete(Optional.of(records)),
+        _ -> result.complete(Optional.empty()));
+    return result;
+  }
+
+  /**
+   * Returns the longest copy that a running master has, because only masters keep theirs current.
+   */
+  private CompletableFuture<List<NodeRecord>> fetchCachedRecords(Liveness liveness) {
+    return Futures.collectAll(
+            liveness.listMasterAddresses().stream()
+                .map(
+                    master ->
+                        context
+                            .transport()
+                            .call(
+                                master,
+                                NodeMethods.GET_CACHED_NODE_REGISTRY,
+                                Empty.getDefaultInstance(),
+                                MASTER_CALL_TIMEOUT)
+                            .thenApply(NodeRegistryRecord::getNodesList)
+                            .exceptionally(_ -> List.of()))
+                .toList())
+        .thenApply(
+            copies ->
+                copies.stream()
+                    .filter(copy -> !copy.isEmpty())
+                    .max(Comparator.comparingInt(List::size))
+                    .orElseGet(registry::getCachedRecords));
+  }
+}

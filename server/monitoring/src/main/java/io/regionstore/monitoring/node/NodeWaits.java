@@ -1,0 +1,84 @@
+package io.regionstore.monitoring.node;
+
+import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRecord;
+import io.regionstore.protocol.NodeRoles;
+import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.Service;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Describes waits for absent nodes to the operator, with the actions that end them. */
+public final class NodeWaits {
+  private NodeWaits() {}
+
+  /** Returns why {@code service} is not ready, with the nodes that it waits for. */
+  public static Optional<String> findUnreadyReason(Service service) {
+    Collection<String> awaitedNames = service.getAwaitedNodeNames();
+    return awaitedNames.isEmpty()
+        ? service.findUnreadyReason()
+        : Optional.of(
+            awaitedNames.stream()
+                .map(name -> "it waits for %s. %s".formatted(name, describeRemedies(name)))
+                .collect(Collectors.joining("; ")));
+  }
+
+  /**
+   * Reports one series per awaited node, or one with the value 0, so that the metric always exists.
+   */
+  public static void reportMetrics(Service service, MetricSink sink) {
+    Collection<String> awaitedNames = service.getAwaitedNodeNames();
+    for (String name : awaitedNames.isEmpty() ? List.of("") : awaitedNames) {
+      sink.addGauge(
+          "awaited.node",
+          "1 for each absent node that this process waits for",
+          name.isEmpty() ? 0 : 1,
+          "node",
+          name);
+    }
+  }
+
+  /** Returns one description per awaited node, and one if too few coordinators run for a quorum. */
+  static List<String> describeWaits(Liveness liveness, List<NodeRecord> records) {
+    var descriptions = new ArrayList<String>();
+    if (!liveness.hasCoordinatorMajority()) {
+      descriptions.add(
+          "the coordinators have no quorum, because %s do not respond. Start them"
+              .formatted(
+                  liveness.unresponsiveCoordinators().stream()
+                      .map(address -> NodeRegistry.getNameAt(address, records))
+                      .toList()));
+    }
+    // A wait is still reported for a moment after the awaited node has returned.
+    liveness.getAwaitedNodes().values().stream()
+        .filter(node -> !liveness.isReady(node.getName()))
+        .forEach(node -> descriptions.add(describeWait(node, liveness)));
+    return descriptions;
+  }
+
+  private static String describeWait(NodeIdentity node, Liveness liveness) {
+    String wait =
+        "the cluster waits for the %s %s, whose disk may hold the only copy of acknowledged writes. "
+            .formatted(NodeRoles.formatRole(node.getRole()), node.getName());
+    NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(node.getName());
+    if (heartbeat == null) {
+      return wait + describeRemedies(node.getName());
+    }
+    return wait
+        + "It runs, but %s. Correct that, or stop it and run '%s'"
+            .formatted(heartbeat.getUnreadyReason(), formatDeclareCommand(node.getName()));
+  }
+
+  private static String describeRemedies(String nodeName) {
+    return "Start it. If its disk is lost, start it with an empty data directory, or run '%s'"
+        .formatted(formatDeclareCommand(nodeName));
+  }
+
+  private static String formatDeclareCommand(String nodeName) {
+    return "regionstore node declare-lost " + nodeName;
+  }
+}

@@ -1,0 +1,191 @@
+package io.regionstore.monitoring.node;
+
+import io.regionstore.client.AsyncAdmin;
+import io.regionstore.client.ClientOptions;
+import io.regionstore.client.NodeInfo;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileServer;
+import io.regionstore.master.Master;
+import io.regionstore.monitoring.history.ClusterHistory;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRole;
+import io.regionstore.protocol.NodeRoles;
+import io.regionstore.regionserver.RegionServer;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Settings;
+import io.regionstore.simulation.SimulatedDisk;
+import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+
+/**
+ * The node commands of the Java client in a simulated cluster, whose coordinators only collect
+ * heartbeats.
+ */
+abstract class NodeClusterFixture {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  static final List<String> COORDINATORS =
+      List.of("coordinator-1", "coordinator-2", "coordinator-3");
+  static final List<String> NODE_NAMES =
+      Stream.concat(
+              Stream.of(
+                  "master-1",
+                  "master-2",
+                  "region-server-1",
+                  "region-server-2",
+                  "file-server-1",
+                  "file-server-2",
+                  "file-server-3",
+                  "file-server-4"),
+              COORDINATORS.stream())
+          .toList();
+  private static final Settings SETTINGS =
+      new Settings(
+          Map.of(
+              "coordinators",
+              COORDINATORS.stream()
+                  .map(name -> Simulation.getDefaultAddress(name).toString())
+                  .collect(Collectors.joining(","))));
+
+  final Simulation simulation = new Simulation(1);
+  final Map<String, SimulatedProcess> processesByName = new HashMap<>();
+  private final Map<String, SimulatedDisk> disksByName = new HashMap<>();
+  final Map<String, Master> mastersByName = new HashMap<>();
+  final Map<String, ClusterHistory> historiesByName = new HashMap<>();
+  RegionStoreClient client;
+  AsyncAdmin admin;
+  private boolean hasQuorum = true;
+
+  @BeforeEach
+  void startCluster() {
+    NODE_NAMES.forEach(this::startNode);
+    ProcessContext context = simulation.startProcess("client").getContext();
+    ClientOptions options =
+        ClientOptions.forSeeds(List.of(Simulation.getDefaultAddress("region-server-1")));
+    client = RegionStoreClient.create(context.environment(), context.transport(), options);
+    admin = client.getAsyncAdmin();
+    runForSeconds(5);
+  }
+
+  /** Starts the role that {@code nodeName} begins with. */
+  void startNode(String nodeName) {
+    NodeRole role =
+        Stream.of(NodeRole.values())
+            .filter(each -> nodeName.startsWith(NodeRoles.formatRole(each)))
+            .findFirst()
+            .orElseThrow();
+    Address address = Simulation.getDefaultAddress(nodeName);
+    Address rpcAddress =
+        role == NodeRole.COORDINATOR ? CoordinatorSettings.getRpcAddress(address) : address;
+    SimulatedProcess process = simulation.startProcess(nodeName, rpcAddress, SETTINGS);
+    processesByName.put(nodeName, process);
+    ProcessContext context = process.getContext();
+    EventLoop loop = context.environment().getEventLoop();
+    Service service =
+        switch (role) {
+          case MASTER -> new Master(context);
+          case REGION_SERVER -> new RegionServer(context);
+          case FILE_SERVER ->
+              new FileServer(
+                  context,
+                  disksByName.computeIfAbsent(
+                      nodeName, _ -> new SimulatedDisk(simulation.getRandom())));
+          default -> new IdleService();
+        };
+    if (service instanceof Master master) {
+      mastersByName.put(nodeName, master);
+    }
+    Futures.logFailure(service.start(), "starting " + nodeName);
+    if (role == NodeRole.COORDINATOR) {
+      NodeServices.serveHeartbeatTable(loop, context.transport());
+    } else if (NodeRoles.hostsRegions(role)) {
+      var history = new ClusterHistory(context.environment()::getWallClockMicros);
+      historiesByName.put(nodeName, history);
+      NodeServices.serveAdminMethods(context, service, history);
+    }
+    NodeServices.startHeartbeats(
+        loop,
+        context.transport(),
+        NodeIdentity.newBuilder()
+            .setName(nodeName)
+            .setRole(role)
+            .setAddress(address.toString())
+            .build(),
+        service,
+        role == NodeRole.GATEWAY
+            ? List.of(Simulation.getDefaultAddress("master-1"))
+            : NodeServices.listCoordinatorRpcAddresses(SETTINGS));
+  }
+
+  void removeQuorum() {
+    hasQuorum = false;
+    simulation.getCoordination().setAvailable(false);
+  }
+
+  void killNode(String nodeName) {
+    mastersByName.remove(nodeName);
+    processesByName.remove(nodeName).kill();
+  }
+
+  void restartAllNodesExcept(String absentName) {
+    NODE_NAMES.stream().filter(processesByName::containsKey).forEach(this::killNode);
+    NODE_NAMES.stream().filter(name -> !name.equals(absentName)).forEach(this::startNode);
+  }
+
+  NodeInfo getNode(String nodeName) {
+    return await(admin.listNodes()).stream()
+        .filter(node -> node.name().equals(nodeName))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  List<String> listNodeNames() {
+    return await(admin.listNodes()).stream().map(NodeInfo::name).toList();
+  }
+
+  List<String> listClockVoterNames() {
+    return mastersByName.values().stream()
+        .flatMap(master -> master.listClockVoters().stream())
+        .map(NodeIdentity::getName)
+        .toList();
+  }
+
+  void runForSeconds(int durationSeconds) {
+    simulation.runFor(Duration.ofSeconds(durationSeconds));
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    return simulation.await(future, TIMEOUT);
+  }
+
+  /** Stands for a role that cannot run in a simulation. */
+  private final class IdleService implements Service {
+    @Override
+    public Optional<String> findUnreadyReason() {
+      return hasQuorum ? Optional.empty() : Optional.of("it is in no quorum");
+    }
+
+    @Override
+    public CompletableFuture<Void> start() {
+      return Futures.completedVoid();
+    }
+
+    @Override
+    public CompletableFuture<Void> stop() {
+      return Futures.completedVoid();
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package io.regionstore.monitoring.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.NodeInfo;
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRecord;
+import io.regionstore.protocol.NodeRole;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The node commands, and the waits that they report. */
+class NodeServicesTest extends NodeClusterFixture {
+  @Test
+  void listsEveryRoleInOrder() {
+    startNode("gateway-1");
+    runForSeconds(1);
+    assertThat(await(admin.listNodes()))
+        .allMatch(
+            node ->
+                node.state().equals("live")
+                    && node.name().startsWith(node.role())
+                    && node.downDuration().isEmpty())
+        .extracting(NodeInfo::name)
+        .containsExactlyElementsOf(
+            Stream.concat(NODE_NAMES.stream(), Stream.of("gateway-1")).toList());
+  }
+
+  @Test
+  void remembersDeadNodeAndItsDownTimeAfterRestartOfAllOthers() {
+    killNode("region-server-2");
+    runForSeconds(60);
+    restartAllNodesExcept("region-server-2");
+    runForSeconds(40);
+    NodeInfo node = getNode("region-server-2");
+    assertThat(node.state()).isEqualTo("down");
+    assertThat(node.downDuration().orElseThrow().toSeconds()).isBetween(95L, 100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"master-1", "master-2", "region-server-2", "file-server-4"})
+  void omitsLostNodeUntilItRunsAgain(String nodeName) {
+    killNode(nodeName);
+    await(admin.declareNodeLost(nodeName));
+    assertThat(listNodeNames()).hasSize(NODE_NAMES.size() - 1).doesNotContain(nodeName);
+    runForSeconds(10);
+    assertThat(listNodeNames()).doesNotContain(nodeName);
+
+    startNode(nodeName);
+    runForSeconds(5);
+    killNode(nodeName);
+    runForSeconds(5);
+    assertThat(getNode(nodeName).state()).isEqualTo("down");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"region-server-2", "file-server-4"})
+  void removesClockVoteOnlyAfterDeclaration(String nodeName) {
+    killNode(nodeName);
+    runForSeconds(600);
+    assertThat(listClockVoterNames()).contains(nodeName);
+
+    Stream.of("master-1", "master-2").forEach(this::killNode);
+    await(admin.declareNodeLost(nodeName));
+    startNode("master-1");
+    runForSeconds(10);
+
+    assertThat(listClockVoterNames()).contains("region-server-1").doesNotContain(nodeName);
+  }
+
+  @Test
+  void declaresClockVoterLostThatRegistryLacks() {
+    killNode("region-server-2");
+    runForSeconds(10);
+    await(
+        simulation
+            .startProcess("editor")
+            .getContext()
+            .coordinationStore()
+            .delete("/nodes", CoordinationStore.ANY_VERSION));
+    runForSeconds(5);
+    assertThat(getNode("region-server-2").role()).isEqualTo("region-server");
+
+    await(admin.declareNodeLost("region-server-2"));
+    runForSeconds(5);
+
+    assertThat(listClockVoterNames()).contains("region-server-1").doesNotContain("region-server-2");
+  }
+
+  @Test
+  void rejectsDeclarationOfRunningNode() {
+    for (String nodeName : NODE_NAMES) {
+      assertThatThrownBy(() -> await(admin.declareNodeLost(nodeName)))
+          .isInstanceOf(InvalidRequestException.class)
+          .hasMessageContaining("node '%s' is running", nodeName);
+    }
+  }
+
+  @Test
+  void rejectsDeclarationOfRunningNodeJustAfterRestartOfCoordinators() {
+    COORDINATORS.forEach(this::killNode);
+    COORDINATORS.forEach(this::startNode);
+    assertThatThrownBy(() -> await(admin.declareNodeLost("region-server-2")))
+        .hasMessageContaining("is running");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"file-server-9", "", "../master"})
+  void rejectsDeclarationOfUnknownName(String nodeName) {
+    assertThatThrownBy(() -> await(admin.declareNodeLost(nodeName)))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("unknown node '%s'", nodeName);
+  }
+
+  @Test
+  void declaresFileServerLostWithoutMaster() {
+    Stream.of("master-1", "master-2", "file-server-4").forEach(this::killNode);
+    await(admin.declareNodeLost("file-server-4"));
+    assertThat(listNodeNames()).contains("master-1", "master-2").doesNotContain("file-server-4");
+  }
+
+  @Test
+  void reportsDeadNodesWithoutQuorum() {
+    Stream.of("coordinator-1", "coordinator-2", "file-server-4").forEach(this::killNode);
+    removeQuorum();
+    runForSeconds(5);
+    assertThat(await(admin.listNodes()))
+        .filteredOn(node -> node.state().equals("down"))
+        .extracting(NodeInfo::name)
+        .containsExactly("file-server-4", "coordinator-1", "coordinator-2");
+    assertThat(await(admin.checkCluster()).violations().getFirst())
+        .contains("no quorum", "[coordinator-1, coordinator-2]");
+    assertThatThrownBy(() -> await(admin.declareNodeLost("file-server-4")))
+        .hasMessageContaining("must have a quorum");
+  }
+
+  @Test
+  void checkPassesIfOnlyReachableCoordinatorIsInQuorum() {
+    Stream.of("coordinator-1", "coordinator-2")
+        .forEach(name -> simulation.getNetwork().isolate(processesByName.get(name).getAddress()));
+    runForSeconds(5);
+    assertThat(await(admin.checkCluster()).violations()).isEmpty();
+  }
+
+  @Test
+  void reportsUnknownStateWithoutAnyCoordinator() {
+    COORDINATORS.forEach(this::killNode);
+    removeQuorum();
+    assertThat(await(admin.listNodes()))
+        .hasSizeGreaterThanOrEqualTo(COORDINATORS.size())
+        .allMatch(
+            node -> node.state().equals(node.role().equals("coordinator") ? "down" : "unknown"));
+    assertThatThrownBy(() -> await(admin.declareNodeLost("region-server-2")))
+        .hasMessageContaining("cannot verify");
+  }
+
+  @Test
+  void forgetsOldestDownNodesWithoutDiskAboveLimit() {
+    List<NodeRecord> records =
+        IntStream.range(0, NodeRecorder.MAX_DOWN_DISKLESS_NODE_COUNT + 2)
+            .mapToObj(
+                index ->
+                    NodeRecord.newBuilder()
+                        .setIdentity(
+                            NodeIdentity.newBuilder()
+                                .setName("node-" + index)
+                                .setRole(index == 0 ? NodeRole.FILE_SERVER : NodeRole.GATEWAY))
+                        .setDownSinceMicros(index)
+                        .build())
+            .toList();
+    var liveness = new Liveness(Map.of(), /* isComplete= */ true, 3, List.of());
+    assertThat(NodeRecorder.applyLiveness(records, liveness, Long.MAX_VALUE))
+        .hasSize(records.size() - 1)
+        .doesNotContain(records.get(1));
+  }
+}

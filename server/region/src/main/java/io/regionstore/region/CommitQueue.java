@@ -1,0 +1,203 @@
+package io.regionstore.region;
+
+import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.CommitRequest;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits a host's record transitions, one at a time, so that each starts from the result of the
+ * one before. A commit whose outcome is unknown is repeated until the answer is definite.
+ */
+final class CommitQueue {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitQueue.class);
+  private static final Duration LOST_REGION_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The definite result of a commit. */
+  sealed interface Outcome {}
+
+  /**
+   * The metadata holds {@code records}, in the order of the replacements. If the commit spans
+   * tables, the regions of a table that was dropped meanwhile are closed.
+   */
+  record Committed(List<RegionRecord> records) implements Outcome {}
+
+  /**
+   * The master raised an epoch or dropped one of the tables first, so no attempt can succeed any
+   * more. The regions that are still owned have their current records, with unchanged content.
+   */
+  record Superseded() implements Outcome {}
+
+  /** This host has been declared dead or the table was dropped. The regions are now lost. */
+  record Lost() implements Outcome {}
+
+  private final HostContext host;
+  private final MetadataCommitter committer;
+  private final SerialExecutor executor;
+
+  CommitQueue(HostContext host, MetadataCommitter committer) {
+    this.host = host;
+    this.committer = committer;
+    this.executor = new SerialExecutor(host.environment().getEventLoop());
+  }
+
+  /** Runs {@code task} when no other task of this queue is running. */
+  <T> CompletableFuture<T> runExclusively(Supplier<CompletableFuture<T>> task) {
+    return executor.submit(task);
+  }
+
+  /** Succeeds if the metadata can be changed now. */
+  CompletableFuture<Void> probe() {
+    return committer.probe();
+  }
+
+  /**
+   * Replaces the records of {@code regions}. The caller runs exclusively, or has the regions to
+   * itself. The future never fails.
+   */
+  CompletableFuture<Outcome> commit(List<Region> regions, List<RegionRecord> replacements) {
+    return commit(
+        regions, replacements, current -> resolveConflict(regions, replacements, current));
+  }
+
+  /**
+   * As {@link #commit}, but any conflict is {@link Superseded} and leaves the regions as they are.
+   */
+  CompletableFuture<Outcome> tryCommit(List<Region> regions, List<RegionRecord> replacements) {
+    return commit(regions, replacements, _ -> new Superseded());
+  }
+
+  private CompletableFuture<Outcome> commit(
+      List<Region> regions,
+      List<RegionRecord> replacements,
+      Function<List<RegionRecord>, Outcome> conflictResolver) {
+    CommitRequest.Builder builder = startRequest();
+    for (Region region : regions) {
+      builder
+          .addExpectedBuilder()
+          .setRegionId(region.getId())
+          .setVersion(region.getRecord().getVersion());
+    }
+    for (RegionRecord replacement : replacements) {
+      builder.addReplacements(replacement.toBuilder().setCommitId(builder.getCommitId()));
+    }
+    CommitRequest request = builder.build();
+    return host.retryWhileRunning(() -> committer.commit(request))
+        .handle(
+            (response, failure) -> {
+              if (failure != null) {
+                // An attempt may still succeed. Only the recovery of this host settles that.
+                host.log().close();
+                return loseRegions(regions, Futures.unwrap(failure).toString());
+              }
+              if (regions.stream().noneMatch(Region::isOwned)) {
+                return loseRegions(regions, "they were closed during the commit");
+              }
+              return response.getIsCommitted()
+                  ? new Committed(request.getReplacementsList())
+                  : conflictResolver.apply(response.getCurrentRecordsList());
+            });
+  }
+
+  /** Lets the master collect files of this host that no later commit will name. */
+  void abandonFiles(List<Long> fileIds) {
+    if (!fileIds.isEmpty() && host.isRunning()) {
+      CommitRequest request = startRequest().addAllAbandonedFileIds(fileIds).build();
+      Futures.logFailure(
+          host.retryWhileRunning(() -> committer.commit(request)), "Abandoning files " + fileIds);
+    }
+  }
+
+  private CommitRequest.Builder startRequest() {
+    return CommitRequest.newBuilder()
+        .setCommitId(host.environment().getRandom().nextLong(1, Long.MAX_VALUE))
+        .setCommitterId(host.getServerId());
+  }
+
+  /**
+   * While this host is alive, the only change that the master makes to its records is a rollback,
+   * or their removal with their table.
+   */
+  private Outcome resolveConflict(
+      List<Region> regions, List<RegionRecord> replacements, List<RegionRecord> currentRecords) {
+    List<RegionRecord> expected = regions.stream().map(Region::getRecord).toList();
+    Optional<List<RegionRecord>> unchanged = findSameContent(expected, currentRecords);
+    if (unchanged.isPresent() && haveNewerVersion(unchanged.get(), expected)) {
+      Region.setRecords(regions, unchanged.get());
+      return new Superseded();
+    }
+    if (!currentRecords.isEmpty()
+        && currentRecords.size() < regions.size()
+        && findSameContent(currentRecords, expected).isPresent()) {
+      loseDroppedRegions(regions, currentRecords);
+      return new Superseded();
+    }
+    // An earlier attempt may have succeeded before a rollback overwrote its commit id.
+    Optional<List<RegionRecord>> applied = findSameContent(replacements, currentRecords);
+    return applied.isPresent() && haveNewerVersion(applied.get(), expected)
+        ? new Committed(applied.get())
+        : loseRegions(regions, "the metadata refused the commit");
+  }
+
+  /** Installs {@code currentRecords}, and marks the regions without one as lost. */
+  private void loseDroppedRegions(List<Region> regions, List<RegionRecord> currentRecords) {
+    Map<Long, RegionRecord> recordsById = indexById(currentRecords);
+    var droppedRegions = new ArrayList<Region>();
+    for (Region region : regions) {
+      RegionRecord record = recordsById.get(region.getId());
+      if (record == null) {
+        droppedRegions.add(region);
+      } else {
+        region.setRecord(record);
+      }
+    }
+    loseRegions(droppedRegions, "their table was dropped");
+  }
+
+  private static Map<Long, RegionRecord> indexById(List<RegionRecord> records) {
+    return records.stream().collect(Collectors.toMap(RegionRecord::getRegionId, record -> record));
+  }
+
+  private static Optional<List<RegionRecord>> findSameContent(
+      List<RegionRecord> records, List<RegionRecord> candidates) {
+    Map<Long, RegionRecord> candidatesById = indexById(candidates);
+    var matches = new ArrayList<RegionRecord>();
+    for (RegionRecord record : records) {
+      RegionRecord candidate = candidatesById.get(record.getRegionId());
+      if (candidate != null && RecordTransitions.hasSameContent(record, candidate)) {
+        matches.add(candidate);
+      }
+    }
+    return matches.size() == records.size() ? Optional.of(matches) : Optional.empty();
+  }
+
+  private static boolean haveNewerVersion(List<RegionRecord> records, List<RegionRecord> expected) {
+    return records.stream().mapToLong(RegionRecord::getVersion).sum()
+        > expected.stream().mapToLong(RegionRecord::getVersion).sum();
+  }
+
+  private Outcome loseRegions(List<Region> regions, String reason) {
+    LOGGER.info("Lost {}: {}", regions, reason);
+    regions.forEach(Region::markLost);
+    host.environment().getEventLoop().schedule(LOST_REGION_TIMEOUT, () -> stopHostIfLost(regions));
+    return new Lost();
+  }
+
+  /** Unless their table was dropped, lost regions can serve again only after a fence of the log. */
+  private void stopHostIfLost(List<Region> regions) {
+    if (regions.stream().anyMatch(region -> region.getState() == Region.State.LOST)) {
+      host.log().close();
+    }
+  }
+}

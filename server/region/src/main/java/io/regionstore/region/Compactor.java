@@ -1,0 +1,179 @@
+package io.regionstore.region;
+
+import static io.regionstore.protocol.FileReferences.sumSizes;
+
+import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.JobOutput;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Throttle;
+import io.regionstore.storage.CompactionPlan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Rewrites a region's files and references. */
+final class Compactor {
+  /**
+   * A job of less than {@link #SMALL_JOB_BYTES} mostly waits for round trips, so this many of them
+   * count as one against {@link RegionSettings#MAX_CONCURRENT_COMPACTIONS}.
+   */
+  private static final int SMALL_JOBS_PER_SLOT = 4;
+
+  private static final long SMALL_JOB_BYTES = 1 << 20;
+
+  private final HostContext host;
+  private final JobCommitter jobCommitter;
+
+  /** Its unit is one partial reference. */
+  private final Throttle referenceThrottle;
+
+  private int runningCount;
+  private int runningWeight;
+  private long runningInputBytes;
+
+  /** The calls of {@link #compactRegions} in progress. */
+  private int waiterCount;
+
+  Compactor(HostContext host, JobCommitter jobCommitter) {
+    this.host = host;
+    this.jobCommitter = jobCommitter;
+    referenceThrottle =
+        new Throttle(
+            host.environment().getEventLoop(),
+            host.settings().get(RegionSettings.REFERENCE_REWRITE_RATE));
+  }
+
+  int getRunningCount() {
+    return runningCount;
+  }
+
+  long getRunningInputBytes() {
+    return runningInputBytes;
+  }
+
+  /** Returns whether a request waits for a compaction. */
+  boolean hasWaiter() {
+    return waiterCount > 0;
+  }
+
+  /** Returns the number of slots that the running jobs fill completely. */
+  int getUsedSlotCount() {
+    return runningWeight / SMALL_JOBS_PER_SLOT;
+  }
+
+  /** Rewrites every file of {@code regions}, with one large job at a time. */
+  CompletableFuture<Void> compactRegions(List<Region> regions) {
+    var lanes = new ArrayList<>(Collections.nCopies(SMALL_JOBS_PER_SLOT, Futures.completedVoid()));
+    for (int index = 0; index < regions.size(); index++) {
+      Region region = regions.get(index);
+      int laneIndex = isSmall(region.getRecord().getFilesList()) ? index % lanes.size() : 0;
+      lanes.set(
+          laneIndex,
+          lanes
+              .get(laneIndex)
+              .thenComposeAsync(_ -> compactAllFiles(region), host.environment().getEventLoop()));
+    }
+    waiterCount++;
+    return Futures.awaitAll(lanes).whenComplete((_, _) -> waiterCount--);
+  }
+
+  /** Rewrites every file of {@code region} or, if it has split, of its descendants. */
+  private CompletableFuture<Void> compactAllFiles(Region region) {
+    if (region.getState() == Region.State.CLOSED) {
+      List<Region> descendants =
+          host.regions().listOverlapping(region.getTableId(), region.getRange());
+      return Futures.awaitAll(descendants.stream().map(this::compactAllFiles).toList());
+    }
+    Job conflictingJob =
+        region.isOpening() ? region.getLastTransition() : region.getLastCompaction();
+    if (conflictingJob.isRunning()) {
+      return conflictingJob.awaitEnd().thenCompose(_ -> compactAllFiles(region));
+    }
+    List<FileReference> files = region.getRecord().getFilesList();
+    return files.isEmpty()
+        ? Futures.completedVoid()
+        : startCompaction(region, new CompactionPlan(files, /* olderFiles= */ List.of(), 0));
+  }
+
+  /** Runs {@code plan}. No other compaction of {@code region} is running. */
+  CompletableFuture<Void> startCompaction(Region region, CompactionPlan plan) {
+    var job = new Job();
+    region.setLastCompaction(job);
+    int weight = isSmall(plan.inputs()) ? 1 : SMALL_JOBS_PER_SLOT;
+    runningCount++;
+    runningWeight += weight;
+    runningInputBytes += plan.getInputBytes();
+    host.environment().reachFailpoint(Failpoint.COMPACTION_STARTED);
+    CompletableFuture<Void> permit = awaitReferencePermit(plan);
+    return job.endWith(
+        Futures.invoke(() -> writeFiles(region, plan))
+            .thenCompose(output -> commitFiles(new CompactionResult(job, region, plan, output)))
+            .thenCompose(_ -> permit)
+            .whenComplete(
+                (_, _) -> {
+                  runningCount--;
+                  runningWeight -= weight;
+                  runningInputBytes -= plan.getInputBytes();
+                }));
+  }
+
+  /**
+   * A job starts at once, on the region as it was planned, and keeps its slot until this permit.
+   */
+  private CompletableFuture<Void> awaitReferencePermit(CompactionPlan plan) {
+    int referenceCount = (int) plan.inputs().stream().filter(FileReference::getIsPartial).count();
+    return referenceCount == 0
+        ? Futures.completedVoid()
+        : referenceThrottle.awaitPermit(referenceCount);
+  }
+
+  private static boolean isSmall(List<FileReference> files) {
+    return sumSizes(files) < SMALL_JOB_BYTES;
+  }
+
+  private CompletableFuture<JobOutput> writeFiles(Region region, CompactionPlan plan) {
+    return host.engine()
+        .compact(
+            region.getStore(),
+            plan,
+            () ->
+                host.regions().getRanges(region.getTableId()).getValues().stream()
+                    .flatMap(hosted -> hosted.getRecord().getFilesList().stream()),
+            host.getSchema(region.getTableId()),
+            host.cluster().getClusterTimeMicros());
+  }
+
+  private CompletableFuture<Void> commitFiles(CompactionResult result) {
+    host.environment().reachFailpoint(Failpoint.COMPACTION_WRITTEN);
+    return jobCommitter
+        .commitResults(List.of(result))
+        .thenRun(() -> host.regions().getSharedFileUsage().recordRewrite(result.plan.inputs()))
+        .thenRun(() -> host.environment().reachFailpoint(Failpoint.COMPACTION_COMMITTED));
+  }
+
+  private record CompactionResult(Job job, Region origin, CompactionPlan plan, JobOutput output)
+      implements JobCommitter.JobResult {
+    @Override
+    public boolean isHeir(Region region) {
+      return region.getLastCompaction().equals(job);
+    }
+
+    @Override
+    public RegionRecord createRecord(RegionRecord record, JobOutput outputInRange) {
+      Set<Long> inputFileIds =
+          plan.inputs().stream().map(FileReference::getFileId).collect(Collectors.toSet());
+      return RecordTransitions.compact(record, inputFileIds, outputInRange);
+    }
+
+    @Override
+    public void installRecord(Region region, RegionRecord committedRecord) {
+      region.setRecord(committedRecord);
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.regionstore.region;
+
+import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.JobOutput;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Throttle;
+import io.regionstore.storage.FlushInput;
+import io.regionstore.storage.Memtable;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Writes regions' memtables to files, and advances their redo points in the same commit. */
+final class Flusher {
+  private final HostContext host;
+  private final JobCommitter jobCommitter;
+  private int runningCount;
+
+  /** The calls of {@link #flushRegions} in progress. */
+  private int waiterCount;
+
+  Flusher(HostContext host, JobCommitter jobCommitter) {
+    this.host = host;
+    this.jobCommitter = jobCommitter;
+  }
+
+  int getRunningCount() {
+    return runningCount;
+  }
+
+  /** Returns whether a move or a request waits for a flush. */
+  boolean hasWaiter() {
+    return waiterCount > 0;
+  }
+
+  /** Completes when all that this host holds now of a key range is in files. */
+  CompletableFuture<Void> flushRange(long tableId, KeyRange range) {
+    return flushRegions(() -> host.regions().listOverlapping(tableId, range));
+  }
+
+  /** As {@link #flushRange}. {@code listRegions} returns regions of one table, in key order. */
+  CompletableFuture<Void> flushRegions(Supplier<List<Region>> listRegions) {
+    waiterCount++;
+    return Futures.invoke(() -> flushWhenIdle(listRegions)).whenComplete((_, _) -> waiterCount--);
+  }
+
+  private CompletableFuture<Void> flushWhenIdle(Supplier<List<Region>> listRegions) {
+    List<Region> regions = listRegions.get();
+    for (Region region : regions) {
+      if (region.getLastFlush().isRunning()) {
+        return region.getLastFlush().awaitEnd().thenCompose(_ -> flushWhenIdle(listRegions));
+      }
+      if (!region.isOwned()) {
+        return Futures.fail(ErrorCode.UNAVAILABLE, region + " was lost");
+      }
+    }
+    if (regions.stream().anyMatch(Region::hasActiveRows)) {
+      freezeTable(regions.getFirst().getTableId());
+    }
+    return flushFrozenMemtables(
+        regions, Throttle.createUnlimited(host.environment().getEventLoop()));
+  }
+
+  /** Gives all regions of a table a new active memtable. */
+  void freezeTable(long tableId) {
+    Memtable successor = host.engine().createMemtable();
+    for (Region region : host.regions().listOverlapping(tableId, KeyRange.ALL)) {
+      region.replaceActiveMemtable(successor, host.log().getLastLsn());
+    }
+    successor.release();
+  }
+
+  /** Flushes {@code regions}, none of which has a flush running. Each table's are in key order. */
+  CompletableFuture<Void> flushFrozenMemtables(List<Region> regions, Throttle throttle) {
+    List<Region> frozenRegions =
+        regions.stream().filter(region -> region.getFrozenMemtableCount() > 0).toList();
+    return Futures.awaitAll(
+        FlushBatches.partition(frozenRegions, Region::getUnflushedBytes).stream()
+            .map(batch -> startJob(batch, throttle))
+            .toList());
+  }
+
+  FlushInput createInput(Region region, List<Memtable> memtables) {
+    return new FlushInput(host.getSchema(region.getTableId()), region.getRange(), memtables);
+  }
+
+  /** Writes {@code inputs} to files, and leaves their commit to the caller. */
+  CompletableFuture<List<JobOutput>> writeFiles(List<FlushInput> inputs, Throttle throttle) {
+    return host.engine().flush(inputs, host.cluster().getClusterTimeMicros(), throttle);
+  }
+
+  private CompletableFuture<Void> startJob(List<Region> regions, Throttle throttle) {
+    var job = new Job();
+    List<Snapshot> snapshots =
+        regions.stream().map(region -> new Snapshot(region, region.getFrozenMemtables())).toList();
+    regions.forEach(region -> region.setLastFlush(job));
+    snapshots.forEach(snapshot -> snapshot.listMemtables().forEach(Memtable::retain));
+    runningCount++;
+    host.environment().reachFailpoint(Failpoint.FLUSH_STARTED);
+    return job.endWith(
+        host.log()
+            .awaitDurable(host.log().getLastLsn())
+            .thenCompose(
+                _ ->
+                    writeFiles(
+                        snapshots.stream()
+                            .map(snapshot -> createInput(snapshot.region, snapshot.listMemtables()))
+                            .toList(),
+                        throttle))
+            .thenCompose(outputs -> commitFiles(job, snapshots, outputs))
+            .whenComplete(
+                (_, _) -> {
+                  snapshots.forEach(
+                      snapshot -> snapshot.listMemtables().forEach(Memtable::release));
+                  runningCount--;
+                }));
+  }
+
+  private CompletableFuture<Void> commitFiles(
+      Job job, List<Snapshot> snapshots, List<JobOutput> outputs) {
+    host.environment().reachFailpoint(Failpoint.FLUSH_WRITTEN);
+    long maxTimestampMicros = host.timestamps().getLastTimestampMicros();
+    return jobCommitter
+        .commitResults(
+            IntStream.range(0, snapshots.size())
+                .mapToObj(
+                    index ->
+                        new FlushResult(
+                            job, snapshots.get(index), outputs.get(index), maxTimestampMicros))
+                .toList())
+        .thenRun(() -> host.environment().reachFailpoint(Failpoint.FLUSH_COMMITTED));
+  }
+
+  /**
+   * The memtables that a job flushes. They stay the oldest of the region and of its descendants.
+   */
+  private record Snapshot(Region region, List<Region.FrozenMemtable> memtables) {
+    List<Memtable> listMemtables() {
+      return memtables.stream().map(Region.FrozenMemtable::memtable).toList();
+    }
+  }
+
+  private record FlushResult(Job job, Snapshot snapshot, JobOutput output, long maxTimestampMicros)
+      implements JobCommitter.JobResult {
+    @Override
+    public Region origin() {
+      return snapshot.region;
+    }
+
+    @Override
+    public boolean isHeir(Region region) {
+      return region.getLastFlush().equals(job);
+    }
+
+    @Override
+    public RegionRecord createRecord(RegionRecord record, JobOutput outputInRange) {
+      return RecordTransitions.flush(
+          record, outputInRange, snapshot.memtables.getLast().lastLsn(), maxTimestampMicros);
+    }
+
+    @Override
+    public void installRecord(Region region, RegionRecord committedRecord) {
+      region.completeFlush(committedRecord, snapshot.memtables.size());
+    }
+  }
+}

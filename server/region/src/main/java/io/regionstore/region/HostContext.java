@@ -1,0 +1,62 @@
+package io.regionstore.region;
+
+import io.regionstore.log.WriteAheadLog;
+import io.regionstore.metadata.ClusterView;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.StorageEngine;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What the parts of one {@link RegionHost} share. */
+record HostContext(
+    Environment environment,
+    Settings settings,
+    WriteAheadLog log,
+    StorageEngine engine,
+    ClusterView cluster,
+    RegionIndex regions,
+    TimestampSource timestamps,
+    RequestStatistics statistics) {
+
+  /** Returns this host's part of {@code processLimitBytes}, which all shards divide equally. */
+  long getShardLimitBytes(long processLimitBytes) {
+    return processLimitBytes / settings.get(RegionSettings.SHARD_COUNT).orElse(1);
+  }
+
+  /** Returns the host's incarnation id. */
+  long getServerId() {
+    return log.getLogId();
+  }
+
+  /** Returns whether the host may still act. Once false, it stays false. */
+  boolean isRunning() {
+    return !log.awaitFenced().isDone();
+  }
+
+  /** Returns the schema of a table, or throws {@code NOT_FOUND} if it was dropped. */
+  TableSchema getSchema(long tableId) {
+    TableSchema schema = cluster.findSchema(tableId);
+    if (schema == null) {
+      throw new StoreException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " does not exist");
+    }
+    return schema;
+  }
+
+  /** Runs {@code task} every {@code interval} for as long as the host runs. */
+  void repeatWhileRunning(Duration interval, Runnable task) {
+    PeriodicTasks.repeatAtInterval(environment.getEventLoop(), interval, this::isRunning, task);
+  }
+
+  /** Repeats an idempotent {@code attempt} while its failure is transient and the host runs. */
+  <T> CompletableFuture<T> retryWhileRunning(Supplier<CompletableFuture<T>> attempt) {
+    return Futures.retry(
+        environment, failure -> isRunning() && Futures.isTransient(failure), attempt);
+  }
+}

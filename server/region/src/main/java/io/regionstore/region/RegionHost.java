@@ -1,0 +1,328 @@
+package io.regionstore.region;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.log.LogService;
+import io.regionstore.log.WriteAheadLog;
+import io.regionstore.metadata.ClusterView;
+import io.regionstore.metadata.SplitJournal;
+import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.HandOverRequest;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.MultiScanResponse;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RegionReport;
+import io.regionstore.protocol.ReleaseRegionRequest;
+import io.regionstore.protocol.RequestReport;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.SettledOperations;
+import io.regionstore.protocol.SplitReport;
+import io.regionstore.protocol.UpdateRequest;
+import io.regionstore.protocol.UpdateResponse;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.protocol.WriteResponse;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.LsmStorageEngine;
+import io.regionstore.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The regions of one incarnation: of a region server, or the metadata region of a master. They
+ * share one log, whose id is the incarnation id. The host flushes, compacts and splits them by
+ * itself until that log is fenced or closed; then it serves nothing more.
+ */
+public final class RegionHost {
+  private final HostContext host;
+  private final RequestScheduler scheduler;
+  private final LongStepAnnouncer announcer;
+  private final ReadHandler readHandler;
+  private final MultiScanHandler multiScanHandler;
+  private final WriteHandler writeHandler;
+  private final UpdateHandler updateHandler;
+  private final RegionOpener opener;
+  private final RegionReleaser releaser;
+  private final RegionAcceptor acceptor;
+  private final Splitter splitter;
+  private final Flusher flusher;
+  private final Compactor compactor;
+  private final CompactionScheduler compactionScheduler;
+
+  public RegionHost(
+      ProcessContext process,
+      WriteAheadLog log,
+      LogService logService,
+      FileService fileService,
+      MetadataCommitter committer,
+      ClusterView cluster) {
+    var fileAccess = new StoreFileAccess(fileService, log.getLogId());
+    var engine = new LsmStorageEngine(process.environment(), fileAccess, process.settings());
+    host =
+        new HostContext(
+            process.environment(),
+            process.settings(),
+            log,
+            engine,
+            cluster,
+            new RegionIndex(),
+            new TimestampSource(cluster),
+            new RequestStatistics(process.environment().getEventLoop(), log.getLogId()));
+
+    var heldRefusals = new HeldRefusals(process.environment().getEventLoop());
+    var router = new RequestRouter(host, process.address(), heldRefusals);
+    var admission = new WriteAdmission(host);
+    var applier = new RowApplier(host);
+    scheduler =
+        new RequestScheduler(
+            process.environment().getEventLoop(),
+            host.getShardLimitBytes(RequestScheduler.MAX_QUEUED_BYTES),
+            log::getPendingBytes);
+    announcer = new LongStepAnnouncer(process.environment().getEventLoop());
+    var runner =
+        new RequestRunner(engine, scheduler, host.statistics(), announcer::announceLongStep);
+    var presorter = new RequestPresorter(process.environment());
+    readHandler = new ReadHandler(host, router, runner);
+    multiScanHandler = new MultiScanHandler(host, router, runner, readHandler);
+    writeHandler = new WriteHandler(host, router, runner, admission, applier, presorter);
+    updateHandler = new UpdateHandler(host, router, runner, admission, applier, presorter);
+
+    var commitQueue = new CommitQueue(host, committer);
+    var jobCommitter = new JobCommitter(host, commitQueue);
+    flusher = new Flusher(host, jobCommitter);
+    compactor = new Compactor(host, jobCommitter);
+    splitter = new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue);
+    opener =
+        new RegionOpener(
+            host,
+            commitQueue,
+            new LogReplayer(host, logService, flusher, jobCommitter),
+            flusher,
+            heldRefusals);
+    releaser = new RegionReleaser(host, process.transport(), flusher, commitQueue);
+    acceptor = new RegionAcceptor(host, opener, commitQueue);
+
+    Futures.logFailure(log.awaitFenced().thenRun(engine::releaseCache), "Freeing the cache");
+    new FlushScheduler(host, flusher).start();
+    compactionScheduler = new CompactionScheduler(host, compactor);
+    compactionScheduler.start();
+    new DeletedRowScheduler(host, flusher, compactor).start();
+    new SizeSplitScheduler(host, splitter).start();
+    new LoadSplitScheduler(host, splitter).start();
+  }
+
+  /** Has the JIT compile the replay of logs. It blocks for about a second, and uses no file. */
+  public static void warmUpReplay(ProcessContext process, FileService fileService) {
+    ReplayWarmup.replayGeneratedEntries(
+        new LsmStorageEngine(
+            process.environment(),
+            new StoreFileAccess(fileService, /* creatorId= */ 0),
+            process.settings().withValue(StorageSettings.BLOCK_CACHE_SIZE, "1MiB")));
+  }
+
+  /** Applies the accepted rows of a client's request in order. */
+  public CompletableFuture<WriteResponse> write(WriteRequest request) {
+    return Futures.invoke(() -> writeHandler.write(request));
+  }
+
+  /**
+   * As {@link #write}, for a metadata commit. It waits behind no client's request, and the rows
+   * that need no file read form one log entry.
+   */
+  public CompletableFuture<WriteResponse> writeImmediately(WriteRequest request) {
+    return Futures.invoke(() -> writeHandler.writeImmediately(request));
+  }
+
+  public CompletableFuture<Empty> settleOperations(SettledOperations settled) {
+    writeHandler.settleOperations(settled);
+    return completedFuture(Empty.getDefaultInstance());
+  }
+
+  public CompletableFuture<UpdateResponse> update(UpdateRequest request) {
+    return Futures.invoke(() -> updateHandler.update(request));
+  }
+
+  public CompletableFuture<GetResponse> get(GetRequest request) {
+    return readHandler.get(request);
+  }
+
+  public CompletableFuture<ScanResponse> scan(ScanRequest request) {
+    return readHandler.scan(request);
+  }
+
+  public CompletableFuture<MultiScanResponse> scanRanges(MultiScanRequest request) {
+    return multiScanHandler.scanRanges(request);
+  }
+
+  /**
+   * Opens the regions of {@code records}, whose tables the {@link ClusterView} knows. Fails with
+   * {@code UNAVAILABLE} if one of them turns out not to belong to this host.
+   */
+  public CompletableFuture<Void> openRegions(List<RegionRecord> records) {
+    return opener.openRegions(records).thenRun(() -> records.forEach(this::checkIsHosted));
+  }
+
+  /** Moves a region to the target of {@code request}. */
+  public CompletableFuture<Void> releaseRegion(ReleaseRegionRequest request) {
+    return runTransition(
+        () -> host.regions().findById(request.getRegionId()),
+        "regionId=" + request.getRegionId(),
+        region ->
+            request.getTargetServerId() == host.getServerId()
+                ? Futures.completedVoid()
+                : releaser.releaseRegion(region, request));
+  }
+
+  /** Loads the indexes of regions that are about to move here. */
+  public CompletableFuture<Void> prefetchRegions(List<RegionRecord> records) {
+    return acceptor.prefetchRegions(records);
+  }
+
+  /** Takes over the regions that their owner hands to this host. */
+  public CompletableFuture<Void> acceptRegions(HandOverRequest request) {
+    return Futures.invoke(() -> acceptor.acceptRegions(request));
+  }
+
+  /** Makes {@code key} the start of a region. */
+  public CompletableFuture<Void> splitAtKey(long tableId, ByteString key) {
+    byte[] keyBytes = key.toByteArray();
+    return runTransition(
+        () -> host.regions().getRanges(tableId).find(keyBytes, 0, keyBytes.length),
+        "key=" + ByteText.format(keyBytes),
+        region ->
+            region.getRange().start().equals(key)
+                ? Futures.completedVoid()
+                : splitter.splitAtKey(region, key));
+  }
+
+  /** Flushes this host's regions of a table, and then compacts them if so asked. */
+  public CompletableFuture<Void> maintainTable(long tableId, boolean isCompaction) {
+    List<Region> regions = host.regions().listOverlapping(tableId, KeyRange.ALL);
+    CompletableFuture<Void> work =
+        Futures.awaitAll(
+                regions.stream()
+                    .map(Region::getLastTransition)
+                    .distinct()
+                    .map(Job::awaitEnd)
+                    .toList())
+            .thenCompose(_ -> flusher.flushRange(tableId, KeyRange.ALL));
+    return isCompaction ? work.thenCompose(_ -> compactor.compactRegions(regions)) : work;
+  }
+
+  /** Closes the regions of the tables that the {@link ClusterView} no longer knows. */
+  public void closeDroppedTables() {
+    Predicate<Long> isDropped = tableId -> host.cluster().findSchema(tableId) == null;
+    host.engine().forgetTables(isDropped);
+    host.regions().listTableIds().stream()
+        .filter(isDropped)
+        .flatMap(tableId -> host.regions().listOverlapping(tableId, KeyRange.ALL).stream())
+        .forEach(host.regions()::remove);
+  }
+
+  public List<RegionReport> reportRegions() {
+    return host.regions().listAll().stream()
+        .filter(Region::isOwned)
+        .map(Region::createReport)
+        .toList();
+  }
+
+  /** Returns the ids of the files that this host's regions name. */
+  public Set<Long> listFileIds() {
+    return host.regions().listAll().stream()
+        .flatMap(region -> region.getRecord().getFilesList().stream())
+        .map(FileReference::getFileId)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns what the master is to add to its failure timeout. Call it for each heartbeat response.
+   */
+  public Duration reportGracePeriod() {
+    return announcer.reportGracePeriod();
+  }
+
+  /** Returns the statistics of the requests since the previous call. */
+  public RequestReport takeRequestReport() {
+    return host.statistics().takeReport();
+  }
+
+  public List<SplitReport> reportSplits() {
+    return splitter.getTracker().reportSplits();
+  }
+
+  public void reportMetrics(MetricSink sink) {
+    List<Region> regions = host.regions().listAll();
+    sink.addGauge("hosted.regions", "Regions on this server", regions.size());
+    sink.addGauge(
+        "memtable.bytes", "The heap that memtables use", (double) host.engine().getMemtableBytes());
+    sink.addGauge(
+        "log.retained.bytes",
+        "The log that a recovery would replay",
+        (double) host.log().getRetainedBytes());
+    sink.addGauge(
+        "log.stall.seconds",
+        "How long the oldest log append has waited",
+        host.log().getStallDuration().toMillis() / 1e3);
+    sink.addGauge("running.flushes", "Running flushes", flusher.getRunningCount());
+    sink.addGauge("running.compactions", "Running compactions", compactor.getRunningCount());
+    splitter.getTracker().reportMetrics(sink);
+    scheduler.reportMetrics(sink);
+    host.statistics().reportMetrics(sink);
+    host.engine().reportMetrics(sink);
+    compactionScheduler.reportMetrics(sink);
+  }
+
+  /** Closes the log, which stops the host. */
+  public void close() {
+    host.log().close();
+  }
+
+  /**
+   * Starts {@code transition} on the region that {@code findRegion} returns, once it is in no
+   * other.
+   */
+  private CompletableFuture<Void> runTransition(
+      Supplier<@Nullable Region> findRegion,
+      String description,
+      Function<Region, CompletableFuture<Void>> transition) {
+    Region region = findRegion.get();
+    if (region != null && region.getLastTransition().isRunning()) {
+      return region
+          .getLastTransition()
+          .awaitEnd()
+          .thenComposeAsync(
+              _ -> runTransition(findRegion, description, transition),
+              host.environment().getEventLoop());
+    }
+    return region != null && region.isServing() && host.isRunning()
+        ? transition.apply(region)
+        : Futures.fail(ErrorCode.UNAVAILABLE, "this server does not serve " + description);
+  }
+
+  private void checkIsHosted(RegionRecord record) {
+    List<Region> hosted = host.regions().listOverlapping(record.getTableId(), KeyRange.of(record));
+    if (hosted.isEmpty() || !hosted.stream().allMatch(Region::isOwned)) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "regionId=" + record.getRegionId() + " does not belong to this server");
+    }
+  }
+}

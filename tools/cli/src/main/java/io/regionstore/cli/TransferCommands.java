@@ -1,0 +1,241 @@
+package io.regionstore.cli;
+
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.Row;
+import io.regionstore.client.Selection;
+import io.regionstore.importexport.Exporter;
+import io.regionstore.importexport.ImportOptions;
+import io.regionstore.importexport.Importer;
+import io.regionstore.importexport.Progress;
+import io.regionstore.importexport.TimestampColumn;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.DoubleSupplier;
+import org.apache.commons.io.input.BoundedInputStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+
+/** The commands that move rows between files and tables. */
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class TransferCommands {
+  private TransferCommands() {}
+
+  @Command(
+      name = "import",
+      description = {
+        "Write the rows of a CSV or JSON Lines file to a table.",
+        "Each bad row is reported with its line number, and makes the exit status 1."
+      },
+      footer = {
+        "  regionstore import readings readings.csv --key-columns vehicle,time --family data",
+        "  regionstore export readings | regionstore import readings-copy -"
+      })
+  static final class Import extends ClientCommand.ForTable {
+    @Parameters(
+        index = "1",
+        paramLabel = "FILE",
+        description = "The file, or - for standard input.")
+    private Path file;
+
+    @Option(
+        names = "--key-columns",
+        paramLabel = "COLUMN",
+        split = ",",
+        description =
+            "The columns that form the key, joined with #. Omit it for a file from 'export'.")
+    private List<String> keyColumns = new ArrayList<>();
+
+    @Option(
+        names = "--family",
+        paramLabel = "FAMILY",
+        description =
+            "The family of the other columns. Default: the one in a column name FAMILY:QUALIFIER, or the table's only family.")
+    private String family = "";
+
+    @Option(
+        names = "--timestamp-column",
+        paramLabel = "COLUMN",
+        description =
+            "The column with the cells' timestamp, from which max-age counts: an ISO 8601 time, or a number since 1970. Default: the time of the import.")
+    private String timestampColumn = "";
+
+    @Option(
+        names = "--timestamp-unit",
+        paramLabel = "UNIT",
+        description =
+            "The unit of a numeric timestamp: s, ms, us or ns. Needed except for 16-digit microseconds.")
+    private TimestampColumn.@Nullable Unit timestampUnit;
+
+    @Option(
+        names = "--time-zone",
+        paramLabel = "ZONE",
+        description = "The zone of a timestamp without a UTC offset, such as UTC or Europe/Berlin.")
+    private @Nullable ZoneId timeZone;
+
+    @Option(
+        names = "--encoding",
+        paramLabel = "NAME",
+        description = "The encoding of a file without a byte order mark. Default: UTF-8.")
+    private Charset encoding = StandardCharsets.UTF_8;
+
+    @Option(
+        names = "--escapes",
+        description = "Read \\xNN as one byte, as it always is in a file from 'export'.")
+    private boolean hasEscapes;
+
+    @Option(
+        names = "--max-errors",
+        paramLabel = "N",
+        converter = Converters.ToCount.class,
+        description = "Stop reading after N bad rows. Default: 100.")
+    private int maxErrorCount = 100;
+
+    record ImportResult(long rowCount, long errorCount) {}
+
+    @Override
+    void execute(RegionStoreClient client) throws IOException {
+      ImportOptions options = createImportOptions();
+      double sizeBytes = isStandardInput() ? 0 : (double) file.toFile().length();
+      Importer.Result result;
+      String rate;
+      try (var input = BoundedInputStream.builder().setInputStream(openInput()).get();
+          Progress progress = createProgress(command, () -> input.getCount() / sizeBytes)) {
+        result = Importer.importRows(client, tableName, input, options, progress);
+        rate = progress.formatRate(result.rowCount());
+      }
+      output.printProgress("Imported %s.".formatted(rate));
+      if (output.isJson()) {
+        output.printResult(new ImportResult(result.rowCount(), result.errorCount()));
+      }
+      if (result.errorCount() > 0) {
+        throw new StoreException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%d row(s) were not imported".formatted(result.errorCount())
+                + (result.stopLineNumber() == 0
+                    ? ""
+                    : ", and --max-errors stopped the import before line "
+                        + result.stopLineNumber()));
+      }
+    }
+
+    private ImportOptions createImportOptions() {
+      checkUsage(family.isEmpty() || !keyColumns.isEmpty(), "--family requires --key-columns");
+      checkUsage(
+          timestampColumn.isEmpty() || !keyColumns.isEmpty(),
+          "--timestamp-column requires --key-columns");
+      checkUsage(
+          !timestampColumn.isEmpty() || (timestampUnit == null && timeZone == null),
+          "--timestamp-unit and --time-zone require --timestamp-column");
+      return new ImportOptions(
+          keyColumns.stream().map(String::strip).toList(),
+          family,
+          timestampColumn.isEmpty()
+              ? null
+              : new TimestampColumn(timestampColumn.strip(), timestampUnit, timeZone),
+          encoding,
+          hasEscapes,
+          maxErrorCount);
+    }
+
+    private void checkUsage(boolean isValid, String message) {
+      if (!isValid) {
+        throw new ParameterException(command.commandLine(), message);
+      }
+    }
+
+    private boolean isStandardInput() {
+      return file.toString().equals("-");
+    }
+
+    private InputStream openInput() {
+      try {
+        return isStandardInput() ? System.in : new FileInputStream(file.toFile());
+      } catch (FileNotFoundException exception) {
+        throw new StoreException(ErrorCode.NOT_FOUND, "cannot read " + exception.getMessage());
+      }
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = "Print every version of every cell, in a form that 'import' restores exactly.",
+      footer = "  regionstore export readings --prefix van- --format json >vans.jsonl")
+  static final class Export extends ConnectedCommand {
+    private enum Format {
+      CSV,
+      JSON;
+
+      @Override
+      public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+      }
+    }
+
+    @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
+    private String tableName;
+
+    @Mixin private ReadCommands.RangeArguments range;
+
+    @Option(
+        names = "--format",
+        paramLabel = "FORMAT",
+        description = "csv (the default) for one line per cell, or json for one object per row.")
+    private Format format = Format.CSV;
+
+    @Override
+    void execute(RegionStoreClient client) throws IOException {
+      client.getAdmin().describeTable(tableName); // Fails before the header is printed.
+      Iterable<Row> rows =
+          client
+              .getTable(tableName)
+              .scan(range.createScan().withSelection(Selection.NEWEST.withAllVersions()));
+      PrintWriter output = command.commandLine().getOut();
+      String rate;
+      try (Progress progress = createProgress(command, () -> Double.NaN)) {
+        rate =
+            progress.formatRate(
+                format == Format.CSV
+                    ? Exporter.writeCsv(rows, output, progress)
+                    : Exporter.writeJsonLines(rows, output, progress));
+      }
+      if (!output.checkError()) {
+        command.commandLine().getErr().println("Exported %s.".formatted(rate));
+      }
+    }
+  }
+
+  private static Progress createProgress(CommandSpec command, DoubleSupplier fraction) {
+    return new Progress(command.commandLine().getErr(), isStandardErrorTerminal(), fraction);
+  }
+
+  /**
+   * {@link System#console} describes only standard input and output, which these commands redirect.
+   */
+  private static boolean isStandardErrorTerminal() {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/self/fd/2"))
+          .toString()
+          .matches("/dev/(pts/|tty).*");
+    } catch (IOException notLinux) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.regionstore.importexport;
+
+import io.regionstore.client.Cell;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns named fields into a key and cells. Methods throw {@link IllegalArgumentException}. */
+final class ColumnMapping {
+  private static final String KEY_SEPARATOR = "#";
+
+  /** Where the values of one column go. */
+  record Column(String family, byte[] qualifier) {}
+
+  private final ImportOptions options;
+  private final List<String> families;
+  private final List<String> requiredColumns;
+
+  ColumnMapping(ImportOptions options, List<String> families) {
+    this.options = options;
+    this.families = families;
+    this.requiredColumns =
+        Stream.concat(
+                options.keyColumns().stream(),
+                Stream.ofNullable(options.timestampColumn()).map(TimestampColumn::name))
+            .distinct()
+            .toList();
+  }
+
+  boolean isExported() {
+    return options.isExport();
+  }
+
+  /** Returns the key columns and the timestamp column, none of which becomes a cell. */
+  List<String> getRequiredColumns() {
+    return requiredColumns;
+  }
+
+  /** Returns the timestamp of a record's cells, or {@link InputRow#NO_TIMESTAMP}. */
+  long parseTimestamp(Function<String, ? extends @Nullable String> fieldsByName) {
+    TimestampColumn column = options.timestampColumn();
+    return column == null
+        ? InputRow.NO_TIMESTAMP
+        : column.parseMicros(fieldsByName.apply(column.name()));
+  }
+
+  /** Joins the key fields. Only the last may hold the separator, so that no two keys collide. */
+  byte[] createKey(Function<String, ? extends @Nullable String> fieldsByName) {
+    var key = new StringJoiner(KEY_SEPARATOR);
+    for (String name : options.keyColumns()) {
+      String field = fieldsByName.apply(name);
+      if (field == null || field.isBlank()) {
+        throw new IllegalArgumentException("the key column '%s' has no value".formatted(name));
+      }
+      if (field.contains(KEY_SEPARATOR) && !name.equals(options.keyColumns().getLast())) {
+        throw new IllegalArgumentException(
+            "the key column '%s' holds %s, but %s separates the parts of a key"
+                .formatted(name, FieldText.quoteText(field), KEY_SEPARATOR));
+      }
+      if (isPadding(field.charAt(0)) || isPadding(field.charAt(field.length() - 1))) {
+        throw new IllegalArgumentException(
+            "the key column '%s' holds %s, which starts or ends with a space. Remove it, or write it as \\x20 with --escapes"
+                .formatted(name, FieldText.quoteText(field)));
+      }
+      key.add(field);
+    }
+    return FieldText.encodeText(key.toString(), options.hasEscapes());
+  }
+
+  Column resolveColumn(String name) {
+    if (!options.family().isEmpty()) {
+      return createColumn(options.family(), name);
+    }
+    int colonIndex = name.indexOf(':');
+    if (colonIndex >= 0 && families.contains(name.substring(0, colonIndex))) {
+      return createColumn(name.substring(0, colonIndex), name.substring(colonIndex + 1));
+    }
+    if (families.size() != 1) {
+      throw new IllegalArgumentException(
+          "the column %s needs one of the families %s: give --family, or name it FAMILY:QUALIFIER"
+              .formatted(FieldText.quoteText(name), families));
+    }
+    return createColumn(families.getFirst(), name);
+  }
+
+  Cell createCell(Column column, long timestampMicros, String field) {
+    return new Cell(
+        column.family(),
+        column.qualifier(),
+        timestampMicros,
+        FieldText.encodeText(field, options.hasEscapes()));
+  }
+
+  /** Returns a cell as {@link Exporter} wrote it. */
+  Cell parseExportedCell(String family, String qualifier, String timestamp, String value) {
+    checkFamily(family);
+    return new Cell(
+        family,
+        FieldText.encodeText(qualifier, /* hasEscapes= */ true),
+        InputRow.parseTimestamp(timestamp),
+        FieldText.encodeText(value, /* hasEscapes= */ true));
+  }
+
+  void checkFamily(String family) {
+    if (!families.contains(family)) {
+      throw new IllegalArgumentException(
+          "the table has no family %s, only %s".formatted(FieldText.quoteText(family), families));
+    }
+  }
+
+  private Column createColumn(String family, String qualifier) {
+    return new Column(family, FieldText.encodeText(qualifier, options.hasEscapes()));
+  }
+
+  private static boolean isPadding(char character) {
+    return Character.isWhitespace(character) || Character.isSpaceChar(character);
+  }
+}

@@ -1,0 +1,74 @@
+package io.regionstore.importexport;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The line that names a CSV file's columns, and the delimiter with which it does.
+ *
+ * @param isPadded whether spaces surround the names. If so, they are no part of the fields either
+ */
+record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean isPadded) {
+  private static final String DELIMITERS = ",;\t|";
+
+  /**
+   * Returns {@code line} as a header, if some delimiter makes it name all {@code requiredNames}.
+   */
+  static Optional<CsvHeader> parseLine(long lineNumber, String line, List<String> requiredNames) {
+    return DELIMITERS
+        .chars()
+        .mapToObj(delimiter -> splitLine(lineNumber, line, (char) delimiter))
+        .flatMap(Optional::stream)
+        .map(header -> header.matchNameCase(requiredNames))
+        .filter(header -> header.names.containsAll(requiredNames))
+        .max(Comparator.comparingInt(header -> header.names.size()));
+  }
+
+  /** Returns whether {@code line} is what a spreadsheet saves for an empty row. */
+  static boolean isEmptyRow(String line) {
+    return line.chars()
+        .allMatch(
+            character ->
+                Character.isWhitespace(character)
+                    || character == '"'
+                    || DELIMITERS.indexOf(character) >= 0);
+  }
+
+  /** Lets a name that differs only in case stand for a required name that the header lacks. */
+  private CsvHeader matchNameCase(List<String> requiredNames) {
+    List<String> missingNames =
+        requiredNames.stream().filter(name -> !names.contains(name)).toList();
+    return new CsvHeader(
+        lineNumber,
+        delimiter,
+        names.stream()
+            .map(
+                name ->
+                    missingNames.stream().filter(name::equalsIgnoreCase).findFirst().orElse(name))
+            .toList(),
+        isPadded);
+  }
+
+  private static Optional<CsvHeader> splitLine(long lineNumber, String line, char delimiter) {
+    try {
+      List<String> fields =
+          CsvReader.builder()
+              .fieldSeparator(delimiter)
+              .trimWhitespacesAroundQuotes(true)
+              .ofSingleCsvRecord(line)
+              .getFields();
+      List<String> names =
+          fields.stream().map(name -> name.replace('\u00A0', ' ').strip()).toList();
+      boolean isPadded =
+          line.contains(delimiter + " \"")
+              || (fields.size() > 1
+                  && fields.stream().skip(1).allMatch(field -> field.startsWith(" ")));
+      return Optional.of(new CsvHeader(lineNumber, delimiter, names, isPadded));
+    } catch (CsvParseException wrongDelimiter) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package io.regionstore.importexport;
+
+import static java.util.Objects.requireNonNull;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifiers;
+import io.regionstore.client.Cell;
+import io.regionstore.protocol.Limits;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads CSV that has one row per record, or one cell per record as {@link Exporter} writes it. */
+final class CsvInput {
+  private static final int MAX_TITLE_LINE_COUNT = 50;
+
+  /** The largest cell with every byte escaped. This bounds what an unclosed quote can buffer. */
+  private static final int MAX_RECORD_LENGTH = 4 * (Limits.MAX_VALUE_BYTES + (1 << 20));
+
+  private final ColumnMapping mapping;
+  private final CsvHeader header;
+  private final Map<String, Integer> indexesByName = new HashMap<>();
+  private final List<ValueColumn> valueColumns = new ArrayList<>();
+
+  private record ValueColumn(int index, ColumnMapping.Column column) {}
+
+  private CsvInput(ColumnMapping mapping, CsvHeader header) {
+    this.mapping = mapping;
+    this.header = header;
+    for (int index = 0; index < header.names().size(); index++) {
+      String name = header.names().get(index);
+      if (name.isEmpty()) {
+        continue;
+      }
+      if (indexesByName.put(name, index) != null) {
+        throw new IllegalArgumentException(
+            "the header names the column %s twice".formatted(FieldText.quoteText(name)));
+      }
+      if (!mapping.isExported() && !mapping.getRequiredColumns().contains(name)) {
+        valueColumns.add(new ValueColumn(index, mapping.resolveColumn(name)));
+      }
+    }
+    if (mapping.isExported() && indexesByName.size() != Exporter.CSV_COLUMNS.size()) {
+      throw new IllegalArgumentException(
+          "expected only the columns %s, or --key-columns".formatted(Exporter.CSV_COLUMNS));
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if the header or the quoting is wrong. */
+  static void readRecords(
+      BufferedReader input, LineEndTracker lineEnd, ColumnMapping mapping, RowConsumer consumer)
+      throws IOException {
+    CsvHeader header = findHeader(input, mapping.getRequiredColumns(), consumer);
+    new CsvInput(mapping, header).readBody(input, lineEnd, consumer);
+  }
+
+  private static CsvHeader findHeader(
+      BufferedReader input, List<String> requiredColumns, RowConsumer consumer) throws IOException {
+    List<String> requiredNames = requiredColumns.isEmpty() ? Exporter.CSV_COLUMNS : requiredColumns;
+    var titlesByLineNumber = new TreeMap<Long, String>();
+    long lineNumber = 0;
+    for (String line;
+        titlesByLineNumber.size() <= MAX_TITLE_LINE_COUNT && (line = input.readLine()) != null; ) {
+      lineNumber++;
+      if (CsvHeader.isEmptyRow(line)) {
+        continue;
+      }
+      Optional<CsvHeader> header =
+          CsvHeader.parseLine(lineNumber, line, requiredNames)
+              .filter(
+                  found ->
+                      found.names().stream().filter(name -> !name.isEmpty()).count()
+                          > requiredColumns.size());
+      if (header.isPresent()) {
+        FieldText.checkEncoding(line);
+        titlesByLineNumber.forEach(consumer::reportSkippedLine);
+        return header.get();
+      }
+      titlesByLineNumber.put(lineNumber, line);
+    }
+    String expectation =
+        requiredColumns.isEmpty()
+            ? "give --key-columns, because no header has the columns %s of an exported file"
+                .formatted(requiredNames)
+            : "found no header with the columns %s and a value column, separated by commas, semicolons, tabs or |"
+                .formatted(requiredNames);
+    throw new IllegalArgumentException(
+        titlesByLineNumber.isEmpty()
+            ? "the input is empty"
+            : "%s. Line %d is %s"
+                .formatted(
+                    expectation,
+                    titlesByLineNumber.firstKey(),
+                    FieldText.quoteText(titlesByLineNumber.firstEntry().getValue())));
+  }
+
+  /** Submits each record when the next has been read, because only the last can be truncated. */
+  private void readBody(BufferedReader input, LineEndTracker lineEnd, RowConsumer consumer)
+      throws IOException {
+    CsvRecord lastRecord = null;
+    try (CsvReader<CsvRecord> reader = createReader(input)) {
+      for (CsvRecord record : reader) {
+        if (!submitRecord(lastRecord, consumer)) {
+          return;
+        }
+        lastRecord = record;
+      }
+    } catch (CsvParseException exception) {
+      if (!submitRecord(lastRecord, consumer)) {
+        return;
+      }
+      throw new IllegalArgumentException(
+          "the record after line %d has an unclosed or misplaced quote, is truncated, or is too long. Nothing from there on was imported"
+              .formatted(getLineNumber(lastRecord)),
+          exception);
+    }
+    if (lineEnd.isLastLineUnterminated()) {
+      handleUnterminatedRecord(lastRecord, consumer);
+    } else {
+      submitRecord(lastRecord, consumer);
+    }
+  }
+
+  /** {@link Exporter} terminates every record. Other programs often omit the last terminator. */
+  private void handleUnterminatedRecord(@Nullable CsvRecord record, RowConsumer consumer) {
+    if (header.delimiter() == ',' && header.names().equals(Exporter.CSV_COLUMNS)) {
+      consumer.acceptRecord(
+          getLineNumber(record),
+          () -> {
+            throw new IllegalArgumentException(
+                "the export seems truncated, because this line has no line break at its end. Export again, or add the line break if the line is complete");
+          });
+    } else if (submitRecord(record, consumer)) {
+      consumer.reportNote(
+          "the input ends without a line break, and line %d was taken as complete"
+              .formatted(getLineNumber(record)));
+    }
+  }
+
+  /** Ignores an absent or blank {@code record}. Returns false if reading must stop. */
+  private boolean submitRecord(@Nullable CsvRecord record, RowConsumer consumer) {
+    List<String> fields = record == null ? List.of() : record.getFields();
+    long lineNumber = getLineNumber(record);
+    return fields.stream().allMatch(String::isBlank)
+        || consumer.acceptRecord(lineNumber, () -> parseRecord(lineNumber, fields));
+  }
+
+  /** Returns the header's line number if {@code record} is null. */
+  private long getLineNumber(@Nullable CsvRecord record) {
+    return header.lineNumber() + (record == null ? 0 : record.getStartingLineNumber());
+  }
+
+  private CsvReader<CsvRecord> createReader(BufferedReader input) {
+    return CsvReader.builder()
+        .fieldSeparator(header.delimiter())
+        .allowUnclosedQuote(false)
+        .skipEmptyLines(false)
+        .trimWhitespacesAroundQuotes(header.isPadded())
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .maxBufferSize(MAX_RECORD_LENGTH)
+        .build(
+            CsvRecordHandler.builder()
+                .maxRecordSize(MAX_RECORD_LENGTH)
+                .maxFieldSize(MAX_RECORD_LENGTH)
+                .fieldModifier(header.isPadded() ? FieldModifiers.STRIP : FieldModifiers.NOP)
+                .build(),
+            input);
+  }
+
+  private InputRow parseRecord(long lineNumber, List<String> fields) {
+    checkShape(fields);
+    Function<String, String> getField = name -> fields.get(requireNonNull(indexesByName.get(name)));
+    if (mapping.isExported()) {
+      return new InputRow(
+          lineNumber,
+          FieldText.encodeText(getField.apply("key"), /* hasEscapes= */ true),
+          List.of(
+              mapping.parseExportedCell(
+                  getField.apply("family"),
+                  getField.apply("qualifier"),
+                  getField.apply("timestamp"),
+                  getField.apply("value"))));
+    }
+    var cells = new ArrayList<Cell>(valueColumns.size());
+    long timestampMicros = mapping.parseTimestamp(getField);
+    for (ValueColumn column : valueColumns) {
+      cells.add(mapping.createCell(column.column(), timestampMicros, fields.get(column.index())));
+    }
+    return new InputRow(lineNumber, mapping.createKey(getField), cells);
+  }
+
+  /** Columns without a name are allowed, as spreadsheets save them, only while they are empty. */
+  private void checkShape(List<String> fields) {
+    List<String> names = header.names();
+    if (fields.equals(names)) {
+      throw new IllegalArgumentException("it repeats the header");
+    }
+    for (int index = 0; index < Math.max(fields.size(), names.size()); index++) {
+      boolean isNamed = index < names.size() && !names.get(index).isEmpty();
+      if (isNamed && index >= fields.size()) {
+        throw new IllegalArgumentException(
+            "it has %d of the header's %d fields, and lacks the column %s"
+                .formatted(fields.size(), names.size(), FieldText.quoteText(names.get(index))));
+      }
+      if (!isNamed && index < fields.size() && !fields.get(index).isBlank()) {
+        throw new IllegalArgumentException(
+            "the header has no name for field %d, which holds %s"
+                .formatted(index + 1, FieldText.quoteText(fields.get(index))));
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.regionstore.importexport;
+
+import io.regionstore.client.FamilyDefinition;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BOMInputStream;
+
+/** Streams CSV or JSON Lines into a table. Memory does not grow with the number of rows. */
+public final class Importer {
+  private static final int PEEK_LENGTH = 4096;
+
+  /** UTF-16 without a byte order mark, a ZIP file such as .xlsx, or gzip. */
+  private static final Pattern BINARY_START = Pattern.compile(".?\\x00|PK\\x03\\x04|\\x1f");
+
+  /** Comments before the first object do not make the file CSV. They are reported as bad rows. */
+  private static final Pattern JSON_OBJECT_START =
+      Pattern.compile("(?:\\s*+(?:#|//|```).*+)*+\\s*+\\{");
+
+  private static final Pattern JSON_ARRAY_START = Pattern.compile("\\s*\\[\\s*[{\\]]");
+
+  /**
+   * The outcome of an import.
+   *
+   * @param rowCount the rows that were written
+   * @param errorCount the records that were bad, and the writes that failed
+   * @param stopLineNumber the first line that was left unread after too many errors, or 0
+   */
+  public record Result(long rowCount, long errorCount, long stopLineNumber) {}
+
+  private Importer() {}
+
+  /**
+   * Reports each bad row to {@code progress}, and writes the others.
+   *
+   * @throws StoreException {@code INVALID_ARGUMENT} if the input cannot be split into rows. The
+   *     rows before that point are written
+   */
+  public static Result importRows(
+      RegionStoreClient client,
+      String tableName,
+      InputStream input,
+      ImportOptions options,
+      Progress progress)
+      throws IOException {
+    List<String> families =
+        client.getAdmin().describeTable(tableName).families().stream()
+            .map(FamilyDefinition::name)
+            .toList();
+    var loader = new RowLoader(client.getTable(tableName), options, progress);
+    try (loader) {
+      readRecords(input, options, families, loader);
+    } catch (IllegalArgumentException exception) {
+      throw new StoreException(ErrorCode.INVALID_ARGUMENT, String.valueOf(exception.getMessage()));
+    }
+    return loader.getResult();
+  }
+
+  static void readRecords(
+      InputStream bytes, ImportOptions options, List<String> families, RowConsumer consumer)
+      throws IOException {
+    var mapping = new ColumnMapping(options, families);
+    if (!options.family().isEmpty()) {
+      mapping.checkFamily(options.family());
+    }
+    var lineEnd = new LineEndTracker(decodeInput(bytes, options.encoding()));
+    var input = new BufferedReader(lineEnd, 1 << 16);
+    String prefix = peekPrefix(input);
+    if (BINARY_START.matcher(prefix).lookingAt()) {
+      throw new IllegalArgumentException(
+          "the input is not text in the encoding %s. Decompress it, save it as CSV, or name its --encoding, such as UTF-16LE"
+              .formatted(options.encoding()));
+    }
+    if (JSON_ARRAY_START.matcher(prefix).lookingAt()) {
+      throw new IllegalArgumentException(
+          "expected one JSON object per line, got an array. Convert it with: jq -c '.[]'");
+    }
+    if (JSON_OBJECT_START.matcher(prefix).lookingAt()) {
+      new JsonLinesInput(mapping).readRecords(input, consumer);
+    } else if (prefix.isEmpty() && options.isExport()) {
+      consumer.reportNote(
+          "the input is empty: it is the JSON export of an empty table, or the export failed");
+    } else {
+      CsvInput.readRecords(input, lineEnd, mapping, consumer);
+    }
+  }
+
+  /** Marks undecodable bytes and reads on, so that the error is reported with its line. */
+  private static Reader decodeInput(InputStream bytes, Charset defaultEncoding) throws IOException {
+    BOMInputStream input =
+        BOMInputStream.builder()
+            .setInputStream(bytes)
+            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .get();
+    Charset encoding =
+        input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : defaultEncoding;
+    return new InputStreamReader(
+        input,
+        encoding
+            .newDecoder()
+            .onMalformedInput(CodingErrorAction.REPLACE)
+            .onUnmappableCharacter(CodingErrorAction.REPLACE)
+            .replaceWith(FieldText.DECODING_ERROR_MARK));
+  }
+
+  private static String peekPrefix(BufferedReader input) throws IOException {
+    var prefix = new char[PEEK_LENGTH];
+    input.mark(PEEK_LENGTH + 1);
+    int length = IOUtils.read(input, prefix);
+    input.reset();
+    return new String(prefix, 0, length);
+  }
+}

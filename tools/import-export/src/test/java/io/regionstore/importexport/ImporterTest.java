@@ -1,0 +1,155 @@
+package io.regionstore.importexport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.protocol.ByteText;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the readers make of a file, without a cluster. */
+class ImporterTest {
+  private final List<String> rows = new ArrayList<>();
+  private final List<String> messages = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "van,time,depot\nv1,5,Süd\n",
+        "\uFEFFvan,time,depot\r\nv1,5,Süd\r\n",
+        "van,time,depot\rv1,5,Süd",
+        "van;time;depot\nv1;5;Süd\n",
+        "VAN,Time,depot\nv1,5,Süd\n",
+        "depot\tvan\ttime\nSüd\tv1\t5\n",
+        "sep=;\nvan;time;depot\nv1;5;Süd\n",
+        "Fleet report, May,,\n,,\n\nvan,time,depot\n\nv1,5,Süd\n,,\n \n",
+        "\"van\",\"time\",\"depot\",,\n\"v1\",\"5\",\"Süd\",,\n",
+        "van, time, depot\nv1, 5, \"Süd\"\n",
+        "\n{\"van\": \"v1\", \"time\": 5, \"f:depot\": \"Süd\", \"note\": null}\r\n"
+      })
+  void readsSameRowFromEachForm(String text) throws IOException {
+    readText(text);
+
+    assertThat(rows).containsExactly("v1#5 depot=Süd");
+    assertThat(messages).allMatch(message -> message.startsWith("skipped"));
+  }
+
+  @Test
+  void byteOrderMarkOrOptionSelectsEncoding() throws IOException {
+    String text = "van,time,depot\nv1,5,Süd\n";
+    readBytes(text.getBytes(StandardCharsets.UTF_16), StandardCharsets.UTF_8);
+    readBytes(text.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.ISO_8859_1);
+    readBytes(text.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
+
+    assertThat(rows).containsExactly("v1#5 depot=Süd", "v1#5 depot=Süd");
+    assertThat(messages).singleElement().asString().startsWith("2: ").contains("--encoding");
+  }
+
+  @Test
+  void valuesAreStoredAsWritten() throws IOException {
+    readText("van,time,a,b,c\nv1,007,C:\\x64,\"x\r\n\"\"y\",\n");
+    readText("{\"van\":\"v2\",\"time\":1.10,\"a\":1e3,\"b\":{\"c\": [1]},\"d\":true}");
+
+    assertThat(rows)
+        .containsExactly("v1#007 a=C:\\x64 b=x\r\n\"y c=", "v2#1.10 a=1e3 b={\"c\": [1]} d=true");
+  }
+
+  @Test
+  void lineNumbersCountTitlesBlankLinesAndQuotedBreaks() throws IOException {
+    readText(
+        "Title\n\nvan,time,depot\nv1,1,\"a\nb\"\n\nv2,2\nv3,,x\nv#4,4,x\nv5,5,x,y\nvan,time,depot\nv6 ,6,x\n");
+
+    assertThat(rows).hasSize(1);
+    assertThat(messages)
+        .zipSatisfy(
+            List.of(
+                "skipped 1",
+                "7: it has 2",
+                "8: the key column 'time'",
+                "9: the key column 'van'",
+                "10: the header has no name",
+                "11: it repeats",
+                "12: the key column"),
+            (message, expectedStart) -> assertThat(message).startsWith(expectedStart));
+  }
+
+  @Test
+  void refusesJsonLineThatIsNestedTooDeeply() throws IOException {
+    for (int arrayCount : List.of(999, 1000, 100_000)) {
+      String arrays = "[".repeat(arrayCount) + "]".repeat(arrayCount);
+      readText("{\"van\":\"v\",\"time\":1,\"a\":" + arrays + "}");
+    }
+
+    assertThat(rows).hasSize(1);
+    assertThat(messages)
+        .hasSize(2)
+        .containsOnly(
+            "1: the JSON exceeds a limit: Document nesting depth (1001) exceeds the maximum allowed (1000)");
+  }
+
+  @Test
+  void badJsonLineDoesNotAffectNextLine() throws IOException {
+    String valid = "{\"van\":\"v\",\"time\":1,\"a\":2}";
+    readText(
+        String.join(
+            "\n",
+            "// comment",
+            "{\"van\":",
+            valid + valid,
+            "7",
+            "{\"van\":1,\"van\":2}",
+            "{\"time\":1}",
+            valid));
+
+    assertThat(rows).containsExactly("v#1 a=2");
+    assertThat(messages)
+        .extracting(message -> message.charAt(0))
+        .containsExactly('1', '2', '3', '4', '5', '6');
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          vehicle,time,a/v,1,2               | Line 1 is 'vehicle,time,a'
+          van,time,a,a/v,1,2,3               | 'a' twice
+          van,time,a/v,1,2/v,2,"x/v,3,4/     | after line 2 has an unclosed
+          van,time,a/v,1,"x"y/               | after line 1 has an unclosed or misplaced quote
+          [{"van": 1}]                       | got an array
+          /                                  | empty
+          """)
+  void unreadableFileFailsWithCause(String lines, String expectedText) {
+    assertThatThrownBy(() -> readText(lines.replace('/', '\n')))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedText);
+  }
+
+  private void readText(String text) throws IOException {
+    readBytes(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+  }
+
+  private void readBytes(byte[] bytes, Charset encoding) throws IOException {
+    Importer.readRecords(
+        new ByteArrayInputStream(bytes),
+        new ImportOptions(List.of("van", "time"), "", null, encoding, false, 100),
+        List.of("f"),
+        new RecordingConsumer(row -> rows.add(formatRow(row)), messages));
+  }
+
+  private static String formatRow(InputRow row) {
+    return ByteText.format(row.key())
+        + row.cells().stream()
+            .map(cell -> " " + ByteText.format(cell.qualifier()) + "=" + cell.getValueAsString())
+            .collect(Collectors.joining());
+  }
+}

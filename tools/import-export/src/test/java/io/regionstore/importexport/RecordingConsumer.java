@@ -1,0 +1,29 @@
+package io.regionstore.importexport;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Passes each valid record to {@code rowSink}, and adds errors and skipped lines to {@code
+ * messages}.
+ */
+record RecordingConsumer(Consumer<InputRow> rowSink, List<String> messages) implements RowConsumer {
+  @Override
+  public boolean acceptRecord(long lineNumber, Supplier<InputRow> parser) {
+    try {
+      rowSink.accept(parser.get());
+    } catch (IllegalArgumentException exception) {
+      messages.add(lineNumber + ": " + exception.getMessage());
+    }
+    return true;
+  }
+
+  @Override
+  public void reportSkippedLine(long lineNumber, String text) {
+    messages.add("skipped " + lineNumber);
+  }
+
+  @Override
+  public void reportNote(String message) {}
+}
