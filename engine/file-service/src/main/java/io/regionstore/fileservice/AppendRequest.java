@@ -11,7 +11,8 @@ import java.util.zip.CRC32C;
  * Bytes to append at {@code offset}. The bytes of a decoded request lie in the socket's buffer, so
  * a handler that needs them after it has returned calls {@link #retainBytes}.
  */
-record AppendRequest(long fileId, long incarnation, long offset, ByteBuf bytes, int checksum) {
+public record AppendRequest(
+    long fileId, long incarnation, long offset, ByteBuf bytes, int checksum) {
   /** Fewer bytes are copied, because they would keep a much larger socket buffer in use. */
   private static final int MIN_SHARED_BYTES = 16 << 10;
 
@@ -52,11 +53,11 @@ record AppendRequest(long fileId, long incarnation, long offset, ByteBuf bytes, 
       };
 
   /** Returns the bytes in a buffer that the caller must release. */
-  ByteBuf retainBytes() {
+  public ByteBuf retainBytes() {
     return bytes.readableBytes() < MIN_SHARED_BYTES ? Unpooled.copiedBuffer(bytes) : bytes.retain();
   }
 
-  static int computeChecksum(ByteBuf bytes) {
+  public static int computeChecksum(ByteBuf bytes) {
     var checksum = new CRC32C();
     checksum.update(bytes.nioBuffer());
     return (int) checksum.getValue();

@@ -17,11 +17,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Repetition and quorums of asynchronous calls. */
-final class AsyncLoops {
+public final class AsyncLoops {
   private AsyncLoops() {}
 
   /** Runs {@code step} while {@code condition} holds. The stack does not grow with the steps. */
-  static CompletableFuture<Void> repeatWhile(
+  public static CompletableFuture<Void> repeatWhile(
       EventLoop loop, BooleanSupplier condition, Supplier<CompletableFuture<?>> step) {
     var result = new CompletableFuture<Void>();
     runStep(loop, condition, step, result);
@@ -32,7 +32,7 @@ final class AsyncLoops {
    * Applies {@code task} to {@code items} in order, at most {@code maxRunningCount} at a time.
    * Other work runs on the loop between tasks, however many items there are.
    */
-  static <T> CompletableFuture<Void> forEach(
+  public static <T> CompletableFuture<Void> forEach(
       EventLoop loop,
       Collection<T> items,
       int maxRunningCount,
@@ -48,7 +48,7 @@ final class AsyncLoops {
    * Completes once {@code requiredCount} of {@code calls} have succeeded. Fails with {@code
    * UNAVAILABLE} and the calls' messages once that is impossible.
    */
-  static CompletableFuture<Void> awaitQuorum(
+  public static CompletableFuture<Void> awaitQuorum(
       List<? extends CompletableFuture<?>> calls, int requiredCount, String description) {
     var quorum = new Quorum(calls.size() - requiredCount, requiredCount, description);
     quorum.checkCompletion();
@@ -57,7 +57,7 @@ final class AsyncLoops {
   }
 
   /** Passes the value or the unwrapped failure of {@code future} to {@code observer}. */
-  static <T> void observe(
+  public static <T> void observe(
       CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable Throwable> observer) {
     Futures.logFailure(
         future.handle(

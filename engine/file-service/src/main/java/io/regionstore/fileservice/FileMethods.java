@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.CreateRequest;
 import io.regionstore.fileservice.wire.FenceResponse;
@@ -18,9 +19,9 @@ import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
 
 /** The calls that file servers serve. */
-final class FileMethods {
+public final class FileMethods {
   /** The size of bulk transfers: whole pages, and just below a humongous allocation in G1. */
-  static final int CHUNK_BYTES = 127 * Page.MAX_PAYLOAD_BYTES;
+  public static final int CHUNK_BYTES = 127 * Page.MAX_PAYLOAD_BYTES;
 
   static final Codec<byte[]> BYTES_CODEC =
       new Codec<>() {
@@ -37,38 +38,40 @@ final class FileMethods {
         }
       };
 
-  static final RpcMethod<NoContent, ServerStatus> PROBE =
+  public static final RpcMethod<NoContent, ServerStatus> PROBE =
       RpcMethod.ofProtobuf(
           300, "ProbeFileServer", Lane.CONTROL, NoContent.parser(), ServerStatus.parser());
-  static final RpcMethod<FileRequest, FenceResponse> FENCE =
+  public static final RpcMethod<FileRequest, FenceResponse> FENCE =
       RpcMethod.ofProtobuf(
           301, "FenceReplica", Lane.CONTROL, FileRequest.parser(), FenceResponse.parser());
-  static final RpcMethod<CopyRequest, NoContent> COPY =
+  public static final RpcMethod<CopyRequest, NoContent> COPY =
       defineMethod(302, "CopyReplica", Lane.CONTROL, CopyRequest.parser());
-  static final RpcMethod<FileRequest, NoContent> DELETE =
+  public static final RpcMethod<FileRequest, NoContent> DELETE =
       defineMethod(303, "DeleteReplica", Lane.CONTROL, FileRequest.parser());
 
   /** Deletes the replica if the catalog, which the server reads itself, does not list it. */
-  static final RpcMethod<FileRequest, NoContent> DELETE_IF_UNLISTED =
+  public static final RpcMethod<FileRequest, NoContent> DELETE_IF_UNLISTED =
       defineMethod(304, "DeleteUnlistedReplica", Lane.BULK, FileRequest.parser());
 
-  static final RpcMethod<InventoryRequest, InventoryResponse> LIST_REPLICAS =
+  public static final RpcMethod<InventoryRequest, InventoryResponse> LIST_REPLICAS =
       RpcMethod.ofProtobuf(
           305, "ListReplicas", Lane.BULK, InventoryRequest.parser(), InventoryResponse.parser());
-  static final RpcMethod<RangeRequest, byte[]> READ_SMALL =
+  public static final RpcMethod<RangeRequest, byte[]> READ_SMALL =
       new RpcMethod<>(306, "ReadSmallRange", Lane.DATA, RangeRequest.CODEC, BYTES_CODEC);
-  static final RpcMethod<RangeRequest, byte[]> READ_BULK =
+  public static final RpcMethod<RangeRequest, byte[]> READ_BULK =
       new RpcMethod<>(307, "ReadBulkRange", Lane.BULK, RangeRequest.CODEC, BYTES_CODEC);
 
   /** Has a connection and disk threads of its own, so that it queues behind no compaction. */
-  static final RpcMethod<RangeRequest, byte[]> READ_FOR_REPLAY =
+  public static final RpcMethod<RangeRequest, byte[]> READ_FOR_REPLAY =
       new RpcMethod<>(308, "ReadLogRange", Lane.REPLAY, RangeRequest.CODEC, BYTES_CODEC);
 
-  static final WriterMethods LOG_SEGMENT_WRITER = defineWriterMethods(310, "LogSegment", Lane.DATA);
-  static final WriterMethods STORE_FILE_WRITER = defineWriterMethods(320, "StoreFile", Lane.BULK);
+  public static final WriterMethods LOG_SEGMENT_WRITER =
+      defineWriterMethods(310, "LogSegment", Lane.DATA);
+  public static final WriterMethods STORE_FILE_WRITER =
+      defineWriterMethods(320, "StoreFile", Lane.BULK);
 
   /** The calls of a writer. They share a lane, so that they arrive in order. */
-  record WriterMethods(
+  public record WriterMethods(
       RpcMethod<CreateRequest, NoContent> create,
       RpcMethod<AppendRequest, NoContent> append,
       RpcMethod<WriterRequest, NoContent> barrier,

@@ -1,5 +1,7 @@
 package io.regionstore.fileservice;
 
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.rpc.Address;
 
@@ -23,7 +25,7 @@ public record FileServerSummary(
     UNREACHABLE
   }
 
-  static FileServerSummary fromServer(RemoteServer server) {
+  public static FileServerSummary fromServer(RemoteServer server) {
     ServerStatus status = server.getStatus().orElse(ServerStatus.getDefaultInstance());
     return new FileServerSummary(
         server.getName(),

@@ -6,7 +6,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 
 /** A range of a file to read. */
-record RangeRequest(long fileId, long offset, int length) {
+public record RangeRequest(long fileId, long offset, int length) {
   /** The fields in order, big-endian. */
   static final Codec<RangeRequest> CODEC =
       new Codec<>() {
@@ -21,10 +21,10 @@ record RangeRequest(long fileId, long offset, int length) {
         }
       };
 
-  static final int MAX_LENGTH = 4 << 20;
+  public static final int MAX_LENGTH = 4 << 20;
   private static final int MAX_SMALL_LENGTH = 96 << 10;
 
-  RangeRequest {
+  public RangeRequest {
     if (offset < 0 || length < 0 || length > MAX_LENGTH) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
@@ -33,7 +33,7 @@ record RangeRequest(long fileId, long offset, int length) {
   }
 
   /** Returns whether the read is small enough that a client request probably waits for it. */
-  boolean isSmall() {
+  public boolean isSmall() {
     return length <= MAX_SMALL_LENGTH;
   }
 }

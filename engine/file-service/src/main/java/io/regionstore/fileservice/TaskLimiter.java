@@ -7,21 +7,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Starts asynchronous tasks in order, and runs a bounded number of them at a time. */
-final class TaskLimiter {
+public final class TaskLimiter {
   private final int maxRunningCount;
   private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
   private int runningCount;
   private boolean isStartingTasks;
 
-  TaskLimiter(int maxRunningCount) {
+  public TaskLimiter(int maxRunningCount) {
     this.maxRunningCount = maxRunningCount;
   }
 
-  int getWaitingCount() {
+  public int getWaitingCount() {
     return waitingTasks.size();
   }
 
-  <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
+  public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
     var result = new CompletableFuture<T>();
     waitingTasks.add(
         () ->

@@ -1,4 +1,4 @@
-/** Replicated append-only files: server, client, recovery and repair. */
+/** Replicated append-only files: the interface, the settings and the calls to file servers. */
 @NullMarked
 package io.regionstore.fileservice;
 

@@ -4,6 +4,8 @@ import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
 
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.LocalFileCluster.Client;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.runtime.Futures;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.fileservice.disk.LocalDisk;
+import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
@@ -27,14 +30,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** File servers and clients in this JVM, with real sockets and disks, and a catalog in memory. */
-final class LocalFileCluster implements AutoCloseable {
+public final class LocalFileCluster implements AutoCloseable {
   /** A client, whose methods run on its event loop through {@link #run}. */
-  record Client(Environment environment, FileServiceClient files) {
+  public record Client(Environment environment, FileServiceClient files) {
     <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> action) {
       return submitTo(environment, action);
     }
 
-    <T> T run(Supplier<CompletableFuture<T>> action) {
+    public <T> T run(Supplier<CompletableFuture<T>> action) {
       return submit(action).join();
     }
   }
@@ -43,11 +46,11 @@ final class LocalFileCluster implements AutoCloseable {
   private final CoordinationStore store = new MemoryStore();
   private final Deque<Closeable> resources = new ArrayDeque<>();
 
-  LocalFileCluster(Path directory) {
+  public LocalFileCluster(Path directory) {
     this.directory = directory;
   }
 
-  void startServers(int serverCount) throws IOException {
+  public void startServers(int serverCount) throws IOException {
     for (int index = 0; index < serverCount; index++) {
       String name = "server-" + index;
       LocalDisk disk = LocalDisk.open(directory.resolve(name));
@@ -59,13 +62,13 @@ final class LocalFileCluster implements AutoCloseable {
     }
   }
 
-  Client startClient() {
+  public Client startClient() {
     ProcessContext context = startProcess("client");
     return new Client(context.environment(), new FileServiceClient(context));
   }
 
   /** Stops all servers and clients. The catalog and the disks remain. */
-  void stopProcesses() throws IOException {
+  public void stopProcesses() throws IOException {
     while (!resources.isEmpty()) {
       resources.pop().close();
     }

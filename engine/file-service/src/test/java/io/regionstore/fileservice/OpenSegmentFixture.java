@@ -13,20 +13,20 @@ import org.junit.jupiter.api.BeforeEach;
  * An open log segment with four acknowledged commits of one page, of which the lagging replica has
  * only the first. Times are simulated.
  */
-abstract class OpenSegmentFixture {
-  static final int COMMIT_BYTES = 1000;
-  static final int COMMIT_COUNT = 4;
-  static final byte[] CONTENT = createContent(1, COMMIT_COUNT * COMMIT_BYTES);
-  static final Duration PROMPT_RECOVERY = Duration.ofMillis(100);
+public abstract class OpenSegmentFixture {
+  public static final int COMMIT_BYTES = 1000;
+  public static final int COMMIT_COUNT = 4;
+  public static final byte[] CONTENT = createContent(1, COMMIT_COUNT * COMMIT_BYTES);
+  public static final Duration PROMPT_RECOVERY = Duration.ofMillis(100);
 
-  final SimulatedFileCluster cluster = new SimulatedFileCluster(1, 3);
-  final Client owner = cluster.startClient();
-  final Node first = cluster.nodes.get(0);
-  final Node second = cluster.nodes.get(1);
-  final Node lagging = cluster.nodes.get(2);
-  SimulatedDisk.Snapshot oldDiskOfFirst;
-  FileWriter writer;
-  long fileId;
+  public final SimulatedFileCluster cluster = new SimulatedFileCluster(1, 3);
+  public final Client owner = cluster.startClient();
+  public final Node first = cluster.nodes.get(0);
+  public final Node second = cluster.nodes.get(1);
+  public final Node lagging = cluster.nodes.get(2);
+  public SimulatedDisk.Snapshot oldDiskOfFirst;
+  public FileWriter writer;
+  public long fileId;
 
   @BeforeEach
   void writeSegment() {
@@ -48,7 +48,7 @@ abstract class OpenSegmentFixture {
     }
   }
 
-  void assertNeedsSecond() {
+  public void assertNeedsSecond() {
     second.process.pause();
     assertThat(cluster.awaitFailure(cluster.startClient().files().fenceAndSeal(fileId)))
         .hasMessageContaining(second.name);
@@ -57,7 +57,7 @@ abstract class OpenSegmentFixture {
     assertRecoversWithin(Duration.ofSeconds(3));
   }
 
-  void assertRecoversWithin(Duration expectedMaximum) {
+  public void assertRecoversWithin(Duration expectedMaximum) {
     Client recoverer = cluster.startClient();
     Duration elapsed =
         cluster.measureTime(

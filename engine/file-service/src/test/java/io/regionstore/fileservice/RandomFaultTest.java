@@ -8,6 +8,7 @@ import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileService.FileSummary;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;

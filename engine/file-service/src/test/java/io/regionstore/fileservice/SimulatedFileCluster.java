@@ -3,6 +3,14 @@ package io.regionstore.fileservice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.fileservice.disk.Page;
+import io.regionstore.fileservice.journal.JournalEntry;
+import io.regionstore.fileservice.journal.JournalFile;
+import io.regionstore.fileservice.journal.JournalRecovery;
+import io.regionstore.fileservice.repair.FileRepairer;
+import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.InventoryRequest;
 import io.regionstore.fileservice.wire.NoContent;
@@ -28,60 +36,60 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** File servers and clients in one simulation, with the steps that tests share. */
-final class SimulatedFileCluster {
+public final class SimulatedFileCluster {
   static final Duration TIMEOUT = Duration.ofSeconds(90);
-  static final long CREATOR_ID = 7;
+  public static final long CREATOR_ID = 7;
 
   /** A file server's name, address and disk, which outlive its processes. */
-  final class Node {
-    final String name;
-    final Address address;
-    final SimulatedDisk disk = new SimulatedDisk(simulation.getRandom());
-    SimulatedDisk journalDisk = disk;
-    Settings settings = serverSettings;
-    SimulatedProcess process;
-    FileServer server;
+  public final class Node {
+    public final String name;
+    public final Address address;
+    public final SimulatedDisk disk = new SimulatedDisk(simulation.getRandom());
+    public SimulatedDisk journalDisk = disk;
+    public Settings settings = serverSettings;
+    public SimulatedProcess process;
+    public FileServer server;
 
     Node(String name) {
       this.name = name;
       this.address = new Address(name, 1);
     }
 
-    CompletableFuture<Void> beginStart() {
+    public CompletableFuture<Void> beginStart() {
       process = simulation.startProcess(name, address, settings);
       server = new FileServer(process.getContext(), disk, journalDisk);
       return server.start();
     }
 
     /** Stops the server as SIGTERM does. */
-    void shutDown() {
+    public void shutDown() {
       await(server.stop());
       process.kill();
     }
 
-    void start() {
+    public void start() {
       await(beginStart());
     }
 
-    void losePower() {
+    public void losePower() {
       process.kill();
       disk.losePower();
       journalDisk.losePower();
     }
 
-    void restartAfter(Runnable diskFault) {
+    public void restartAfter(Runnable diskFault) {
       process.kill();
       diskFault.run();
       start();
     }
 
-    void restartWithSetting(Setting<?> setting, String value) {
+    public void restartWithSetting(Setting<?> setting, String value) {
       settings = settings.withValue(setting, value);
       restartAfter(() -> {});
     }
 
     /** Follows the steps of docs/file-service.md. */
-    void moveJournalToSeparateDisk() {
+    public void moveJournalToSeparateDisk() {
       restartAfter(
           () -> {
             journalDisk = new SimulatedDisk(simulation.getRandom());
@@ -94,27 +102,27 @@ final class SimulatedFileCluster {
           });
     }
 
-    Optional<String> findReplicaName(long fileId) {
+    public Optional<String> findReplicaName(long fileId) {
       return disk.listFiles().stream()
           .filter(fileName -> fileName.startsWith(fileId + "-") && fileName.endsWith(".replica"))
           .findFirst();
     }
 
-    void corruptPage(long fileId, int pageIndex) {
+    public void corruptPage(long fileId, int pageIndex) {
       disk.corruptByte(findReplicaName(fileId).orElseThrow(), pageIndex * (long) Page.BYTES + 100);
     }
 
     /** Returns the entries of a log segment that a restart would find in the journal. */
-    List<JournalEntry> findJournalEntries(long fileId) {
+    public List<JournalEntry> findJournalEntries(long fileId) {
       return readJournal().index().findEntries(fileId, 0, Long.MAX_VALUE);
     }
 
     /** Inverts the first byte of the segment's append at {@code appendIndex}. */
-    void corruptAppend(long fileId, int appendIndex) {
+    public void corruptAppend(long fileId, int appendIndex) {
       corruptEntry(findJournalEntries(fileId).get(appendIndex));
     }
 
-    void corruptEntry(JournalEntry entry) {
+    public void corruptEntry(JournalEntry entry) {
       journalDisk.corruptByte(
           listJournalFiles().stream()
               .filter(file -> file.getSequence() == entry.fileSequence())
@@ -124,12 +132,12 @@ final class SimulatedFileCluster {
           entry.position() + (entry.getFirstPageIndex() + 1L) * Page.HEADER_BYTES);
     }
 
-    List<JournalFile> listJournalFiles() {
+    public List<JournalFile> listJournalFiles() {
       return readJournal().files();
     }
 
     /** Loses all commits but keeps the generation, as a rollback within one generation does. */
-    void deleteJournalFiles() {
+    public void deleteJournalFiles() {
       listJournalFiles().forEach(file -> journalDisk.deleteFile(file.getName()));
     }
 
@@ -148,19 +156,19 @@ final class SimulatedFileCluster {
   }
 
   /** A client and its process. */
-  record Client(SimulatedProcess process, FileServiceClient files) {}
+  public record Client(SimulatedProcess process, FileServiceClient files) {}
 
-  final Simulation simulation;
-  final List<Node> nodes = new ArrayList<>();
-  Settings clientSettings = new Settings(Map.of());
+  public final Simulation simulation;
+  public final List<Node> nodes = new ArrayList<>();
+  public Settings clientSettings = new Settings(Map.of());
   private final Settings serverSettings;
   private int clientCount;
 
-  SimulatedFileCluster(long seed, int serverCount) {
+  public SimulatedFileCluster(long seed, int serverCount) {
     this(seed, serverCount, new Settings(Map.of()));
   }
 
-  SimulatedFileCluster(long seed, int serverCount, Settings serverSettings) {
+  public SimulatedFileCluster(long seed, int serverCount, Settings serverSettings) {
     this.serverSettings = serverSettings;
     simulation = new Simulation(seed);
     for (int index = 0; index < serverCount; index++) {
@@ -169,20 +177,20 @@ final class SimulatedFileCluster {
   }
 
   /** Returns seeded bytes in which every offset has its own content. */
-  static byte[] createContent(long seed, int length) {
+  public static byte[] createContent(long seed, int length) {
     byte[] content = new byte[length];
     new SplittableRandom(seed).nextBytes(content);
     return content;
   }
 
-  Node addNode() {
+  public Node addNode() {
     var node = new Node("server-" + nodes.size());
     nodes.add(node);
     node.start();
     return node;
   }
 
-  Client startClient() {
+  public Client startClient() {
     return startClient("client-" + clientCount);
   }
 
@@ -194,42 +202,42 @@ final class SimulatedFileCluster {
     return client;
   }
 
-  FileRepairer startRepairer() {
+  public FileRepairer startRepairer() {
     Client client = startClient();
     var repairer = new FileRepairer(client.process().getContext(), client.files());
     repairer.start();
     return repairer;
   }
 
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     return simulation.await(future, TIMEOUT);
   }
 
   /** Returns the failure of {@code future}, which must fail. */
-  StoreException awaitFailure(CompletableFuture<?> future) {
+  public StoreException awaitFailure(CompletableFuture<?> future) {
     return simulation.awaitFailure(future, TIMEOUT);
   }
 
   /** Returns the simulated time that {@code action} takes. */
-  Duration measureTime(Runnable action) {
+  public Duration measureTime(Runnable action) {
     long startNanos = simulation.getNowNanos();
     action.run();
     return Duration.ofNanos(simulation.getNowNanos() - startNanos);
   }
 
-  void runForSeconds(int seconds) {
+  public void runForSeconds(int seconds) {
     simulation.runFor(Duration.ofSeconds(seconds));
   }
 
-  FileWriter createLogSegment(Client client) {
+  public FileWriter createLogSegment(Client client) {
     return await(client.files().createFile(FileKind.LOG_SEGMENT, CREATOR_ID));
   }
 
-  void append(FileWriter writer, byte[] content, int offset, int length) {
+  public void append(FileWriter writer, byte[] content, int offset, int length) {
     await(writer.append(content, offset, length));
   }
 
-  long writeStoreFile(Client client, byte[] content) {
+  public long writeStoreFile(Client client, byte[] content) {
     FileWriter writer = await(client.files().createFile(FileKind.STORE_FILE, CREATOR_ID));
     for (int offset = 0; offset < content.length; offset += 100_000) {
       append(writer, content, offset, Math.min(100_000, content.length - offset));
@@ -240,14 +248,14 @@ final class SimulatedFileCluster {
   }
 
   /** Returns the nodes that the catalog lists for a file, in its order. */
-  List<Node> getReplicaNodes(Client client, long fileId) {
+  public List<Node> getReplicaNodes(Client client, long fileId) {
     FileRecord file = await(client.files().getCatalog().readExistingFile(fileId)).value();
     return FileRecords.getServerNames(file).stream()
         .map(name -> nodes.stream().filter(node -> node.name.equals(name)).findAny().orElseThrow())
         .toList();
   }
 
-  void assertContent(Client client, long fileId, byte[] expectedContent, long length) {
+  public void assertContent(Client client, long fileId, byte[] expectedContent, long length) {
     byte[] actual = await(client.files().read(fileId, 0, (int) length));
     assertThat(Arrays.mismatch(actual, 0, actual.length, expectedContent, 0, (int) length))
         .as("first wrong offset of fileId=%d with seed=%d", fileId, simulation.getSeed())
@@ -255,27 +263,28 @@ final class SimulatedFileCluster {
   }
 
   /** Calls one file server directly. */
-  <Q, R> CompletableFuture<R> call(Client client, Node node, RpcMethod<Q, R> method, Q request) {
+  public <Q, R> CompletableFuture<R> call(
+      Client client, Node node, RpcMethod<Q, R> method, Q request) {
     return client.process().getContext().transport().call(node.address, method, request, TIMEOUT);
   }
 
-  List<ReplicaSummary> listReplicas(Client client, Node node) {
+  public List<ReplicaSummary> listReplicas(Client client, Node node) {
     return await(
             call(client, node, FileMethods.LIST_REPLICAS, InventoryRequest.getDefaultInstance()))
         .getReplicasList();
   }
 
-  ServerStatus getStatus(Client client, Node node) {
+  public ServerStatus getStatus(Client client, Node node) {
     return await(call(client, node, FileMethods.PROBE, NoContent.getDefaultInstance()));
   }
 
   /** Asserts that {@code node} alone can serve all of a file. */
-  void assertReplica(Client client, Node node, long fileId, byte[] expectedContent) {
+  public void assertReplica(Client client, Node node, long fileId, byte[] expectedContent) {
     var range = new RangeRequest(fileId, 0, expectedContent.length);
     assertThat(await(call(client, node, FileMethods.READ_BULK, range))).isEqualTo(expectedContent);
   }
 
-  void waitUntilHealthy(FileRepairer repairer) {
+  public void waitUntilHealthy(FileRepairer repairer) {
     for (int attempt = 0; attempt < 40; attempt++) {
       if (await(repairer.checkHealth()).underReplicatedFileCount() == 0) {
         return;

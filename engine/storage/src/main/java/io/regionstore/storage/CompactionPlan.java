@@ -14,10 +14,10 @@ import java.util.List;
  */
 public record CompactionPlan(
     List<FileReference> inputs, List<FileReference> olderFiles, double priority) {
-  static final double DEFERRABLE_PRIORITY = 0;
+  public static final double DEFERRABLE_PRIORITY = 0;
 
   /** Returns a plan for the elements of {@code files} in [startIndex, endIndex). */
-  static CompactionPlan createPlan(
+  public static CompactionPlan createPlan(
       List<FileReference> files, int startIndex, int endIndex, double priority) {
     return new CompactionPlan(
         List.copyOf(files.subList(startIndex, endIndex)),

@@ -13,6 +13,7 @@ import io.regionstore.runtime.Settings;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestData.DeleteColumn;
 import io.regionstore.storage.TestData.DeleteRow;
+import io.regionstore.storage.row.RowMerger;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

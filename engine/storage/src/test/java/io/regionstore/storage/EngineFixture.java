@@ -15,23 +15,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** An engine in a simulated process, with a schema and a time that tests may change. */
-final class EngineFixture {
-  static final long START_MICROS = 1_800_000_000_000_000L;
+public final class EngineFixture {
+  public static final long START_MICROS = 1_800_000_000_000_000L;
 
-  final MemoryFileAccess fileAccess;
+  public final MemoryFileAccess fileAccess;
 
   /** The regions whose references a compaction is told about. */
   List<TestRegion> hostedRegions = List.of();
 
-  StorageEngine engine;
-  TableSchema schema;
-  long nowMicros = START_MICROS;
+  public StorageEngine engine;
+  public TableSchema schema;
+  public long nowMicros = START_MICROS;
 
   private final Simulation simulation;
   private final Environment environment;
   private final Settings settings;
 
-  EngineFixture(long seed, TableSchema schema, Map<String, String> settingValues) {
+  public EngineFixture(long seed, TableSchema schema, Map<String, String> settingValues) {
     this.schema = schema;
     simulation = new Simulation(seed);
     settings = new Settings(settingValues);
@@ -45,7 +45,7 @@ final class EngineFixture {
   }
 
   /** Replaces the engine with one that has nothing cached. */
-  void restartEngine() {
+  public void restartEngine() {
     engine = new LsmStorageEngine(environment, fileAccess, settings);
   }
 
@@ -69,12 +69,12 @@ final class EngineFixture {
     simulation.runFor(Duration.ofSeconds(1));
   }
 
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     return simulation.await(future, Duration.ofHours(1));
   }
 
   /** Repeats {@code attempt} with one context until it lacks no block. */
-  <T> T runRead(Function<ReadContext, T> attempt) {
+  public <T> T runRead(Function<ReadContext, T> attempt) {
     ReadContext context = engine.createReadContext();
     while (true) {
       try {

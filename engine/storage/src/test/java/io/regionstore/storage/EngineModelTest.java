@@ -14,6 +14,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestData.DeleteColumn;
 import io.regionstore.storage.TestData.Mutation;
+import io.regionstore.storage.row.RowMerger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -15,17 +15,17 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Files in memory, with counters and injected failures. */
-final class MemoryFileAccess implements FileAccess {
+public final class MemoryFileAccess implements FileAccess {
   /** The content of the finished files, which a test may corrupt. */
-  final Map<Long, byte[]> files = new TreeMap<>();
+  public final Map<Long, byte[]> files = new TreeMap<>();
 
   /** The files that were created and not abandoned. */
   final Set<Long> createdFileIds = new TreeSet<>();
 
   BooleanSupplier shouldFail = () -> false;
-  int readCount;
+  public int readCount;
   long readBytes;
-  int maxConcurrentReadCount;
+  public int maxConcurrentReadCount;
 
   private final Executor completionExecutor;
   private int runningReadCount;

@@ -16,39 +16,40 @@ import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Builds keys, schemas and mutations. Each character of a string stands for one byte. */
-final class TestData {
-  static final RetentionRule KEEP_ALL = RetentionRule.getDefaultInstance();
+public final class TestData {
+  public static final RetentionRule KEEP_ALL = RetentionRule.getDefaultInstance();
 
   private TestData() {}
 
   /** A stored cell, or the mutation that sets it. */
-  record Cell(int familyId, String qualifier, long timestampMicros, String value)
+  public record Cell(int familyId, String qualifier, long timestampMicros, String value)
       implements Mutation {}
 
-  record DeleteColumn(int familyId, String qualifier, long startMicros, long endMicros)
+  public record DeleteColumn(int familyId, String qualifier, long startMicros, long endMicros)
       implements Mutation {}
 
-  record DeleteFamily(int familyId) implements Mutation {}
+  public record DeleteFamily(int familyId) implements Mutation {}
 
-  record DeleteRow() implements Mutation {}
+  public record DeleteRow() implements Mutation {}
 
-  sealed interface Mutation {}
+  public sealed interface Mutation {}
 
-  record Row(String key, List<Cell> cells) {}
+  public record Row(String key, List<Cell> cells) {}
 
-  static byte[] toBytes(String text) {
+  public static byte[] toBytes(String text) {
     return text.getBytes(ISO_8859_1);
   }
 
-  static ByteString toByteString(String text) {
+  public static ByteString toByteString(String text) {
     return ByteString.copyFrom(text, ISO_8859_1);
   }
 
-  static String toText(ByteString bytes) {
+  public static String toText(ByteString bytes) {
     return bytes.toString(ISO_8859_1);
   }
 
@@ -56,23 +57,23 @@ final class TestData {
     return new KeyRange(toByteString(start), toByteString(end));
   }
 
-  static ScanRequest.Builder createScan(String start, String end, boolean isReverse) {
+  public static ScanRequest.Builder createScan(String start, String end, boolean isReverse) {
     return ScanRequest.newBuilder()
         .setStartKey(toByteString(start))
         .setEndKey(toByteString(end))
         .setIsReverse(isReverse);
   }
 
-  static RetentionRule limitVersions(int maxVersions) {
+  public static RetentionRule limitVersions(int maxVersions) {
     return RetentionRule.newBuilder().setMaxVersions(maxVersions).build();
   }
 
-  static RetentionRule limitAge(long maxAgeMicros) {
+  public static RetentionRule limitAge(long maxAgeMicros) {
     return RetentionRule.newBuilder().setMaxAgeMicros(maxAgeMicros).build();
   }
 
   /** Returns a schema whose families have the ids 1, 2 and so on. */
-  static TableSchema createSchema(int seriesPrefixLength, RetentionRule... rules) {
+  public static TableSchema createSchema(int seriesPrefixLength, RetentionRule... rules) {
     var schema =
         TableSchema.newBuilder()
             .setTableId(1)
@@ -85,7 +86,7 @@ final class TestData {
     return schema.build();
   }
 
-  static ByteWriter packMutations(List<? extends Mutation> mutations) {
+  public static ByteWriter packMutations(List<? extends Mutation> mutations) {
     var output = new ByteWriter(64);
     for (Mutation mutation : mutations) {
       switch (mutation) {
@@ -102,7 +103,7 @@ final class TestData {
     return output;
   }
 
-  static RowEntryCursor createEntry(
+  public static RowEntryCursor createEntry(
       String key,
       long clientId,
       long operationTimeNanos,
@@ -138,7 +139,7 @@ final class TestData {
     return entry;
   }
 
-  static List<Cell> unpackCells(byte[] packedCells) {
+  public static List<Cell> unpackCells(byte[] packedCells) {
     var cells = new ArrayList<Cell>();
     var cursor = new MutationCursor();
     cursor.reset(packedCells, 0, packedCells.length);
@@ -154,7 +155,7 @@ final class TestData {
     return cells;
   }
 
-  static List<Row> unpackRows(ScanResponse response) {
+  public static List<Row> unpackRows(ScanResponse response) {
     var rows = new ArrayList<Row>();
     var reader = new ByteReader();
     reader.reset(response.getRows().toByteArray(), 0, response.getRows().size());

@@ -24,25 +24,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The sources of one region, changed as the region layer changes them. */
-final class TestRegion {
+public final class TestRegion {
   final KeyRange range;
-  final List<Memtable> memtables = new ArrayList<>();
-  final List<FileReference> files = new ArrayList<>();
+  public final List<Memtable> memtables = new ArrayList<>();
+  public final List<FileReference> files = new ArrayList<>();
   long discardedOperationTimeNanos;
 
   private final EngineFixture fixture;
 
-  TestRegion(EngineFixture fixture, KeyRange range) {
+  public TestRegion(EngineFixture fixture, KeyRange range) {
     this.fixture = fixture;
     this.range = range;
     freezeMemtable();
   }
 
-  RegionStore openStore() {
+  public RegionStore openStore() {
     return fixture.engine.openStore(range, memtables, files);
   }
 
-  boolean applyEntry(RowEntryCursor entry) {
+  public boolean applyEntry(RowEntryCursor entry) {
     return fixture.runRead(
         context -> openStore().applyOnce(limitRowSize(entry, context), 1, fixture.schema, context));
   }
@@ -64,7 +64,7 @@ final class TestRegion {
             wholeRow);
   }
 
-  void writeRow(String key, Mutation... mutations) {
+  public void writeRow(String key, Mutation... mutations) {
     applyEntry(
         TestData.createEntry(
             key,
@@ -74,11 +74,11 @@ final class TestRegion {
             TestData.packMutations(List.of(mutations), fixture.schema)));
   }
 
-  List<Cell> readRow(String key) {
+  public List<Cell> readRow(String key) {
     return readRow(key, CellSelection.getDefaultInstance());
   }
 
-  List<Cell> readRow(String key, CellSelection selection) {
+  public List<Cell> readRow(String key, CellSelection selection) {
     return TestData.unpackCells(
         fixture.runRead(
             context ->
@@ -91,13 +91,13 @@ final class TestRegion {
                         context)));
   }
 
-  ScanResponse scanPage(ScanRequest request) {
+  public ScanResponse scanPage(ScanRequest request) {
     return fixture.runRead(
         context -> openStore().scanPage(request, fixture.schema, fixture.nowMicros, context));
   }
 
   /** Returns the rows of all pages, up to the request's limit. */
-  static List<Row> scanRows(
+  public static List<Row> scanRows(
       ScanRequest.Builder firstRequest, Function<ScanRequest, ScanResponse> pageReader) {
     ScanRequest.Builder request = firstRequest.clone();
     var rows = new ArrayList<Row>();
@@ -122,7 +122,7 @@ final class TestRegion {
     }
   }
 
-  List<String> scanKeys(ScanRequest.Builder request) {
+  public List<String> scanKeys(ScanRequest.Builder request) {
     request.setStartKey(
         range.intersect(new KeyRange(request.getStartKey(), request.getEndKey())).start());
     request.setEndKey(
@@ -130,7 +130,7 @@ final class TestRegion {
     return scanRows(request, this::scanPage).stream().map(Row::key).toList();
   }
 
-  List<String> scanKeys() {
+  public List<String> scanKeys() {
     return scanKeys(ScanRequest.newBuilder());
   }
 
@@ -139,7 +139,7 @@ final class TestRegion {
   }
 
   /** Flushes all memtables. */
-  void flushMemtables() {
+  public void flushMemtables() {
     flushMemtables(memtables.size());
   }
 
@@ -185,7 +185,7 @@ final class TestRegion {
     }
   }
 
-  void compactFiles(int startIndex, int endIndex) {
+  public void compactFiles(int startIndex, int endIndex) {
     runCompaction(
         new CompactionPlan(
             List.copyOf(files.subList(startIndex, endIndex)),
@@ -194,7 +194,7 @@ final class TestRegion {
   }
 
   /** Runs planned compactions until none is due. */
-  void drainCompactions() {
+  public void drainCompactions() {
     for (int count = 0; ; count++) {
       Optional<CompactionPlan> plan =
           fixture.engine.planCompaction(files, _ -> false, fixture.schema, fixture.nowMicros);

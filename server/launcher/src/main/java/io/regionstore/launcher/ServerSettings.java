@@ -1,7 +1,7 @@
 package io.regionstore.launcher;
 
 import io.regionstore.coordination.WallClockService;
-import io.regionstore.fileservice.FileServer;
+import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;

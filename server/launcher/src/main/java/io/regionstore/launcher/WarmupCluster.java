@@ -8,7 +8,7 @@ import io.regionstore.client.ClientOptions;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.FileServer;
+import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.master.Master;
 import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.runtime.Futures;

@@ -1,7 +1,7 @@
 package io.regionstore.master;
 
-import io.regionstore.fileservice.FileRepairer;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.log.LogService;
 import io.regionstore.log.ReplicatedLogService;
 import io.regionstore.log.WriteAheadLog;

@@ -4,7 +4,7 @@ import com.google.protobuf.Empty;
 import io.regionstore.coordination.WallClockReading;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.FileServerSummary;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRole;

@@ -1,10 +1,10 @@
 package io.regionstore.master;
 
 import io.regionstore.fileservice.FileHealthReport;
-import io.regionstore.fileservice.FileRepairer;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileService.FileSummary;
+import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.log.LogService;
 import io.regionstore.protocol.CheckReport;
 import io.regionstore.protocol.FileReference;

@@ -1,7 +1,7 @@
 package io.regionstore.master;
 
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.MasterRecord;

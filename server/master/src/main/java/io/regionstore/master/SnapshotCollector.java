@@ -1,8 +1,8 @@
 package io.regionstore.master;
 
 import io.regionstore.fileservice.FileHealthReport;
-import io.regionstore.fileservice.FileRepairer;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.SplitStep;
 import io.regionstore.runtime.Futures;

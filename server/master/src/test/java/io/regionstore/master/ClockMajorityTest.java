@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.coordination.WallClockService;
-import io.regionstore.fileservice.FileServer;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;

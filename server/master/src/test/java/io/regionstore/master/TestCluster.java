@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.FileServer;
 import io.regionstore.fileservice.FileService;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ByteWriter;

@@ -11,7 +11,7 @@ import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.runtime.BackgroundQueue;
 import io.regionstore.runtime.Environment;
-import io.regionstore.storage.MutationSorter;
+import io.regionstore.storage.row.MutationSorter;
 import java.util.concurrent.CompletableFuture;
 
 /**

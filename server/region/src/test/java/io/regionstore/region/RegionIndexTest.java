@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;

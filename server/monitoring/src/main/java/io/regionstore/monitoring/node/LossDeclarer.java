@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.runtime.ErrorCode;

@@ -6,7 +6,7 @@ import io.regionstore.client.NodeInfo;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.FileServer;
+import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.master.Master;
 import io.regionstore.monitoring.history.ClusterHistory;
 import io.regionstore.protocol.NodeIdentity;

@@ -2,7 +2,7 @@ package io.regionstore.faulttest.injection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.regionstore.fileservice.LocalDisk;
+import io.regionstore.fileservice.disk.LocalDisk;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
 import io.regionstore.faulttest.simulation.Node.Role;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.simulation.SimulatedDisk;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;

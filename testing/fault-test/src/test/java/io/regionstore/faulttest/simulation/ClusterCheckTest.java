@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.fileservice.FileService;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.metadata.SplitJournal;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.SplitInTransition;

@@ -9,7 +9,7 @@ import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
 import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.FileService.FileSummary;
-import io.regionstore.fileservice.FileServiceClient;
+import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.log.LogRecord;
 import io.regionstore.master.MetadataRow;
 import io.regionstore.master.RootRecord;

@@ -1,7 +1,7 @@
 package io.regionstore.faulttest.simulation;
 
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.FileServer;
+import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.master.Master;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.regionserver.ShardedRegionServer;

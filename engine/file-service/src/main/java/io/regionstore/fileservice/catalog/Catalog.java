@@ -1,0 +1,168 @@
+package io.regionstore.fileservice.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Parser;
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.StoredMessages;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.ServerRecord;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
+
+/**
+ * The file service's records in the coordination store. No other class knows their paths, so the
+ * catalog can be sharded by bucket here.
+ */
+public final class Catalog {
+  public static final int FILE_FORMAT_VERSION = 1;
+
+  /**
+   * Version 2 has the fields of version 1, and states that the disk has a journal. It prevents the
+   * start of release 0.1.0, which would report every log segment in the journal as empty.
+   */
+  public static final int SERVER_FORMAT_VERSION = 2;
+
+  private static final String CLUSTER_ID_PATH = "/file-service/cluster-id";
+  private static final String SERVERS_PATH = "/file-service/servers";
+  private static final String FILES_PATH = "/file-service/files";
+
+  /** A listing of one bucket stays below ZooKeeper's 1 MB limit up to 12 million files. */
+  private static final int BUCKET_COUNT = 256;
+
+  private final CoordinationStore store;
+
+  public Catalog(CoordinationStore store) {
+    this.store = store;
+  }
+
+  /** Returns the cluster's id, which is {@code proposedId} if it had none. */
+  public CompletableFuture<Long> establishClusterId(long proposedId) {
+    return store
+        .create(CLUSTER_ID_PATH, ByteBuffer.allocate(Long.BYTES).putLong(proposedId).array())
+        .thenCompose(isCreated -> store.read(CLUSTER_ID_PATH))
+        .thenApply(stored -> ByteBuffer.wrap(stored.orElseThrow().value()).getLong());
+  }
+
+  public CompletableFuture<List<String>> listServerNames() {
+    return store.listChildren(SERVERS_PATH);
+  }
+
+  public CompletableFuture<Optional<Versioned<ServerRecord>>> readServer(String name) {
+    return readRecord(
+        SERVERS_PATH + "/" + name,
+        ServerRecord.parser(),
+        ServerRecord::getFormatVersion,
+        SERVER_FORMAT_VERSION);
+  }
+
+  /**
+   * Writes {@code server}, or fails with {@code UNAVAILABLE} unless the record is {@code expected}.
+   */
+  public CompletableFuture<Void> replaceServer(
+      String name, Optional<Versioned<ServerRecord>> expected, ServerRecord server) {
+    String path = SERVERS_PATH + "/" + name;
+    CompletableFuture<Boolean> write =
+        expected.isEmpty()
+            ? store.create(path, server.toByteArray())
+            : store.compareAndSet(path, expected.get().version(), server.toByteArray());
+    return write.thenCompose(
+        isWritten ->
+            isWritten
+                ? Futures.completedVoid()
+                : Futures.fail(
+                    ErrorCode.UNAVAILABLE,
+                    "the record of file server %s changed concurrently".formatted(name)));
+  }
+
+  public CompletableFuture<Boolean> createFile(long fileId, FileRecord file) {
+    return store.create(getFilePath(fileId), file.toByteArray());
+  }
+
+  public CompletableFuture<Optional<Versioned<FileRecord>>> readFile(long fileId) {
+    return readRecord(
+        getFilePath(fileId),
+        FileRecord.parser(),
+        FileRecord::getFormatVersion,
+        FILE_FORMAT_VERSION);
+  }
+
+  /** As {@link #readFile}, but fails with {@code NOT_FOUND} if the file is absent. */
+  public CompletableFuture<Versioned<FileRecord>> readExistingFile(long fileId) {
+    return readFile(fileId)
+        .thenApply(
+            file ->
+                file.orElseThrow(
+                    () ->
+                        new StoreException(
+                            ErrorCode.NOT_FOUND, "fileId=%d does not exist".formatted(fileId))));
+  }
+
+  /** Writes {@code file}, or fails with {@code UNAVAILABLE} if the record is at another version. */
+  public CompletableFuture<Versioned<FileRecord>> replaceFile(
+      long fileId, int expectedVersion, FileRecord file) {
+    return store
+        .compareAndSet(getFilePath(fileId), expectedVersion, file.toByteArray())
+        .thenCompose(
+            isReplaced ->
+                isReplaced
+                    ? completedFuture(new Versioned<>(file, expectedVersion + 1))
+                    : Futures.fail(
+                        ErrorCode.UNAVAILABLE,
+                        "the record of fileId=%d changed concurrently".formatted(fileId)));
+  }
+
+  /** Applies {@code update} to a file's record unless it is sealed, and returns the record. */
+  public CompletableFuture<FileRecord> updateOpenFile(
+      long fileId, UnaryOperator<FileRecord> update) {
+    return readExistingFile(fileId)
+        .thenCompose(
+            file -> {
+              FileRecord updated =
+                  file.value().hasSealedLength() ? file.value() : update.apply(file.value());
+              return updated.equals(file.value())
+                  ? completedFuture(file)
+                  : replaceFile(fileId, file.version(), updated);
+            })
+        .thenApply(Versioned::value);
+  }
+
+  public CompletableFuture<Boolean> deleteFile(long fileId) {
+    return store.delete(getFilePath(fileId), CoordinationStore.ANY_VERSION);
+  }
+
+  public CompletableFuture<List<String>> listBuckets() {
+    return store.listChildren(FILES_PATH);
+  }
+
+  public CompletableFuture<List<Long>> listFileIds(String bucket) {
+    return store
+        .listChildren(FILES_PATH + "/" + bucket)
+        .thenApply(names -> names.stream().map(name -> Long.valueOf(name, 16)).toList());
+  }
+
+  private static String getFilePath(long fileId) {
+    return "%s/%02x/%016x".formatted(FILES_PATH, Math.floorMod(fileId, BUCKET_COUNT), fileId);
+  }
+
+  private <T> CompletableFuture<Optional<Versioned<T>>> readRecord(
+      String path, Parser<T> parser, ToIntFunction<T> getFormatVersion, int maxFormatVersion) {
+    return store
+        .read(path)
+        .thenApply(
+            stored ->
+                stored.map(
+                    it ->
+                        new Versioned<>(
+                            StoredMessages.parseVersioned(
+                                parser, it.value(), path, getFormatVersion, maxFormatVersion),
+                            it.version())));
+  }
+}

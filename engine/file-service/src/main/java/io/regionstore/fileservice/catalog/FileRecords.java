@@ -1,0 +1,36 @@
+package io.regionstore.fileservice.catalog;
+
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.fileservice.wire.ServerStatus;
+import java.util.List;
+
+/** Queries on catalog records. */
+public final class FileRecords {
+  public static final int REPLICA_COUNT = 3;
+
+  /** How many replicas have synced an append before it is acknowledged. */
+  public static final int WRITE_QUORUM = 2;
+
+  private FileRecords() {}
+
+  public static List<String> getServerNames(FileRecord file) {
+    return file.getReplicasList().stream().map(ReplicaLocation::getServerName).toList();
+  }
+
+  /** Returns whether the disk of {@code server} has kept every write to {@code replica}. */
+  public static boolean isCurrent(ReplicaLocation replica, ServerStatus server) {
+    return server.getFirstCurrentIncarnation() <= replica.getIncarnation();
+  }
+
+  public static boolean hasFailedDisk(ServerStatus server) {
+    return !server.getDiskFailure().isEmpty();
+  }
+
+  public static ReplicaLocation createLocation(ServerStatus server) {
+    return ReplicaLocation.newBuilder()
+        .setServerName(server.getServerName())
+        .setIncarnation(server.getIncarnation())
+        .build();
+  }
+}

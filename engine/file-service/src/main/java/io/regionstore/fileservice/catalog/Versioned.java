@@ -1,0 +1,4 @@
+package io.regionstore.fileservice.catalog;
+
+/** A record of the coordination store, with the version that a compare-and-set expects. */
+public record Versioned<T>(T value, int version) {}

@@ -1,0 +1,230 @@
+package io.regionstore.fileservice.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.AsyncLoops;
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.catalog.Versioned;
+import io.regionstore.fileservice.client.SealDecision.Answer;
+import io.regionstore.fileservice.wire.CopyRequest;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.FileRequest;
+import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.fileservice.wire.ServerRecord;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Seals one open file without its writer: fences the replicas, takes the longest valid prefix,
+ * copies it until two servers hold it, and records its length by compare-and-set.
+ *
+ * <p>Concurrent recoveries may choose different lengths. Each covers all acknowledged appends, and
+ * the catalog accepts the first.
+ */
+final class FileRecovery {
+  private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long attempts continue before the caller is told what the seal needs. */
+  private static final Duration RETRY_TIME = Duration.ofSeconds(20);
+
+  private final Environment environment;
+  private final Catalog catalog;
+  private final ServerDirectory directory;
+  private final AwaitedServers awaitedServers;
+  private final long fileId;
+  private final Optional<Duration> lostReplicaTimeout;
+
+  FileRecovery(
+      ProcessContext context,
+      Catalog catalog,
+      ServerDirectory directory,
+      AwaitedServers awaitedServers,
+      long fileId) {
+    this.environment = context.environment();
+    this.catalog = catalog;
+    this.directory = directory;
+    this.awaitedServers = awaitedServers;
+    this.fileId = fileId;
+    this.lostReplicaTimeout = context.settings().get(FileServiceSettings.LOST_REPLICA_TIMEOUT);
+  }
+
+  /** Returns the sealed record. */
+  CompletableFuture<FileRecord> run() {
+    return Futures.retryFor(
+            environment,
+            RETRY_TIME,
+            Futures::isTransient,
+            () ->
+                catalog
+                    .readExistingFile(fileId)
+                    .thenCompose(
+                        file ->
+                            file.value().hasSealedLength()
+                                ? completedFuture(file.value())
+                                : new Attempt(file).run()))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null || !Futures.isTransient(failure)) {
+                awaitedServers.endWait(fileId);
+              }
+            });
+  }
+
+  /** One round of fences, and the steps that follow if its answers suffice. */
+  private final class Attempt {
+    private final Versioned<FileRecord> file;
+    private final List<Answer> answers = new ArrayList<>();
+    private final List<String> failures = new ArrayList<>();
+    private final Set<String> lostServerNames = new TreeSet<>();
+    private final CompletableFuture<Long> decidedLength = new CompletableFuture<>();
+
+    Attempt(Versioned<FileRecord> file) {
+      this.file = file;
+    }
+
+    CompletableFuture<FileRecord> run() {
+      file.value().getReplicasList().forEach(this::fenceReplica);
+      return decidedLength
+          .thenCompose(
+              length -> {
+                environment.reachFailpoint(Failpoint.SEAL_REPLICAS_FENCED);
+                return copyPrefix(length);
+              })
+          .thenCompose(
+              sealedFile -> {
+                environment.reachFailpoint(Failpoint.SEAL_PREFIX_COPIED);
+                // Commit point. Before it, another recovery starts from the fences again.
+                return catalog.replaceFile(fileId, file.version(), sealedFile);
+              })
+          .thenApply(
+              sealedFile -> {
+                environment.reachFailpoint(Failpoint.SEAL_COMMITTED);
+                return sealedFile.value();
+              });
+    }
+
+    private void fenceReplica(ReplicaLocation location) {
+      String name = location.getServerName();
+      FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
+      AsyncLoops.observe(
+          directory.getServer(name).call(FileMethods.FENCE, request, FENCE_TIMEOUT),
+          (response, failure) -> {
+            if (response != null && response.getStatus().getServerName().equals(name)) {
+              answers.add(new Answer(location, response.getStatus(), response.getReplica()));
+            } else {
+              failures.add(
+                  failure != null
+                      ? String.valueOf(failure.getMessage())
+                      : name + ": another file server has its address");
+            }
+            decideLength();
+          });
+    }
+
+    private SealDecision createDecision() {
+      return new SealDecision(file.value().getReplicasList(), answers, lostServerNames);
+    }
+
+    private void decideLength() {
+      SealDecision decision = createDecision();
+      decision.decideLength().ifPresent(decidedLength::complete);
+      boolean isRoundOver = answers.size() + failures.size() == file.value().getReplicasCount();
+      if (isRoundOver && !decidedLength.isDone()) {
+        // A server counts as lost only if it has failed in this round as well.
+        Futures.forward(
+            Futures.awaitAll(
+                    decision.findAbsentServerNames().stream().map(this::addIfLost).toList())
+                .thenApply(_ -> requireLength()),
+            decidedLength);
+      }
+    }
+
+    private CompletableFuture<Void> addIfLost(String serverName) {
+      return directory
+          .getServer(serverName)
+          .loadRecord()
+          .thenAccept(
+              server -> {
+                if (server.getIsDeclaredLost() || hasTimedOut(serverName, server)) {
+                  lostServerNames.add(serverName);
+                }
+              });
+    }
+
+    /** The timeout starts only once another replica has responded. */
+    private boolean hasTimedOut(String serverName, ServerRecord server) {
+      if (lostReplicaTimeout.isEmpty() || answers.isEmpty()) {
+        return false;
+      }
+      Duration absence = awaitedServers.measureAbsence(serverName, server.getGeneration());
+      return absence.compareTo(lostReplicaTimeout.get()) >= 0;
+    }
+
+    /** Returns the length to seal at, or records the wait and throws {@code UNAVAILABLE}. */
+    private long requireLength() {
+      SealDecision decision = createDecision();
+      OptionalLong length = decision.decideLength();
+      if (length.isPresent()) {
+        return length.getAsLong();
+      }
+      awaitedServers.recordWait(fileId, decision.findAbsentServerNames());
+      List<String> unreliableNames =
+          answers.stream()
+              .filter(answer -> !answer.isIntact() || !answer.isCurrent())
+              .map(answer -> answer.location().getServerName())
+              .toList();
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "cannot seal fileId=%d: it needs the file servers %s; damaged, empty or old: %s; counted as lost: %s"
+              .formatted(fileId, failures, unreliableNames, lostServerNames));
+    }
+
+    /** Returns the sealed record once two servers hold the first {@code length} bytes. */
+    private CompletableFuture<FileRecord> copyPrefix(long length) {
+      FileRecord.Builder sealedFile = file.value().toBuilder().setSealedLength(length);
+      List<RemoteServer> holders =
+          answers.stream()
+              .filter(answer -> answer.isIntact() && answer.replica().getLength() >= length)
+              .map(answer -> directory.getServer(answer.location().getServerName()))
+              .toList();
+      if (length == 0 || holders.size() >= FileRecords.WRITE_QUORUM) {
+        return completedFuture(sealedFile.build());
+      }
+      List<RemoteServer> listed = directory.getServers(file.value());
+      directory
+          .chooseServers(FileKind.LOG_SEGMENT, FileRecords.REPLICA_COUNT - listed.size(), listed)
+          .forEach(server -> sealedFile.addReplicas(FileRecords.createLocation(server)));
+      List<RemoteServer> sources =
+          Stream.concat(holders.stream(), listed.stream()).distinct().toList();
+      CopyRequest.Builder request =
+          CopyRequest.newBuilder().setFileId(fileId).setLength(length).setIsRecovery(true);
+      List<CompletableFuture<NoContent>> copies =
+          directory.getServers(sealedFile.build()).stream()
+              .filter(target -> !holders.contains(target))
+              .map(target -> directory.requestCopy(target, request, sources, COPY_TIMEOUT))
+              .toList();
+      return AsyncLoops.awaitQuorum(
+              copies, FileRecords.WRITE_QUORUM - holders.size(), "copying fileId=" + fileId)
+          .thenApply(_ -> sealedFile.build());
+    }
+  }
+}

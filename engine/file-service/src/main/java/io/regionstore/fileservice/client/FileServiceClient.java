@@ -1,0 +1,392 @@
+package io.regionstore.fileservice.client;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.AsyncLoops;
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.FileServerSummary;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileService.FileSummary;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.FileWriter;
+import io.regionstore.fileservice.RangeRequest;
+import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.server.FinalLengthRecorder;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.FileRequest;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A process's access to the file service. It talks to the file servers directly. */
+public final class FileServiceClient implements FileService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileServiceClient.class);
+
+  /** How long a call keeps trying before it reports what it needs. */
+  private static final Duration RETRY_TIME = Duration.ofSeconds(5);
+
+  private static final Duration DELETE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_CLOSED_WRITER_COUNT = 1024;
+
+  private final ProcessContext context;
+  private final Environment environment;
+  private final Catalog catalog;
+  private final SealedFileCache cache;
+  private final ServerDirectory directory;
+  private final HedgedReader reader;
+  private final FinalLengthRecorder finalLengthRecorder;
+  private final AwaitedServers awaitedServers;
+  private final DeferredDeletions deferredDeletions;
+  private final Map<Long, ReplicatedFileWriter> openWriters = new TreeMap<>();
+
+  /** What this client's closed writers had acknowledged, oldest first, until the file is sealed. */
+  private final LinkedHashMap<Long, Long> finalLengthsByFileId = new LinkedHashMap<>();
+
+  private final Map<Long, CompletableFuture<FileRecord>> recoveriesByFileId = new HashMap<>();
+
+  /** Starts to look for file servers. May be called on any thread. */
+  public FileServiceClient(ProcessContext context) {
+    this.context = context;
+    this.environment = context.environment();
+    this.catalog = new Catalog(context.coordinationStore());
+    this.cache = new SealedFileCache(environment.getEventLoop(), catalog);
+    this.directory = new ServerDirectory(context, catalog);
+    this.reader = new HedgedReader(context, directory);
+    this.finalLengthRecorder = new FinalLengthRecorder(environment, catalog);
+    this.awaitedServers = new AwaitedServers(environment.getEventLoop());
+    this.deferredDeletions = new DeferredDeletions(environment.getEventLoop(), this::deleteFile);
+    environment.getEventLoop().execute(directory::start);
+  }
+
+  /** Stops polling the file servers, and abandons the open writers. */
+  public void close() {
+    directory.stop();
+    deferredDeletions.stop();
+    finalLengthRecorder.stop();
+    List.copyOf(openWriters.values()).forEach(FileWriter::abandon);
+  }
+
+  /** Returns how many file servers answered their last probe. */
+  public int getLiveFileServerCount() {
+    return (int) directory.getServers().stream().filter(RemoteServer::isResponsive).count();
+  }
+
+  /**
+   * Names the files that this process may still read. The catalog record of any other file leaves
+   * the cache if the previous call did not name it either.
+   */
+  public void retainCachedFiles(Set<Long> usedFileIds) {
+    cache.retainFiles(usedFileIds);
+  }
+
+  public int getCachedFileCount() {
+    return cache.getFileCount();
+  }
+
+  @Override
+  public CompletableFuture<FileWriter> createFile(
+      FileKind kind, long creatorId, long expectedLength) {
+    return directory
+        .awaitDiscovery()
+        .thenCompose(_ -> retryBriefly(() -> tryCreateFile(kind, creatorId, expectedLength)))
+        .whenComplete(
+            (_, failure) -> {
+              // A log retries without end, so its process would otherwise wait in silence.
+              if (failure != null) {
+                LOGGER.warn("cannot create a file: {}", Futures.unwrap(failure).getMessage());
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> read(long fileId, long offset, int length) {
+    return readRange(cache.getFile(fileId), fileId, offset, length)
+        .exceptionallyCompose(
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.CORRUPTED
+                    ? failedFuture(failure)
+                    : retryBriefly(
+                        () -> readRange(reloadIfReachable(fileId), fileId, offset, length)));
+  }
+
+  @Override
+  public CompletableFuture<Long> fenceAndSeal(long fileId) {
+    fenceOwnWriter(fileId);
+    // The writer knows what it has acknowledged, so its own process needs no replica's answer.
+    Long finalLength = finalLengthsByFileId.get(fileId);
+    if (finalLength != null) {
+      return sealRecord(fileId, finalLength);
+    }
+    CompletableFuture<FileRecord> recovery = recoveriesByFileId.get(fileId);
+    if (recovery == null) {
+      recovery = new FileRecovery(context, catalog, directory, awaitedServers, fileId).run();
+      recoveriesByFileId.put(fileId, recovery);
+    }
+    return recovery
+        .whenComplete((file, failure) -> recoveriesByFileId.remove(fileId))
+        .thenApply(file -> cacheSealedFile(fileId, file));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteFile(long fileId) {
+    fenceOwnWriter(fileId);
+    finalLengthsByFileId.remove(fileId);
+    return retryBriefly(
+            () ->
+                catalog
+                    .readFile(fileId)
+                    .thenCompose(
+                        file ->
+                            file.isEmpty()
+                                ? Futures.completedVoid()
+                                : deleteRecordAndReplicas(fileId, file.get().value()))
+                    .thenRun(() -> cache.removeFile(fileId)))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && Futures.isTransient(failure)) {
+                deferredDeletions.addFile(fileId);
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<FileSummary>> listFiles() {
+    return retryBriefly(cache::listFiles)
+        .thenCompose(
+            files ->
+                Futures.computeInBackground(
+                    environment,
+                    () ->
+                        files.entrySet().stream()
+                            .map(entry -> summarizeFile(entry.getKey(), entry.getValue()))
+                            .toList()));
+  }
+
+  @Override
+  public CompletableFuture<Void> declareServerLost(String serverName) {
+    return retryBriefly(() -> directory.declareServerLost(serverName));
+  }
+
+  @Override
+  public Set<String> getAwaitedServerNames() {
+    return awaitedServers.getServerNames();
+  }
+
+  /** Returns every file server that has registered and is not declared lost, sorted by name. */
+  public List<FileServerSummary> listFileServers() {
+    return directory.getServers().stream()
+        .filter(server -> !server.isDeclaredLost())
+        .map(FileServerSummary::fromServer)
+        .toList();
+  }
+
+  /** Completes once {@link #listFileServers} has the address of every registered file server. */
+  public CompletableFuture<Void> discoverFileServers() {
+    return directory.discoverServers();
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public SealedFileCache getCache() {
+    return cache;
+  }
+
+  public ServerDirectory getDirectory() {
+    return directory;
+  }
+
+  private CompletableFuture<FileWriter> tryCreateFile(
+      FileKind kind, long creatorId, long expectedLength) {
+    List<ServerStatus> servers =
+        directory.chooseServers(kind, FileRecords.REPLICA_COUNT, List.of());
+    if (servers.size() < FileRecords.WRITE_QUORUM) {
+      String message =
+          ("a new file needs file servers with free space in 2 failure domains, but there are %d"
+                  + " such domains among %d responsive file servers; see %s")
+              .formatted(
+                  servers.size(),
+                  getLiveFileServerCount(),
+                  FileServiceSettings.FAILURE_DOMAIN.key());
+      return Futures.fail(ErrorCode.UNAVAILABLE, message);
+    }
+    long fileId = environment.getRandom().nextLong(1, Long.MAX_VALUE);
+    FileRecord file =
+        FileRecord.newBuilder()
+            .setFormatVersion(Catalog.FILE_FORMAT_VERSION)
+            .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
+            .setCreatorId(creatorId)
+            .addAllReplicas(servers.stream().map(FileRecords::createLocation).toList())
+            .build();
+    // The record comes first, so a replica without a record belongs to a deleted file.
+    return catalog
+        .createFile(fileId, file)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && StoreException.getCode(failure) == ErrorCode.OUTCOME_UNKNOWN) {
+                deferredDeletions.addFile(fileId);
+              }
+            })
+        .thenCompose(
+            isCreated ->
+                isCreated
+                    ? createWriter(fileId, kind, file, servers, expectedLength)
+                    : Futures.fail(ErrorCode.UNAVAILABLE, "fileId=%d is in use".formatted(fileId)));
+  }
+
+  private CompletableFuture<FileWriter> createWriter(
+      long fileId,
+      FileKind kind,
+      FileRecord file,
+      List<ServerStatus> servers,
+      long expectedLength) {
+    var listener =
+        new ReplicatedFileWriter.Listener() {
+          @Override
+          public CompletableFuture<Long> sealRecord(long length) {
+            return sealNewRecord(fileId, file, length);
+          }
+
+          @Override
+          public void onReplicasAbandoned(List<String> serverNames, long durableLength) {
+            // No request waits for the seal of a dead writer's store file.
+            if (kind == FileKind.LOG_SEGMENT) {
+              var _ = finalLengthRecorder.recordLength(fileId, serverNames, durableLength);
+            }
+          }
+
+          @Override
+          public void onClosed(long durableLength) {
+            openWriters.remove(fileId);
+            finalLengthsByFileId.put(fileId, durableLength);
+            if (finalLengthsByFileId.size() > MAX_CLOSED_WRITER_COUNT) {
+              finalLengthsByFileId.pollFirstEntry();
+            }
+          }
+        };
+    var writer = new ReplicatedFileWriter(context, directory, fileId, kind, servers, listener);
+    openWriters.put(fileId, writer);
+    return writer
+        .createReplicas(servers, expectedLength)
+        .<FileWriter>thenApply(_ -> writer)
+        .exceptionallyCompose(
+            failure -> {
+              Futures.logFailure(deleteFile(fileId), "deleting the unused fileId=" + fileId);
+              return failedFuture(failure);
+            });
+  }
+
+  private void fenceOwnWriter(long fileId) {
+    ReplicatedFileWriter writer = openWriters.get(fileId);
+    if (writer != null) {
+      writer.close(ErrorCode.FENCED, "fileId=%d is fenced".formatted(fileId));
+    }
+  }
+
+  /** As {@link #sealRecord}, and saves the read if the record is still {@code createdFile}. */
+  private CompletableFuture<Long> sealNewRecord(long fileId, FileRecord createdFile, long length) {
+    return catalog
+        .replaceFile(fileId, 0, createdFile.toBuilder().setSealedLength(length).build())
+        .thenApply(file -> cacheSealedFile(fileId, file.value()))
+        .exceptionallyCompose(_ -> sealRecord(fileId, length));
+  }
+
+  /** Seals the record at {@code length} unless it is sealed, and returns its length. */
+  private CompletableFuture<Long> sealRecord(long fileId, long length) {
+    return retryBriefly(
+            () ->
+                catalog.updateOpenFile(
+                    fileId, file -> file.toBuilder().setSealedLength(length).build()))
+        .thenApply(file -> cacheSealedFile(fileId, file));
+  }
+
+  private long cacheSealedFile(long fileId, FileRecord file) {
+    finalLengthsByFileId.remove(fileId);
+    cache.putFile(fileId, file);
+    return file.getSealedLength();
+  }
+
+  /** Deletes the record. Repair removes the replicas whose servers miss the call that follows. */
+  private CompletableFuture<Void> deleteRecordAndReplicas(long fileId, FileRecord file) {
+    FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
+    return catalog
+        .deleteFile(fileId)
+        .thenRun(
+            () -> {
+              for (RemoteServer server : directory.getServers(file)) {
+                AsyncLoops.observe(
+                    server.call(FileMethods.DELETE, request, DELETE_TIMEOUT),
+                    (response, failure) -> {});
+              }
+            });
+  }
+
+  private CompletableFuture<FileRecord> reloadIfReachable(long fileId) {
+    return cache.reloadFile(fileId).exceptionallyCompose(failure -> cache.getFile(fileId));
+  }
+
+  private CompletableFuture<byte[]> readRange(
+      CompletableFuture<FileRecord> fileRecord, long fileId, long offset, int length) {
+    return fileRecord.thenCompose(
+        file -> {
+          if (!file.hasSealedLength()) {
+            return Futures.fail(
+                ErrorCode.INVALID_ARGUMENT, "fileId=%d is not sealed".formatted(fileId));
+          }
+          if (offset < 0 || length < 0 || offset > file.getSealedLength() - length) {
+            return Futures.fail(
+                ErrorCode.INVALID_ARGUMENT,
+                "offset=%d and length=%d lie outside fileId=%d, which has %d bytes"
+                    .formatted(offset, length, fileId, file.getSealedLength()));
+          }
+          return length > 0 && length <= RangeRequest.MAX_LENGTH
+              ? reader.read(file, new RangeRequest(fileId, offset, length))
+              : readInPieces(file, fileId, offset, new byte[length]);
+        });
+  }
+
+  private CompletableFuture<byte[]> readInPieces(
+      FileRecord file, long fileId, long offset, byte[] content) {
+    ByteBuffer target = ByteBuffer.wrap(content);
+    return AsyncLoops.repeatWhile(
+            environment.getEventLoop(),
+            target::hasRemaining,
+            () -> {
+              int length = Math.min(target.remaining(), RangeRequest.MAX_LENGTH);
+              return reader
+                  .read(file, new RangeRequest(fileId, offset + target.position(), length))
+                  .thenAccept(target::put);
+            })
+        .thenApply(_ -> content);
+  }
+
+  private <T> CompletableFuture<T> retryBriefly(Supplier<CompletableFuture<T>> attempt) {
+    return Futures.retryFor(environment, RETRY_TIME, Futures::isTransient, attempt);
+  }
+
+  private static FileSummary summarizeFile(long fileId, FileRecord file) {
+    return new FileSummary(
+        fileId,
+        file.getIsLogSegment() ? FileKind.LOG_SEGMENT : FileKind.STORE_FILE,
+        file.getCreatorId(),
+        file.hasSealedLength());
+  }
+}

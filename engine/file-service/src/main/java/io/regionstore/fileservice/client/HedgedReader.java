@@ -1,0 +1,173 @@
+package io.regionstore.fileservice.client;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.AsyncLoops;
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.RangeRequest;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads ranges from a file's replicas. It moves to the next replica at once after a failure, and
+ * also when an answer takes several times as long as usual.
+ *
+ * <p>A bulk read also waits for its own transfer, and for those ahead of it on the connection. A
+ * hedge cannot shorten either if the network is the limit, and adds a copy to the network's load.
+ */
+final class HedgedReader {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+  private static final int HEDGE_LATENCY_FACTOR = 4;
+
+  /** 20 MB/s: one reader's share of a 1 Gbit/s link while several servers replay a log. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 50;
+
+  private final EventLoop loop;
+  private final ServerDirectory directory;
+  private final ReadClass smallReads =
+      new ReadClass(FileMethods.READ_SMALL, Duration.ofMillis(4), HEDGE_LATENCY_FACTOR);
+  private final ReadClass bulkReads =
+      new ReadClass(FileMethods.READ_BULK, Duration.ofMillis(50), HEDGE_LATENCY_FACTOR);
+
+  /**
+   * Their usual latency is the wait behind each other, which says nothing about a silent server.
+   */
+  private final ReadClass replayReads =
+      new ReadClass(FileMethods.READ_FOR_REPLAY, Duration.ofMillis(150), /* latencyFactor= */ 0);
+
+  private long logReadCount;
+
+  HedgedReader(ProcessContext context, ServerDirectory directory) {
+    this.loop = context.environment().getEventLoop();
+    this.directory = directory;
+  }
+
+  /** Fails with {@code CORRUPTED} if all replicas do, and otherwise with {@code UNAVAILABLE}. */
+  CompletableFuture<byte[]> read(FileRecord file, RangeRequest range) {
+    // The sort is stable, so a file is usually read from one server and fills one page cache.
+    var servers = new ArrayList<>(directory.getServers(file));
+    if (file.getIsLogSegment()) {
+      // Several servers replay a log at the same time, so every replica sends a share.
+      Collections.rotate(servers, Math.floorMod(++logReadCount, servers.size()));
+    }
+    servers.sort(Comparator.comparingInt(this::rankServer));
+    ReadClass largeReads = file.getIsLogSegment() ? replayReads : bulkReads;
+    var read = new Read(range, range.isSmall() ? smallReads : largeReads, servers);
+    read.callNextServer();
+    return read.result;
+  }
+
+  /** One slow answer gives a live server a penalty too, so silence must weigh more. */
+  private int rankServer(RemoteServer server) {
+    return (server.isResponsive() ? 0 : 8)
+        + (server.isSilentSinceReadFailure() ? 4 : 0)
+        + (server.hasReadPenalty() ? 2 : 0)
+        + (server.isLocal() ? 0 : 1);
+  }
+
+  /** Reads of a similar size, and their moving mean latency. */
+  private static final class ReadClass {
+    private static final int SMOOTHING_SAMPLE_COUNT = 32;
+
+    final RpcMethod<RangeRequest, byte[]> method;
+    private final long minHedgeDelayNanos;
+    private final int latencyFactor;
+    private long meanLatencyNanos;
+
+    ReadClass(RpcMethod<RangeRequest, byte[]> method, Duration minHedgeDelay, int latencyFactor) {
+      this.method = method;
+      this.minHedgeDelayNanos = minHedgeDelay.toNanos();
+      this.latencyFactor = latencyFactor;
+    }
+
+    Duration getHedgeDelay() {
+      return Duration.ofNanos(Math.max(minHedgeDelayNanos, latencyFactor * meanLatencyNanos));
+    }
+
+    void recordLatency(long latencyNanos) {
+      meanLatencyNanos += (latencyNanos - meanLatencyNanos) / SMOOTHING_SAMPLE_COUNT;
+    }
+  }
+
+  /** One read in progress. */
+  private final class Read {
+    final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    private final RangeRequest range;
+    private final ReadClass readClass;
+    private final List<RemoteServer> servers;
+    private final List<Throwable> failures = new ArrayList<>();
+    private int calledCount;
+    private EventLoop.ScheduledTask hedgeTimer = () -> {};
+
+    Read(RangeRequest range, ReadClass readClass, List<RemoteServer> servers) {
+      this.range = range;
+      this.readClass = readClass;
+      this.servers = servers;
+    }
+
+    void callNextServer() {
+      hedgeTimer.cancel();
+      if (calledCount == servers.size() || result.isDone()) {
+        return;
+      }
+      RemoteServer server = servers.get(calledCount++);
+      long startNanos = loop.getMonotonicNanos();
+      scheduleHedge(server);
+      AsyncLoops.observe(
+          server.call(readClass.method, range, READ_TIMEOUT),
+          (bytes, failure) -> {
+            if (failure != null) {
+              server.reportReadFailure();
+              addFailure(failure);
+              return;
+            }
+            if (!range.isSmall()) {
+              server.reportBulkAnswer();
+            }
+            if (!result.isDone()) {
+              hedgeTimer.cancel();
+              readClass.recordLatency(loop.getMonotonicNanos() - startNanos);
+              result.complete(bytes);
+            }
+          });
+    }
+
+    private void scheduleHedge(RemoteServer server) {
+      long bulkAnswerCount = server.getBulkAnswerCount();
+      long transferNanos = range.isSmall() ? 0 : range.length() * TRANSFER_NANOS_PER_BYTE;
+      hedgeTimer =
+          loop.schedule(
+              readClass.getHedgeDelay().plusNanos(transferNanos),
+              () -> {
+                if (!range.isSmall() && server.getBulkAnswerCount() > bulkAnswerCount) {
+                  scheduleHedge(server);
+                } else {
+                  server.reportReadFailure();
+                  callNextServer();
+                }
+              });
+    }
+
+    private void addFailure(Throwable failure) {
+      failures.add(failure);
+      callNextServer();
+      if (failures.size() == servers.size()) {
+        boolean isCorrupted =
+            failures.stream().allMatch(it -> StoreException.getCode(it) == ErrorCode.CORRUPTED);
+        result.completeExceptionally(
+            new StoreException(
+                isCorrupted ? ErrorCode.CORRUPTED : ErrorCode.UNAVAILABLE,
+                "no replica could serve %s: %s"
+                    .formatted(range, failures.stream().map(Throwable::getMessage).toList())));
+      }
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package io.regionstore.fileservice.client;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ServerRecord;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What one client knows about one file server. It guides choices, and never decides safety. */
+public final class RemoteServer {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration WRITE_PENALTY = Duration.ofSeconds(5);
+  private static final Duration READ_PENALTY = Duration.ofSeconds(2);
+
+  private final ProcessContext context;
+  private final EventLoop loop;
+  private final Catalog catalog;
+  private final String name;
+  private final StoreFilePacer storeFilePacer;
+  private @Nullable ServerRecord published;
+  private @Nullable CompletableFuture<ServerRecord> recordLoad;
+  private @Nullable Address address;
+
+  /** The answer to the last probe, or null if there was none. */
+  private @Nullable ServerStatus status;
+
+  private @Nullable CompletableFuture<Void> probe;
+  private long lastResponsiveNanos;
+  private long writePenaltyEndNanos;
+  private long readPenaltyEndNanos;
+  private boolean isSilentSinceReadFailure;
+  private long bulkAnswerCount;
+  private boolean isDeclaredLost;
+
+  public RemoteServer(ProcessContext context, Catalog catalog, String name) {
+    this.context = context;
+    this.loop = context.environment().getEventLoop();
+    this.catalog = catalog;
+    this.name = name;
+    this.storeFilePacer =
+        new StoreFilePacer(loop, context.settings().get(FileServiceSettings.MIN_REPLICA_RATE));
+    lastResponsiveNanos = loop.getMonotonicNanos();
+    writePenaltyEndNanos = lastResponsiveNanos;
+    readPenaltyEndNanos = lastResponsiveNanos;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  StoreFilePacer getStoreFilePacer() {
+    return storeFilePacer;
+  }
+
+  public Optional<Address> getAddress() {
+    return Optional.ofNullable(address);
+  }
+
+  /** Returns whether the server runs on the host of this process. */
+  boolean isLocal() {
+    return address != null && address.host().equals(context.address().host());
+  }
+
+  public Optional<String> getFailureDomain() {
+    return getStatus()
+        .map(ServerStatus::getFailureDomain)
+        .or(() -> Optional.ofNullable(published).map(ServerRecord::getFailureDomain));
+  }
+
+  /** Returns the server's status, or nothing if it did not answer its last probe. */
+  public Optional<ServerStatus> getStatus() {
+    return Optional.ofNullable(status);
+  }
+
+  public boolean isResponsive() {
+    return status != null;
+  }
+
+  /** Returns whether the server is responsive and reports no failure of its disk. */
+  public boolean isOperational() {
+    return status != null && !FileRecords.hasFailedDisk(status);
+  }
+
+  /** Returns whether the server is declared lost, and has not been operational since. */
+  boolean isDeclaredLost() {
+    return isDeclaredLost;
+  }
+
+  /** Returns whether the server has answered no probe for {@code duration}, or is declared lost. */
+  public boolean isUnresponsiveFor(Duration duration) {
+    return status == null
+        && (isDeclaredLost || loop.getMonotonicNanos() - lastResponsiveNanos >= duration.toNanos());
+  }
+
+  public boolean hasWritePenalty() {
+    return loop.getMonotonicNanos() - writePenaltyEndNanos < 0;
+  }
+
+  boolean hasReadPenalty() {
+    return loop.getMonotonicNanos() - readPenaltyEndNanos < 0;
+  }
+
+  /** Returns whether no call has succeeded since the last {@link #reportReadFailure}. */
+  boolean isSilentSinceReadFailure() {
+    return isSilentSinceReadFailure;
+  }
+
+  /** Makes new files avoid the server for a while, unless it has restarted since. */
+  void reportWriteFailure(long incarnation) {
+    if (status == null || status.getIncarnation() == incarnation) {
+      writePenaltyEndNanos = loop.getMonotonicNanos() + WRITE_PENALTY.toNanos();
+    }
+    Futures.logFailure(probeStatus(), "probing " + name);
+  }
+
+  /** Makes reads prefer other servers for a while. */
+  void reportReadFailure() {
+    readPenaltyEndNanos = loop.getMonotonicNanos() + READ_PENALTY.toNanos();
+    isSilentSinceReadFailure = true;
+  }
+
+  void reportBulkAnswer() {
+    bulkAnswerCount++;
+  }
+
+  /** Returns the number of bulk reads that the server has answered. */
+  long getBulkAnswerCount() {
+    return bulkAnswerCount;
+  }
+
+  /** Calls the server. The message of a failure begins with the server's name. */
+  public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, Duration timeout) {
+    if (address == null) {
+      return loadRecord().thenCompose(_ -> call(method, request, timeout));
+    }
+    return context
+        .transport()
+        .call(address, method, request, timeout)
+        .thenApply(
+            response -> {
+              isSilentSinceReadFailure = false;
+              return response;
+            })
+        .exceptionallyCompose(
+            failure -> {
+              ErrorCode code = StoreException.getCode(failure);
+              if (code == ErrorCode.CONNECTION_REFUSED) {
+                status = null;
+              }
+              return Futures.fail(code, name + ": " + Futures.unwrap(failure).getMessage());
+            });
+  }
+
+  /** Updates the status. The future never fails. */
+  public CompletableFuture<Void> probeStatus() {
+    if (probe == null || probe.isDone()) {
+      probe =
+          call(FileMethods.PROBE, NoContent.getDefaultInstance(), PROBE_TIMEOUT)
+              .exceptionally(failure -> ServerStatus.getDefaultInstance())
+              .thenAccept(this::acceptStatus);
+    }
+    return probe;
+  }
+
+  /** Reads the server's address from the coordination store. */
+  CompletableFuture<ServerRecord> loadRecord() {
+    if (recordLoad == null || recordLoad.isDone()) {
+      recordLoad =
+          catalog
+              .readServer(name)
+              .thenApply(
+                  stored -> {
+                    if (stored.isEmpty()) {
+                      throw new StoreException(
+                          ErrorCode.UNAVAILABLE, "file server %s is unknown".formatted(name));
+                    }
+                    published = stored.get().value();
+                    address = Address.parse(published.getAddress());
+                    isDeclaredLost = published.getIsDeclaredLost();
+                    return published;
+                  });
+    }
+    return recordLoad;
+  }
+
+  private void acceptStatus(ServerStatus newStatus) {
+    if (!newStatus.getServerName().equals(name)) {
+      status = null;
+      return;
+    }
+    lastResponsiveNanos = loop.getMonotonicNanos();
+    if (status == null || status.getIncarnation() != newStatus.getIncarnation()) {
+      writePenaltyEndNanos = lastResponsiveNanos;
+    }
+    status = newStatus;
+    isDeclaredLost &= !isOperational();
+  }
+}

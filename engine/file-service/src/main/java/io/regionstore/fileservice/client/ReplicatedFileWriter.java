@@ -1,0 +1,409 @@
+package io.regionstore.fileservice.client;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.AppendRequest;
+import io.regionstore.fileservice.AsyncLoops;
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.FileMethods.WriterMethods;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileWriter;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.wire.CreateRequest;
+import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.fileservice.wire.WriterRequest;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fans a file's appends and barriers out to its replicas, and completes them on two.
+ *
+ * <p>Memory is bounded twice: at most {@link #WINDOW_BYTES} are sent beyond what two replicas have
+ * synced, and the third replica is dropped when it falls too far behind them. The writer of a store
+ * file first waits for the {@link StoreFilePacer} of each replica, so that only a failed or very
+ * slow server falls that far behind.
+ */
+final class ReplicatedFileWriter implements FileWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedFileWriter.class);
+  private static final int WINDOW_BYTES = 4 << 20;
+  private static final int MAX_LAG_BYTES = 32 << 20;
+  private static final int MAX_LAG_CALL_COUNT = 8192;
+
+  /** A move waits for a flush of its regions, at times offline, so a small file is never paced. */
+  private static final int MAX_UNPACED_FILE_BYTES = 1 << 20;
+
+  private static final Duration LOG_CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STORE_FILE_CALL_TIMEOUT = Duration.ofSeconds(20);
+
+  /** The owner of a writer. */
+  interface Listener {
+    /** Records the file's length in the catalog, and returns the length that is recorded. */
+    CompletableFuture<Long> sealRecord(long length);
+
+    /**
+     * Called when {@code serverNames} count for no later barrier, nor beyond {@code durableLength}.
+     */
+    void onReplicasAbandoned(List<String> serverNames, long durableLength);
+
+    /** Called once, when the writer will acknowledge nothing beyond {@code durableLength}. */
+    void onClosed(long durableLength);
+  }
+
+  /** A future that completes after {@code permit}, once two replicas have {@code length} bytes. */
+  private record Waiter(long length, CompletableFuture<?> permit, CompletableFuture<Void> future) {}
+
+  private final long fileId;
+  private final FileKind kind;
+  private final ServerDirectory directory;
+  private final Listener listener;
+  private final WriterMethods methods;
+  private final BarrierSender barrierSender;
+
+  /** The replicas that have failed no call. */
+  private final List<ReplicaStream> replicas = new ArrayList<>();
+
+  private final List<String> replicaFailures = new ArrayList<>();
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+
+  /** Bytes beyond the window, and the part of a store file that does not fill a chunk yet. */
+  private final UnsentChunks unsentChunks;
+
+  private long appendedLength;
+  private long sentLength;
+  private long durableLength;
+  private @Nullable CompletableFuture<Void> sealResult;
+  private @Nullable StoreException closeReason;
+
+  ReplicatedFileWriter(
+      ProcessContext context,
+      ServerDirectory directory,
+      long fileId,
+      FileKind kind,
+      List<ServerStatus> servers,
+      Listener listener) {
+    EventLoop loop = context.environment().getEventLoop();
+    this.fileId = fileId;
+    this.kind = kind;
+    this.directory = directory;
+    this.listener = listener;
+    this.unsentChunks = new UnsentChunks(context.transport());
+    this.barrierSender = new BarrierSender(loop, this::callBarrier);
+    boolean isLog = kind == FileKind.LOG_SEGMENT;
+    this.methods = isLog ? FileMethods.LOG_SEGMENT_WRITER : FileMethods.STORE_FILE_WRITER;
+    for (ServerStatus server : servers) {
+      replicas.add(
+          new ReplicaStream(
+              loop,
+              directory.getServer(server.getServerName()),
+              server.getIncarnation(),
+              isLog ? LOG_CALL_TIMEOUT : STORE_FILE_CALL_TIMEOUT));
+    }
+  }
+
+  /** Creates the replicas on {@code servers}, which the constructor was given. */
+  CompletableFuture<Void> createReplicas(List<ServerStatus> servers, long expectedLength) {
+    Iterator<ServerStatus> statuses = servers.iterator();
+    var calls = new ArrayList<CompletableFuture<NoContent>>();
+    for (ReplicaStream replica : List.copyOf(replicas)) {
+      CreateRequest request =
+          CreateRequest.newBuilder()
+              .setFileId(fileId)
+              .setIncarnation(replica.getIncarnation())
+              .setGeneration(statuses.next().getGeneration())
+              .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
+              .setExpectedLength(expectedLength)
+              .build();
+      calls.add(callReplica(replica, methods.create(), request));
+    }
+    return AsyncLoops.awaitQuorum(calls, FileRecords.WRITE_QUORUM, methods.create().name())
+        .exceptionallyCompose(this::failWithCloseReason);
+  }
+
+  @Override
+  public long getFileId() {
+    return fileId;
+  }
+
+  @Override
+  public CompletableFuture<Void> append(byte[] bytes, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    if (!isOpen()) {
+      return refuseCall();
+    }
+    appendedLength += length;
+    CompletableFuture<Void> result =
+        kind == FileKind.LOG_SEGMENT
+            ? awaitDurableLength(appendedLength, Futures.completedVoid())
+            : awaitRoom(appendedLength, length);
+    unsentChunks.addBytes(
+        bytes, offset, length, kind == FileKind.STORE_FILE && length > FileMethods.CHUNK_BYTES / 2);
+    sendChunks();
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmNotFenced() {
+    if (!isOpen()) {
+      return refuseCall();
+    }
+    dropLaggingReplica();
+    return barrierSender
+        .sendBarrier(List.copyOf(replicas), methods.barrier().name())
+        .exceptionallyCompose(this::failWithCloseReason);
+  }
+
+  @Override
+  public boolean shouldReplace() {
+    if (closeReason != null) {
+      return true;
+    }
+    List<ReplicaStream> stalled = replicas.stream().filter(ReplicaStream::isStalled).toList();
+    if (stalled.size() == 1) {
+      stalled.getFirst().getServer().reportWriteFailure(stalled.getFirst().getIncarnation());
+    }
+    long healthyCount = replicas.stream().filter(replica -> replica.isHealthy(kind)).count();
+    return healthyCount < FileRecords.REPLICA_COUNT
+        && directory.countHealthyDomains(kind) > Math.max(healthyCount, 1);
+  }
+
+  @Override
+  public CompletableFuture<Void> seal() {
+    if (sealResult != null) {
+      return sealResult;
+    }
+    if (closeReason != null) {
+      return failedFuture(closeReason);
+    }
+    long length = appendedLength;
+    var result = new CompletableFuture<Void>();
+    sealResult = result;
+    Futures.forward(
+        awaitDurableLength(length, Futures.completedVoid())
+            .thenCompose(
+                _ -> {
+                  abandon();
+                  return listener.sealRecord(length);
+                })
+            .thenAccept(
+                sealedLength -> {
+                  if (sealedLength != length) {
+                    throw new StoreException(
+                        ErrorCode.FENCED,
+                        "fileId=%d was sealed at length=%d, not %d"
+                            .formatted(fileId, sealedLength, length));
+                  }
+                }),
+        result);
+    sendChunks();
+    return result;
+  }
+
+  @Override
+  public void abandon() {
+    close(ErrorCode.UNAVAILABLE, "the writer of fileId=%d is closed".formatted(fileId));
+  }
+
+  /** Fails the calls in progress and all later ones, and lets the replicas finish. */
+  void close(ErrorCode code, String message) {
+    if (closeReason != null) {
+      return;
+    }
+    closeReason = new StoreException(code, message);
+    unsentChunks.releaseChunks();
+    for (ReplicaStream replica : replicas) {
+      // A replica that misses this call is scanned after its server's next start.
+      AsyncLoops.observe(
+          replica.call(methods.finish(), createWriterRequest(replica)), (_, failure) -> {});
+    }
+    if (sealResult == null) {
+      listener.onReplicasAbandoned(
+          replicas.stream().map(it -> it.getServer().getName()).toList(), durableLength);
+    }
+    listener.onClosed(durableLength);
+    while (!waiters.isEmpty()) {
+      waiters.remove().future().completeExceptionally(closeReason);
+    }
+  }
+
+  private boolean isOpen() {
+    return closeReason == null && sealResult == null;
+  }
+
+  private CompletableFuture<Void> refuseCall() {
+    return closeReason != null
+        ? failedFuture(closeReason)
+        : Futures.fail(ErrorCode.UNAVAILABLE, "fileId=%d is being sealed".formatted(fileId));
+  }
+
+  /**
+   * Completes when a store file may take the append after the one that ends at {@code endOffset}.
+   */
+  private CompletableFuture<Void> awaitRoom(long endOffset, int length) {
+    if (endOffset <= MAX_UNPACED_FILE_BYTES) {
+      return awaitDurableLength(0, Futures.completedVoid());
+    }
+    List<StoreFilePacer> pacers =
+        replicas.stream().map(replica -> replica.getServer().getStoreFilePacer()).toList();
+    // If all disks are slow, all pacers are suspended. Full windows would overflow the servers.
+    boolean hasQuorumRoom =
+        pacers.stream().filter(StoreFilePacer::hasRoom).count() >= FileRecords.WRITE_QUORUM;
+    return awaitDurableLength(
+        endOffset - (hasQuorumRoom ? WINDOW_BYTES : FileMethods.CHUNK_BYTES),
+        Futures.awaitAll(pacers.stream().map(pacer -> pacer.awaitPermit(length)).toList()));
+  }
+
+  private CompletableFuture<Void> awaitDurableLength(long length, CompletableFuture<?> permit) {
+    if (length <= durableLength && permit.isDone() && waiters.isEmpty()) {
+      return Futures.completedVoid();
+    }
+    var waiter = new Waiter(length, permit, new CompletableFuture<>());
+    waiters.add(waiter);
+    if (!permit.isDone()) {
+      AsyncLoops.observe(permit, (_, _) -> completeWaiters());
+    }
+    return waiter.future();
+  }
+
+  private void completeWaiters() {
+    while (closeReason == null
+        && !waiters.isEmpty()
+        && waiters.element().length() <= durableLength
+        && waiters.element().permit().isDone()) {
+      waiters.remove().future().complete(null);
+    }
+  }
+
+  /** Sends as many chunks as the window allows. Store files keep their pages full. */
+  private void sendChunks() {
+    int minLength = kind == FileKind.STORE_FILE && sealResult == null ? FileMethods.CHUNK_BYTES : 1;
+    while (closeReason == null
+        && unsentChunks.getFirstChunkLength() >= minLength
+        && sentLength - durableLength < WINDOW_BYTES) {
+      ByteBuf chunk = unsentChunks.takeFirstChunk();
+      try {
+        sendChunk(chunk);
+      } finally {
+        chunk.release();
+      }
+    }
+  }
+
+  private void sendChunk(ByteBuf bytes) {
+    long offset = sentLength;
+    long endOffset = offset + bytes.readableBytes();
+    int checksum = AppendRequest.computeChecksum(bytes);
+    sentLength = endOffset;
+    for (ReplicaStream replica : List.copyOf(replicas)) {
+      var request = new AppendRequest(fileId, replica.getIncarnation(), offset, bytes, checksum);
+      CompletableFuture<NoContent> call = replica.call(methods.append(), request);
+      if (kind == FileKind.STORE_FILE) {
+        replica.getServer().getStoreFilePacer().trackAppend((int) (endOffset - offset), call);
+      }
+      AsyncLoops.observe(
+          call,
+          (response, failure) -> {
+            if (failure != null) {
+              dropReplica(replica, failure);
+            } else if (closeReason == null) {
+              replica.acknowledgeThrough(endOffset);
+              advanceDurableLength();
+            }
+          });
+    }
+  }
+
+  private void advanceDurableLength() {
+    long longest = 0;
+    long secondLongest = 0;
+    for (ReplicaStream replica : replicas) {
+      secondLongest = Math.max(secondLongest, Math.min(longest, replica.getDurableLength()));
+      longest = Math.max(longest, replica.getDurableLength());
+    }
+    if (secondLongest > durableLength) {
+      durableLength = secondLongest;
+      dropLaggingReplica();
+      sendChunks();
+      completeWaiters();
+    }
+  }
+
+  private CompletableFuture<?> callBarrier(ReplicaStream replica) {
+    // Recovery does not fence a sealed file, so no barrier may be sent once a seal has begun.
+    return isOpen()
+        ? callReplica(replica, methods.barrier(), createWriterRequest(replica))
+        : refuseCall();
+  }
+
+  private <Q> CompletableFuture<NoContent> callReplica(
+      ReplicaStream replica, RpcMethod<Q, NoContent> method, Q request) {
+    return replica
+        .call(method, request)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null) {
+                dropReplica(replica, Futures.unwrap(failure));
+              }
+            });
+  }
+
+  private CompletableFuture<Void> failWithCloseReason(Throwable failure) {
+    return failedFuture(closeReason != null ? closeReason : failure);
+  }
+
+  private void dropLaggingReplica() {
+    if (replicas.size() <= FileRecords.WRITE_QUORUM) {
+      return;
+    }
+    for (ReplicaStream replica : replicas) {
+      long lagBytes = durableLength - replica.getDurableLength();
+      if (lagBytes > MAX_LAG_BYTES || replica.getPendingCallCount() > MAX_LAG_CALL_COUNT) {
+        String message =
+            "%s lags by %d bytes and %d calls"
+                .formatted(replica.getServer().getName(), lagBytes, replica.getPendingCallCount());
+        dropReplica(replica, new StoreException(ErrorCode.UNAVAILABLE, message));
+        return;
+      }
+    }
+  }
+
+  private void dropReplica(ReplicaStream replica, Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (StoreException.getCode(failure) == ErrorCode.FENCED) {
+      close(ErrorCode.FENCED, message);
+    } else if (closeReason == null && replicas.remove(replica)) {
+      LOGGER.info("dropping a replica of fileId={} with kind={}: {}", fileId, kind, message);
+      replica.getServer().reportWriteFailure(replica.getIncarnation());
+      replicaFailures.add(message);
+      listener.onReplicasAbandoned(List.of(replica.getServer().getName()), durableLength);
+      if (replicas.size() < FileRecords.WRITE_QUORUM) {
+        close(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "fileId=%d has fewer than two replicas left: %s".formatted(fileId, replicaFailures));
+      }
+    }
+  }
+
+  private WriterRequest createWriterRequest(ReplicaStream replica) {
+    return WriterRequest.newBuilder()
+        .setFileId(fileId)
+        .setIncarnation(replica.getIncarnation())
+        .build();
+  }
+}

@@ -1,0 +1,115 @@
+package io.regionstore.fileservice.client;
+
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.fileservice.wire.ReplicaSummary;
+import io.regionstore.fileservice.wire.ServerStatus;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Decides at which length a file may be sealed.
+ *
+ * <p>An acknowledged append was on two replicas. A length therefore covers all of them if at most
+ * one replica can have acknowledged more.
+ *
+ * @param replicas the replicas in the file's record
+ * @param answers the responses of those that have been fenced
+ * @param lostServerNames the absent servers whose disks count as lost
+ */
+record SealDecision(
+    List<ReplicaLocation> replicas, List<Answer> answers, Set<String> lostServerNames) {
+  /** A replica's answer to a fence. */
+  record Answer(ReplicaLocation location, ServerStatus server, ReplicaSummary replica) {
+    boolean isIntact() {
+      return !replica.getIsDamaged();
+    }
+
+    boolean isCurrent() {
+      return FileRecords.isCurrent(location, server);
+    }
+
+    boolean hasRestarted() {
+      return server.getIncarnation() != location.getIncarnation();
+    }
+  }
+
+  /** What is known about a replica's acknowledgements beyond a candidate length. */
+  private enum Evidence {
+    /** It has contributed to none, and never will. */
+    COVERED,
+    /** Its disk shows none, but may have been rolled back or lost its tail undetected. */
+    RESTARTED,
+    /** Its disk is damaged, empty, old or declared lost. */
+    LOST,
+    /** It has not responded, and its disk may be intact. */
+    ABSENT
+  }
+
+  /** Returns a length that covers every acknowledged append, if the evidence proves one. */
+  OptionalLong decideLength() {
+    OptionalLong length = findLongestIntact();
+    if (length.isPresent() && countPossiblyLonger(length.getAsLong()) < FileRecords.WRITE_QUORUM) {
+      return length;
+    }
+    // Several replicas are damaged. Each knows its length, and their good pages may cover it.
+    if (answers.size() == replicas.size()
+        && answers.stream().filter(it -> !it.isCurrent()).count() < FileRecords.WRITE_QUORUM) {
+      return findLongest(answers.stream());
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Returns the servers that have not responded, and may hold more than those that have. */
+  Set<String> findAbsentServerNames() {
+    // With no intact replica, even a server whose length is known is needed, for its bytes.
+    long length = findLongestIntact().orElse(-1);
+    return replicas.stream()
+        .filter(replica -> classifyReplica(replica, length) == Evidence.ABSENT)
+        .map(ReplicaLocation::getServerName)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns how many replicas at most have acknowledged bytes beyond {@code length}. */
+  private int countPossiblyLonger(long length) {
+    List<Evidence> evidence = replicas.stream().map(it -> classifyReplica(it, length)).toList();
+    // The fault model allows one faulty disk. Unless it is known, any restarted one may be it.
+    int faultyCount =
+        Math.max(
+            Collections.frequency(evidence, Evidence.LOST),
+            evidence.contains(Evidence.RESTARTED) ? 1 : 0);
+    return faultyCount + Collections.frequency(evidence, Evidence.ABSENT);
+  }
+
+  private Evidence classifyReplica(ReplicaLocation replica, long length) {
+    if (replica.hasFinalLength() && replica.getFinalLength() <= length) {
+      return Evidence.COVERED;
+    }
+    return answers.stream()
+        .filter(answer -> answer.location().equals(replica))
+        .findFirst()
+        .map(SealDecision::classifyResponse)
+        .orElse(
+            lostServerNames.contains(replica.getServerName()) ? Evidence.LOST : Evidence.ABSENT);
+  }
+
+  private static Evidence classifyResponse(Answer answer) {
+    if (!answer.isIntact() || !answer.isCurrent()) {
+      return Evidence.LOST;
+    }
+    return answer.hasRestarted() ? Evidence.RESTARTED : Evidence.COVERED;
+  }
+
+  private OptionalLong findLongestIntact() {
+    return findLongest(answers.stream().filter(Answer::isIntact));
+  }
+
+  private static OptionalLong findLongest(Stream<Answer> answers) {
+    return answers.mapToLong(answer -> answer.replica().getLength()).max();
+  }
+}

@@ -1,0 +1,170 @@
+package io.regionstore.fileservice.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.fileservice.AsyncLoops;
+import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.Versioned;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The records of sealed files that one client has read. A length never changes. A replica set may
+ * be stale, so a user that finds it wrong calls {@link #reloadFile}.
+ *
+ * <p>Other processes delete most files. {@link #listFiles} and {@link #retainFiles} remove their
+ * records, so that the size follows the number of files in use.
+ */
+public final class SealedFileCache {
+  /** Concurrent reads share one quorum write, so a listing's duration falls with this number. */
+  private static final int MAX_CONCURRENT_BUCKETS = 64;
+
+  private static final int MAX_CONCURRENT_READS_PER_BUCKET = 8;
+
+  /** The bound in a client that never lists the catalog. One that does keeps every record. */
+  private static final int MIN_CAPACITY = 100_000;
+
+  private final EventLoop loop;
+  private final Catalog catalog;
+
+  /** Least recently used first. */
+  private final LinkedHashMap<Long, FileRecord> sealedFiles = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<Long, CompletableFuture<FileRecord>> loadsByFileId = new HashMap<>();
+  private int capacity = MIN_CAPACITY;
+
+  /** The cached files that the last call of {@link #retainFiles} did not name. */
+  private Set<Long> unusedFileIds = Set.of();
+
+  SealedFileCache(EventLoop loop, Catalog catalog) {
+    this.loop = loop;
+    this.catalog = catalog;
+  }
+
+  /** Returns the record, which may be open. Fails with {@code NOT_FOUND} if there is none. */
+  public CompletableFuture<FileRecord> getFile(long fileId) {
+    FileRecord file = sealedFiles.get(fileId);
+    return file != null ? completedFuture(file) : reloadFile(fileId);
+  }
+
+  /** As {@link #getFile}, from the catalog. A cached record survives a failure to reach it. */
+  CompletableFuture<FileRecord> reloadFile(long fileId) {
+    CompletableFuture<FileRecord> pendingLoad = loadsByFileId.get(fileId);
+    if (pendingLoad != null) {
+      return pendingLoad;
+    }
+    var load = new CompletableFuture<FileRecord>();
+    loadsByFileId.put(fileId, load);
+    Futures.forward(
+        catalog
+            .readExistingFile(fileId)
+            .thenApply(Versioned::value)
+            .whenComplete(
+                (file, failure) -> {
+                  loadsByFileId.remove(fileId);
+                  if (failure == null) {
+                    putFile(fileId, file);
+                  } else if (StoreException.getCode(failure) == ErrorCode.NOT_FOUND) {
+                    removeFile(fileId);
+                  }
+                }),
+        load);
+    return load;
+  }
+
+  /** Keeps {@code file} if it is sealed. */
+  public void putFile(long fileId, FileRecord file) {
+    if (file.hasSealedLength()) {
+      sealedFiles.put(fileId, file);
+      while (sealedFiles.size() > capacity) {
+        sealedFiles.pollFirstEntry();
+      }
+    }
+  }
+
+  void removeFile(long fileId) {
+    sealedFiles.remove(fileId);
+  }
+
+  int getFileCount() {
+    return sealedFiles.size();
+  }
+
+  /**
+   * Removes the records that neither this call nor the previous one names. One call does not
+   * suffice, because a file is sealed before its user knows it.
+   */
+  void retainFiles(Set<Long> usedFileIds) {
+    sealedFiles.keySet().removeIf(id -> unusedFileIds.contains(id) && !usedFileIds.contains(id));
+    unusedFileIds = new HashSet<>(sealedFiles.keySet());
+    usedFileIds.forEach(unusedFileIds::remove);
+  }
+
+  /** Returns every record in the catalog. Only new and open files cost a read. */
+  public CompletableFuture<Map<Long, FileRecord>> listFiles() {
+    var files = new LinkedHashMap<Long, FileRecord>();
+    return catalog
+        .listBuckets()
+        .thenCompose(
+            buckets ->
+                AsyncLoops.forEach(
+                    loop,
+                    buckets,
+                    MAX_CONCURRENT_BUCKETS,
+                    bucket ->
+                        catalog
+                            .listFileIds(bucket)
+                            .thenCompose(fileIds -> loadInto(files, fileIds))))
+        .thenApply(
+            _ -> {
+              // The listing has used the record of every file that exists, so the others are first.
+              while (!sealedFiles.isEmpty()
+                  && !files.containsKey(sealedFiles.firstEntry().getKey())) {
+                sealedFiles.pollFirstEntry();
+              }
+              return files;
+            });
+  }
+
+  private CompletableFuture<Void> loadInto(Map<Long, FileRecord> files, List<Long> fileIds) {
+    capacity = Math.max(capacity, MIN_CAPACITY + files.size());
+    var uncachedIds = new ArrayList<Long>();
+    for (long fileId : fileIds) {
+      FileRecord file = sealedFiles.get(fileId);
+      if (file == null) {
+        uncachedIds.add(fileId);
+      } else {
+        files.put(fileId, file);
+      }
+    }
+    return AsyncLoops.forEach(
+        loop, uncachedIds, MAX_CONCURRENT_READS_PER_BUCKET, fileId -> reloadInto(files, fileId));
+  }
+
+  /** Replaces or removes the entry of {@code fileId} in {@code files}, as the catalog has it. */
+  public CompletableFuture<Void> reloadInto(Map<Long, FileRecord> files, long fileId) {
+    return catalog
+        .readFile(fileId)
+        .thenAccept(
+            stored -> {
+              if (stored.isPresent()) {
+                files.put(fileId, stored.get().value());
+                putFile(fileId, stored.get().value());
+              } else {
+                files.remove(fileId);
+                removeFile(fileId);
+              }
+            });
+  }
+}

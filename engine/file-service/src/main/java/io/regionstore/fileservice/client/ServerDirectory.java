@@ -1,0 +1,242 @@
+package io.regionstore.fileservice.client;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.AsyncLoops;
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.catalog.Versioned;
+import io.regionstore.fileservice.wire.CopyRequest;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ServerRecord;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The file servers that one client knows, and the placement of replicas on them.
+ *
+ * <p>Each poll probes a fixed number of servers, so its cost does not grow with the cluster. The
+ * coordination store is needed only to find a new server or a changed address.
+ */
+public final class ServerDirectory {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final int PROBES_PER_POLL = 5;
+  private static final int POLLS_PER_LISTING = 5;
+
+  /** The first polls are frequent and all list the servers, which may be starting too. */
+  private static final int STARTUP_POLL_COUNT = 20;
+
+  private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(200);
+
+  private final ProcessContext context;
+  private final Catalog catalog;
+  private final Map<String, RemoteServer> serversByName = new TreeMap<>();
+  private final Queue<RemoteServer> probeOrder = new ArrayDeque<>();
+  private final CompletableFuture<Void> discovery = new CompletableFuture<>();
+  private CompletableFuture<Void> listing = Futures.completedVoid();
+  private long pollCount;
+  private boolean isStopped;
+
+  ServerDirectory(ProcessContext context, Catalog catalog) {
+    this.context = context;
+    this.catalog = catalog;
+  }
+
+  void start() {
+    PeriodicTasks.repeatWithDelay(
+        context.environment().getEventLoop(),
+        "polling the file servers",
+        () -> pollCount < STARTUP_POLL_COUNT ? STARTUP_POLL_INTERVAL : POLL_INTERVAL,
+        () -> !isStopped,
+        this::pollServers);
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  /** Completes once a full replica set has answered, or the first round of probes has ended. */
+  CompletableFuture<Void> awaitDiscovery() {
+    return discovery;
+  }
+
+  public RemoteServer getServer(String name) {
+    return serversByName.computeIfAbsent(
+        name,
+        _ -> {
+          var server = new RemoteServer(context, catalog, name);
+          probeOrder.add(server);
+          return server;
+        });
+  }
+
+  public List<RemoteServer> getServers() {
+    return List.copyOf(serversByName.values());
+  }
+
+  public List<RemoteServer> getServers(FileRecord file) {
+    var servers = new ArrayList<RemoteServer>(file.getReplicasCount());
+    for (int index = 0; index < file.getReplicasCount(); index++) {
+      servers.add(getServer(file.getReplicas(index).getServerName()));
+    }
+    return servers;
+  }
+
+  /** Lists the servers, and reads the record of each that is not operational and probes it. */
+  public CompletableFuture<Void> discoverServers() {
+    if (listing.isDone()) {
+      listing =
+          catalog
+              .listServerNames()
+              .thenCompose(
+                  names ->
+                      Futures.awaitAll(
+                          names.stream()
+                              .map(this::getServer)
+                              .filter(server -> !server.isOperational())
+                              .map(this::rediscoverServer)
+                              .toList()))
+              .whenComplete((_, failure) -> discovery.complete(null));
+    }
+    return listing;
+  }
+
+  /**
+   * Returns at most {@code maxCount} random servers that accept a file of {@code kind}, in failure
+   * domains that differ from each other and from those of {@code peers}. A server that has failed a
+   * write lately is the last choice. A new file's first replica is on this host if possible, so
+   * that one copy and the reads need no network.
+   */
+  public List<ServerStatus> chooseServers(FileKind kind, int maxCount, List<RemoteServer> peers) {
+    var candidates = new ArrayList<>(serversByName.values());
+    candidates.removeAll(peers);
+    Collections.shuffle(candidates, context.environment().getRandom());
+    candidates.sort(Comparator.comparing(RemoteServer::hasWritePenalty));
+    if (peers.isEmpty()) {
+      candidates.stream()
+          .filter(server -> server.isLocal() && !server.hasWritePenalty())
+          .findFirst()
+          .ifPresent(local -> Collections.swap(candidates, 0, candidates.indexOf(local)));
+    }
+    var usedDomains = new HashSet<String>();
+    peers.forEach(peer -> peer.getFailureDomain().ifPresent(usedDomains::add));
+    var chosen = new ArrayList<ServerStatus>();
+    for (RemoteServer candidate : candidates) {
+      ServerStatus status = candidate.getStatus().orElse(ServerStatus.getDefaultInstance());
+      if (chosen.size() < maxCount
+          && acceptsKind(status, kind)
+          && usedDomains.add(status.getFailureDomain())) {
+        chosen.add(status);
+      }
+    }
+    return chosen;
+  }
+
+  /** Returns the number of failure domains with a server that is fit for a new file. */
+  long countHealthyDomains(FileKind kind) {
+    return serversByName.values().stream()
+        .filter(server -> !server.hasWritePenalty())
+        .flatMap(server -> server.getStatus().stream())
+        .filter(status -> acceptsKind(status, kind))
+        .map(ServerStatus::getFailureDomain)
+        .distinct()
+        .count();
+  }
+
+  /** Asks {@code target} to hold a file's first {@code length} bytes, read from {@code sources}. */
+  public CompletableFuture<NoContent> requestCopy(
+      RemoteServer target,
+      CopyRequest.Builder request,
+      List<RemoteServer> sources,
+      Duration timeout) {
+    CopyRequest.Builder completed = request.clone().setServerName(target.getName());
+    sources.stream()
+        .flatMap(source -> source.getAddress().stream())
+        .forEach(address -> completed.addSourceAddresses(address.toString()));
+    return target.call(FileMethods.COPY, completed.build(), timeout);
+  }
+
+  /** Makes one attempt at {@link FileService#declareServerLost}. */
+  CompletableFuture<Void> declareServerLost(String name) {
+    // The name is user input, so it becomes part of a path only if it is listed.
+    return catalog
+        .listServerNames()
+        .thenCompose(
+            names ->
+                names.contains(name)
+                    ? catalog.readServer(name)
+                    : Futures.fail(ErrorCode.NOT_FOUND, "no file server is named " + name))
+        .thenCompose(stored -> declareLostIfUnresponsive(getServer(name), stored.orElseThrow()));
+  }
+
+  /** The write fails if the server has published anything since {@code stored} was read. */
+  private CompletableFuture<Void> declareLostIfUnresponsive(
+      RemoteServer server, Versioned<ServerRecord> stored) {
+    ServerRecord declared = stored.value().toBuilder().setIsDeclaredLost(true).build();
+    return rediscoverServer(server)
+        .thenCompose(
+            _ -> {
+              StoreException.checkArgument(
+                  !server.isOperational(),
+                  "file server %s responds at %s: stop it before declaring it lost"
+                      .formatted(server.getName(), declared.getAddress()));
+              return catalog.replaceServer(server.getName(), Optional.of(stored), declared);
+            })
+        .thenCompose(_ -> server.loadRecord())
+        .thenRun(() -> {});
+  }
+
+  static boolean acceptsKind(ServerStatus status, FileKind kind) {
+    return kind == FileKind.LOG_SEGMENT
+        ? status.getAcceptsLogSegments()
+        : status.getAcceptsStoreFiles();
+  }
+
+  private CompletableFuture<Void> rediscoverServer(RemoteServer server) {
+    return server
+        .loadRecord()
+        .thenCompose(_ -> server.probeStatus())
+        .thenRun(
+            () -> {
+              if (!discovery.isDone()
+                  && countHealthyDomains(FileKind.LOG_SEGMENT) >= FileRecords.REPLICA_COUNT) {
+                discovery.complete(null);
+              }
+            });
+  }
+
+  /** Starts the calls of one poll. The next poll does not wait for them. */
+  private CompletableFuture<?> pollServers() {
+    if (pollCount < STARTUP_POLL_COUNT
+        || pollCount % POLLS_PER_LISTING == 0
+        || countHealthyDomains(FileKind.LOG_SEGMENT) < FileRecords.REPLICA_COUNT) {
+      // The calls that need the coordination store report its failures.
+      AsyncLoops.observe(discoverServers(), (_, failure) -> {});
+    }
+    pollCount++;
+    for (int count = Math.min(PROBES_PER_POLL, probeOrder.size()); count > 0; count--) {
+      RemoteServer server = probeOrder.remove();
+      probeOrder.add(server);
+      Futures.logFailure(server.probeStatus(), "probing " + server.getName());
+    }
+    return Futures.completedVoid();
+  }
+}

@@ -1,0 +1,5 @@
+/** Checksummed pages in local files, and the scheduling of disk calls. */
+@NullMarked
+package io.regionstore.fileservice.disk;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,350 @@
+package io.regionstore.fileservice.repair;
+
+import io.regionstore.fileservice.AsyncLoops;
+import io.regionstore.fileservice.FileHealthReport;
+import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.fileservice.client.RemoteServer;
+import io.regionstore.fileservice.client.SealedFileCache;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.InventoryRequest;
+import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.fileservice.wire.ReplicaSummary;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The catalog, compared with the replicas that the responsive file servers hold. Once collected it
+ * is immutable, and the queries that visit every file run on the background executor.
+ *
+ * <p>The catalog is listed first, the inventories are read next, and the records that they
+ * contradict are then reloaded. An inventory proves nothing about a seal or a copy that came after
+ * it, so such a file is left to the next survey.
+ */
+final class ReplicaSurvey {
+  private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_CONCURRENT_CALLS = 32;
+  private static final int MAX_SAMPLE_COUNT = 10;
+
+  /** One responsive server's replicas, by file id. */
+  private record Inventory(ServerStatus status, Map<Long, ReplicaSummary> replicas) {}
+
+  /** A replica that the catalog does not list. */
+  record UnlistedReplica(String serverName, long fileId) {}
+
+  /** A sealed file that needs repair, and has {@code copyCount} intact replicas. */
+  record DegradedFile(long fileId, FileRecord file, int copyCount) {}
+
+  private final Map<Long, FileRecord> files;
+  private final Map<String, Inventory> inventories = new TreeMap<>();
+  private final Set<String> failedDiskServerNames = new HashSet<>();
+
+  /** The files that were created or sealed after the catalog was listed. */
+  private final Set<Long> newFileIds = new HashSet<>();
+
+  /** The files without a holder whose reloaded record shows that a repair has completed. */
+  private final Set<Long> movedFileIds = new HashSet<>();
+
+  private ReplicaSurvey(Map<Long, FileRecord> files) {
+    this.files = files;
+  }
+
+  static CompletableFuture<ReplicaSurvey> collect(
+      Environment environment, FileServiceClient client) {
+    // A cached record may predate an old move. The second attempt starts from the reloaded one, so
+    // it reports the file if it was lost after that move.
+    return collectOnce(environment, client)
+        .thenCompose(
+            survey ->
+                survey.movedFileIds.isEmpty()
+                    ? CompletableFuture.completedFuture(survey)
+                    : collectOnce(environment, client));
+  }
+
+  private static CompletableFuture<ReplicaSurvey> collectOnce(
+      Environment environment, FileServiceClient client) {
+    return client
+        .getDirectory()
+        .discoverServers()
+        .thenCompose(_ -> client.getCache().listFiles())
+        .thenCompose(files -> new ReplicaSurvey(files).addInventories(environment, client));
+  }
+
+  private CompletableFuture<ReplicaSurvey> addInventories(
+      Environment environment, FileServiceClient client) {
+    EventLoop loop = environment.getEventLoop();
+    return AsyncLoops.forEach(
+            loop,
+            client.getDirectory().getServers(),
+            MAX_CONCURRENT_CALLS,
+            server -> addInventory(loop, server))
+        .thenCompose(_ -> Futures.computeInBackground(environment, this::findUnconfirmedFileIds))
+        .thenCompose(
+            fileIds ->
+                AsyncLoops.forEach(
+                    loop,
+                    fileIds,
+                    MAX_CONCURRENT_CALLS,
+                    fileId -> reloadFile(client.getCache(), fileId)))
+        .thenApply(_ -> this);
+  }
+
+  private CompletableFuture<Void> reloadFile(SealedFileCache cache, long fileId) {
+    FileRecord listed = files.getOrDefault(fileId, FileRecord.getDefaultInstance());
+    return cache
+        .reloadInto(files, fileId)
+        .thenRun(
+            () -> {
+              FileRecord reloaded = files.get(fileId);
+              if (!listed.hasSealedLength()) {
+                newFileIds.add(fileId);
+              } else if (reloaded != null
+                  && findHolders(fileId, reloaded).isEmpty()
+                  && !reloaded.getReplicasList().containsAll(listed.getReplicasList())) {
+                movedFileIds.add(fileId);
+              }
+            });
+  }
+
+  /** Returns the names of the servers whose inventories were read. */
+  Set<String> getServerNames() {
+    return Set.copyOf(inventories.keySet());
+  }
+
+  boolean containsFile(long fileId) {
+    return files.containsKey(fileId);
+  }
+
+  int getFileCount() {
+    return files.size();
+  }
+
+  FileHealthReport createReport() {
+    int underReplicatedCount = 0;
+    var samples = new ArrayList<String>();
+    var unavailableFiles = new ArrayList<UnavailableFile>();
+    for (Map.Entry<Long, FileRecord> entry : files.entrySet()) {
+      long fileId = entry.getKey();
+      FileRecord file = entry.getValue();
+      if (isUnderReplicated(fileId, file)) {
+        if (++underReplicatedCount <= MAX_SAMPLE_COUNT) {
+          samples.add(describeFile(fileId, file));
+        }
+        if (file.getSealedLength() > 0 && findHolders(fileId, file).isEmpty()) {
+          unavailableFiles.add(new UnavailableFile(fileId, FileRecords.getServerNames(file)));
+        }
+      }
+    }
+    return new FileHealthReport(files.size(), underReplicatedCount, samples, unavailableFiles);
+  }
+
+  /** Returns the open files that count as under-replicated. */
+  List<Long> findDegradedOpenFileIds() {
+    return files.entrySet().stream()
+        .filter(entry -> !entry.getValue().hasSealedLength())
+        .filter(entry -> isUnderReplicated(entry.getKey(), entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the sealed files whose replica set is not right, those with fewest copies first. */
+  List<DegradedFile> findFilesToRepair() {
+    var degradedFiles = new ArrayList<DegradedFile>();
+    files.forEach(
+        (fileId, file) -> {
+          if (file.hasSealedLength()
+              && !isNewerThanInventories(fileId)
+              && (isUnderReplicated(fileId, file)
+                  || file.getReplicasCount() > FileRecords.REPLICA_COUNT)) {
+            degradedFiles.add(new DegradedFile(fileId, file, findHolders(fileId, file).size()));
+          }
+        });
+    degradedFiles.sort(Comparator.comparingInt(DegradedFile::copyCount));
+    return degradedFiles;
+  }
+
+  List<UnlistedReplica> findUnlistedReplicas() {
+    var unlistedReplicas = new ArrayList<UnlistedReplica>();
+    inventories.forEach(
+        (serverName, inventory) -> {
+          for (long fileId : inventory.replicas().keySet()) {
+            FileRecord file = files.get(fileId);
+            if (file == null || !FileRecords.getServerNames(file).contains(serverName)) {
+              unlistedReplicas.add(new UnlistedReplica(serverName, fileId));
+            }
+          }
+        });
+    return unlistedReplicas;
+  }
+
+  /** Returns the listed servers that hold all of a sealed file, with no known damage. */
+  List<ServerStatus> findHolders(long fileId, FileRecord file) {
+    return findInventories(file)
+        .filter(
+            inventory -> {
+              ReplicaSummary replica =
+                  inventory.replicas().getOrDefault(fileId, ReplicaSummary.getDefaultInstance());
+              return !replica.getIsDamaged() && replica.getLength() >= file.getSealedLength();
+            })
+        .map(Inventory::status)
+        .toList();
+  }
+
+  private String describeFile(long fileId, FileRecord file) {
+    return "fileId=%d, %s %s of creatorId=%d, is under-replicated: %s"
+        .formatted(
+            fileId,
+            file.hasSealedLength() ? "a sealed" : "an open",
+            file.getIsLogSegment() ? "log segment" : "store file",
+            file.getCreatorId(),
+            file.getReplicasList().stream()
+                .map(it -> it.getServerName() + " " + describeReplica(fileId, file, it))
+                .collect(Collectors.joining(", ")));
+  }
+
+  private String describeReplica(long fileId, FileRecord file, ReplicaLocation location) {
+    Inventory inventory = inventories.get(location.getServerName());
+    if (inventory == null) {
+      return failedDiskServerNames.contains(location.getServerName())
+          ? "has a failed disk"
+          : "does not answer";
+    }
+    if (inventory.status().getIsDecommissioning()) {
+      return "is decommissioning";
+    }
+    if (!file.hasSealedLength() && hasLostDisk(location)) {
+      return "has lost its disk";
+    }
+    if (!findHolders(fileId, file).contains(inventory.status())) {
+      return "has no intact copy";
+    }
+    String domain = inventory.status().getFailureDomain();
+    return Collections.frequency(listFailureDomains(file), domain) > 1
+        ? "shares the failure domain '%s'".formatted(domain)
+        : "has it";
+  }
+
+  private boolean isNewerThanInventories(long fileId) {
+    return newFileIds.contains(fileId) || movedFileIds.contains(fileId);
+  }
+
+  private boolean isUnderReplicated(long fileId, FileRecord file) {
+    if (!file.hasSealedLength()) {
+      return file.getReplicasList().stream().anyMatch(this::hasLostDisk) || isMisplaced(file);
+    }
+    if (isNewerThanInventories(fileId)) {
+      return false;
+    }
+    if (file.getSealedLength() == 0) {
+      // An idle log keeps empty segments. They have nothing to lose, but must leave the server too.
+      return isMisplaced(file);
+    }
+    return findHolders(fileId, file).stream()
+            .filter(it -> !it.getIsDecommissioning())
+            .map(ServerStatus::getFailureDomain)
+            .distinct()
+            .count()
+        < FileRecords.REPLICA_COUNT;
+  }
+
+  private boolean isMisplaced(FileRecord file) {
+    List<String> domains = listFailureDomains(file);
+    return Set.copyOf(domains).size() < domains.size() || isOnDecommissioningServer(file);
+  }
+
+  private List<String> listFailureDomains(FileRecord file) {
+    return findInventories(file).map(inventory -> inventory.status().getFailureDomain()).toList();
+  }
+
+  private boolean isOnDecommissioningServer(FileRecord file) {
+    return findInventories(file).anyMatch(inventory -> inventory.status().getIsDecommissioning());
+  }
+
+  private boolean hasLostDisk(ReplicaLocation replica) {
+    Inventory inventory = inventories.get(replica.getServerName());
+    return inventory == null
+        ? failedDiskServerNames.contains(replica.getServerName())
+        : !FileRecords.isCurrent(replica, inventory.status());
+  }
+
+  /** Returns the files whose cached record the inventories contradict, or cannot confirm. */
+  private Set<Long> findUnconfirmedFileIds() {
+    var fileIds = new TreeSet<Long>();
+    findUnlistedReplicas().forEach(replica -> fileIds.add(replica.fileId()));
+    files.forEach(
+        (fileId, file) -> {
+          if (file.hasSealedLength()
+              && findHolders(fileId, file).size() < Math.max(1, findInventories(file).count())) {
+            fileIds.add(fileId);
+          }
+        });
+    return fileIds;
+  }
+
+  private Stream<Inventory> findInventories(FileRecord file) {
+    return FileRecords.getServerNames(file).stream().map(inventories::get).filter(Objects::nonNull);
+  }
+
+  /** Adds the inventory of {@code server}, unless it fails to answer or its disk has failed. */
+  private CompletableFuture<Void> addInventory(EventLoop loop, RemoteServer server) {
+    var replicas = new TreeMap<Long, ReplicaSummary>();
+    var lastPage = new CompletableFuture<Void>();
+    return server
+        .probeStatus()
+        .thenCompose(
+            _ ->
+                AsyncLoops.repeatWhile(
+                    loop,
+                    () -> server.isResponsive() && !lastPage.isDone(),
+                    () -> readInventoryPage(server, replicas, lastPage)))
+        .exceptionallyCompose(failure -> Futures.completedVoid())
+        .thenRun(
+            () -> {
+              Optional<ServerStatus> status = server.getStatus();
+              if (status.filter(FileRecords::hasFailedDisk).isPresent()) {
+                failedDiskServerNames.add(server.getName());
+              } else if (status.isPresent() && lastPage.isDone()) {
+                inventories.put(server.getName(), new Inventory(status.get(), replicas));
+              }
+            });
+  }
+
+  private static CompletableFuture<Void> readInventoryPage(
+      RemoteServer server,
+      NavigableMap<Long, ReplicaSummary> replicas,
+      CompletableFuture<Void> lastPage) {
+    long afterFileId = replicas.isEmpty() ? 0 : replicas.lastKey();
+    return server
+        .call(
+            FileMethods.LIST_REPLICAS,
+            InventoryRequest.newBuilder().setAfterFileId(afterFileId).build(),
+            INVENTORY_TIMEOUT)
+        .thenAccept(
+            page -> {
+              page.getReplicasList().forEach(replica -> replicas.put(replica.getFileId(), replica));
+              if (page.getReplicasCount() == 0) {
+                lastPage.complete(null);
+              }
+            });
+  }
+}

@@ -1,0 +1,91 @@
+package io.regionstore.fileservice.server;
+
+import io.regionstore.fileservice.AsyncLoops;
+import io.regionstore.fileservice.disk.DiskScheduler;
+import io.regionstore.fileservice.disk.DiskScheduler.Priority;
+import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.PeriodicTasks;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Detects that one of a file server's disks has failed, and that it has recovered. */
+final class DiskMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
+  /** Counted in timer runs, so that a pause of the whole process counts as one interval. */
+  private static final int TIMEOUT_INTERVAL_COUNT = 10;
+
+  private static final int RECOVERY_PROBE_COUNT = 3;
+
+  private final List<DiskProbe> probes;
+  private final DiskScheduler scheduler;
+
+  // Owned by the event loop.
+  private @Nullable String failureReason;
+  private boolean isProbeRunning;
+  private int elapsedIntervalCount;
+  private int consecutiveSuccessCount;
+
+  DiskMonitor(List<Disk> disks, DiskScheduler scheduler) {
+    this.probes = disks.stream().map(DiskProbe::new).toList();
+    this.scheduler = scheduler;
+  }
+
+  /** Probes the disk until {@code isActive} is false. */
+  void start(EventLoop loop, BooleanSupplier isActive) {
+    checkDisk();
+    PeriodicTasks.repeatAtInterval(loop, PROBE_INTERVAL, isActive, this::checkDisk);
+  }
+
+  /** Returns why the disk counts as failed, or nothing if it works. */
+  Optional<String> findFailureReason() {
+    return Optional.ofNullable(failureReason);
+  }
+
+  private void checkDisk() {
+    if (isProbeRunning) {
+      if (++elapsedIntervalCount == TIMEOUT_INTERVAL_COUNT) {
+        recordFailure(
+            "a probe has not completed within %d s"
+                .formatted(PROBE_INTERVAL.multipliedBy(TIMEOUT_INTERVAL_COUNT).toSeconds()));
+      }
+      return;
+    }
+    isProbeRunning = true;
+    elapsedIntervalCount = 0;
+    AsyncLoops.observe(
+        scheduler.run(Priority.URGENT, this::probeDisks),
+        (_, failure) -> {
+          isProbeRunning = false;
+          if (failure != null) {
+            recordFailure(String.valueOf(failure.getMessage()));
+          } else if (failureReason != null && ++consecutiveSuccessCount == RECOVERY_PROBE_COUNT) {
+            LOGGER.info("the disk has recovered");
+            failureReason = null;
+          }
+        });
+  }
+
+  private void recordFailure(String cause) {
+    String reason = "the disk has failed: " + cause;
+    if (!reason.equals(failureReason)) {
+      LOGGER.warn("{}", reason);
+    }
+    failureReason = reason;
+    consecutiveSuccessCount = 0;
+  }
+
+  private void probeDisks() throws IOException {
+    for (DiskProbe probe : probes) {
+      probe.probeDisk();
+    }
+  }
+}

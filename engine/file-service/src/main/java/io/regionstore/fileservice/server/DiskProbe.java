@@ -1,0 +1,83 @@
+package io.regionstore.fileservice.server;
+
+import io.regionstore.fileservice.disk.DiskScheduler;
+import io.regionstore.fileservice.disk.Page;
+import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.Disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * The health check of one disk. Calls block.
+ *
+ * <p>A probe reads, overwrites and syncs the file {@code probe}: one {@link Page} whose offset is a
+ * sequence number. A disk that recovers without the file, or with an older number, fails every
+ * probe, because the replicas' extents in memory no longer describe it. It needs a restart, at
+ * which {@link Registration} finds it empty or old.
+ */
+final class DiskProbe {
+  private static final String FILE_NAME = "probe";
+  private static final long PAGE_FILE_ID = -2;
+
+  /**
+   * With less free space, a failed write indicates a full disk, which must still serve deletions.
+   */
+  private static final long MIN_FREE_BYTES = 1 << 20;
+
+  private final Disk disk;
+
+  /** The number that this process last synced, or 0. Owned by the running probe. */
+  private long syncedSequence;
+
+  DiskProbe(Disk disk) {
+    this.disk = disk;
+  }
+
+  void probeDisk() throws IOException {
+    if (syncedSequence == 0 && !writeUnlessFull(() -> disk.createFile(FILE_NAME))) {
+      return;
+    }
+    try (DiskFile file = disk.openFile(FILE_NAME)) {
+      long sequence = readSequence(file) + 1;
+      ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES);
+      new Page(PAGE_FILE_ID, 0, 0, sequence, 0).encode(buffer, 0);
+      boolean isSynced =
+          writeUnlessFull(
+              () -> {
+                file.write(0, buffer);
+                file.sync();
+              });
+      if (isSynced) {
+        syncedSequence = sequence;
+      }
+    }
+  }
+
+  /** Returns the stored sequence number, or throws if it is below {@code syncedSequence}. */
+  private long readSequence(DiskFile file) throws IOException {
+    ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES);
+    file.read(0, buffer);
+    Page page = Page.decode(buffer.flip(), 0, PAGE_FILE_ID, 0);
+    // A failed write may have torn the page, which is no evidence of a rollback.
+    long sequence = page == null ? syncedSequence : page.offset();
+    if (sequence < syncedSequence) {
+      throw new IOException(
+          "the disk has lost synced writes (sequence=%d, syncedSequence=%d); restart the file server"
+              .formatted(sequence, syncedSequence));
+    }
+    return sequence;
+  }
+
+  /** Runs {@code write}, and returns false instead of throwing if the disk is full. */
+  private boolean writeUnlessFull(DiskScheduler.DiskAction write) throws IOException {
+    try {
+      write.run();
+      return true;
+    } catch (IOException exception) {
+      if (disk.getFreeBytes() >= MIN_FREE_BYTES) {
+        throw exception;
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package io.regionstore.fileservice.server;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.WallClockService;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.disk.DiskScheduler;
+import io.regionstore.fileservice.disk.DiskScheduler.Priority;
+import io.regionstore.fileservice.disk.DiskSpace;
+import io.regionstore.fileservice.journal.Journal;
+import io.regionstore.fileservice.journal.JournalRecovery;
+import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.Service;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The role that stores replicas of append-only files. Its name is its identity. */
+public final class FileServer implements Service {
+  /** The size of disk executor at which log commits never wait for other disk work. */
+  public static final int DISK_THREAD_COUNT = 24;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileServer.class);
+
+  /** A rollback of the disk by less than this may go undetected. */
+  private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Duration SPACE_MEASUREMENT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration JOURNAL_CLEANING_INTERVAL = Duration.ofMillis(500);
+
+  private final ProcessContext context;
+  private final Disk disk;
+  private final Disk journalDisk;
+  private final DiskScheduler scheduler;
+  private final DiskMonitor diskMonitor;
+  private final Catalog catalog;
+  private final Registration registration;
+  private final List<Runnable> stopActions = new ArrayList<>();
+  private @Nullable ReplicaStore servedStore;
+  private boolean isStopped;
+
+  /** Creates a server whose journal shares {@code disk} with the other replicas. */
+  public FileServer(ProcessContext context, Disk disk) {
+    this(context, disk, disk);
+  }
+
+  public FileServer(ProcessContext context, Disk disk, Disk journalDisk) {
+    this.context = context;
+    this.disk = disk;
+    this.journalDisk = journalDisk;
+    this.scheduler = new DiskScheduler(context.environment());
+    this.diskMonitor = new DiskMonitor(Stream.of(disk, journalDisk).distinct().toList(), scheduler);
+    this.catalog = new Catalog(context.coordinationStore());
+    this.registration = new Registration(context, catalog, disk, journalDisk, scheduler);
+  }
+
+  /** Completes once the server serves. Waits for the coordination store if it is unavailable. */
+  @Override
+  public CompletableFuture<Void> start() {
+    WallClockService.serveWallClock(context);
+    return scheduler
+        .call(Priority.URGENT, this::recoverJournal)
+        .thenCompose(
+            recovered ->
+                registration
+                    .register(recovered.hasLostCommits())
+                    .thenCompose(
+                        _ ->
+                            openStore(
+                                new Journal(
+                                    context.environment(),
+                                    context.settings(),
+                                    journalDisk,
+                                    scheduler,
+                                    recovered))));
+  }
+
+  @Override
+  public CompletableFuture<Void> stop() {
+    isStopped = true;
+    stopActions.forEach(Runnable::run);
+    if (hasDiskFailed()) {
+      // Any call to a failed disk may block.
+      return Futures.completedVoid();
+    }
+    CompletableFuture<Void> recording =
+        servedStore == null
+            ? Futures.completedVoid()
+            : new FinalLengthRecorder(context.environment(), catalog)
+                .recordShutdown(context.name(), servedStore);
+    return recording.thenCompose(_ -> scheduler.retireOpenFiles());
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    if (isStopped) {
+      return Optional.of("it has stopped");
+    }
+    return stopActions.isEmpty()
+        ? Optional.of("it is registering")
+        : diskMonitor.findFailureReason();
+  }
+
+  private boolean hasDiskFailed() {
+    return diskMonitor.findFailureReason().isPresent();
+  }
+
+  private JournalRecovery.Result recoverJournal() throws IOException {
+    StoreException.checkArgument(
+        journalDisk.equals(disk) || !disk.listFiles().contains(IdentityFile.JOURNAL_NAME),
+        "%s is set, but the data directory has a journal: move its files journal-* to the journal directory"
+            .formatted(FileServiceSettings.JOURNAL_DIRECTORY.key()));
+    return JournalRecovery.recoverJournal(journalDisk);
+  }
+
+  private CompletableFuture<Void> openStore(Journal journal) {
+    return journal
+        .getFiles()
+        .deleteLeftoverFiles()
+        .thenCompose(_ -> scheduler.call(Priority.URGENT, this::listDurableFiles))
+        .thenCompose(
+            fileNames -> {
+              var space = new DiskSpace(disk, journalDisk, scheduler, context.settings());
+              long incarnation = registration.getPublishedRecord().getIncarnation();
+              var store =
+                  new ReplicaStore(
+                      context, disk, scheduler, space, journal, incarnation, fileNames);
+              return store.measureFreeSpace().thenRun(() -> startServing(store, journal));
+            });
+  }
+
+  /** Lists the disk after syncing the directory, which a killed process may have left unsynced. */
+  private List<String> listDurableFiles() throws IOException {
+    disk.syncDirectory();
+    return disk.listFiles();
+  }
+
+  private void startServing(ReplicaStore store, Journal journal) {
+    if (isStopped) {
+      return;
+    }
+    servedStore = store;
+    diskMonitor.start(context.environment().getEventLoop(), () -> !isStopped);
+    var service = new ReplicaService(context, catalog, registration, store, diskMonitor);
+    stopActions.add(service::stop);
+    service.start();
+    new Scrubber(context, store, diskMonitor).start(() -> !isStopped);
+    startTask("measuring free disk space", SPACE_MEASUREMENT_INTERVAL, store::measureFreeSpace);
+    var cleaner =
+        new JournalCleaner(
+            context.environment().getEventLoop(), context.settings(), journal, store);
+    startTask(
+        "freeing journal files",
+        JOURNAL_CLEANING_INTERVAL,
+        () -> cleaner.freeFiles(() -> !isStopped && !hasDiskFailed()));
+    startTask("publishing the disk generation", GENERATION_INTERVAL, this::advanceGeneration);
+  }
+
+  private void startTask(
+      String description, Duration interval, Supplier<CompletableFuture<?>> action) {
+    PeriodicTasks.repeatWithDelay(
+        context.environment().getEventLoop(),
+        description,
+        () -> interval,
+        () -> !isStopped,
+        action);
+  }
+
+  private CompletableFuture<Void> advanceGeneration() {
+    if (hasDiskFailed()) {
+      // A new generation would make a disk that has recovered with old content pass as current.
+      return Futures.completedVoid();
+    }
+    return registration
+        .advanceGeneration()
+        .exceptionallyCompose(
+            failure -> {
+              if (StoreException.getCode(failure) != ErrorCode.FENCED) {
+                return failedFuture(failure);
+              }
+              LOGGER.error("stopping: {}", Futures.unwrap(failure).getMessage());
+              return stop();
+            });
+  }
+}

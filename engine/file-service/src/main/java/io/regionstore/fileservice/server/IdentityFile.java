@@ -1,0 +1,82 @@
+package io.regionstore.fileservice.server;
+
+import io.regionstore.fileservice.disk.BadSectors;
+import io.regionstore.fileservice.disk.Page;
+import io.regionstore.fileservice.wire.DiskIdentity;
+import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.Disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/**
+ * The identity of a data directory or of a journal: two {@link Page}s, each with a {@code
+ * DiskIdentity} as its payload. Updates alternate between them, so a torn write leaves the previous
+ * one, and an update needs no free space. Calls block, and must not overlap.
+ */
+public final class IdentityFile {
+  public static final String DATA_NAME = "identity";
+  public static final String JOURNAL_NAME = "journal-identity";
+
+  private static final long PAGE_FILE_ID = -1;
+  private static final int PAGE_COUNT = 2;
+
+  private final Disk disk;
+  private final String name;
+
+  /** The page that does not hold the newest identity. */
+  private int nextPageIndex = PAGE_COUNT - 1;
+
+  private boolean isCreated;
+
+  IdentityFile(Disk disk, String name) {
+    this.disk = disk;
+    this.name = name;
+  }
+
+  /** Returns the valid identity with the highest generation. */
+  Optional<DiskIdentity> read() throws IOException {
+    if (!disk.listFiles().contains(name)) {
+      return Optional.empty();
+    }
+    ByteBuffer buffer = disk.getTransferBuffer().limit(PAGE_COUNT * Page.BYTES);
+    try (DiskFile file = disk.openFile(name)) {
+      BadSectors.readPages(disk, file, 0, buffer);
+      // A killed process may have left the newest page unsynced, and the other is overwritten next.
+      file.sync();
+    }
+    buffer.flip();
+    DiskIdentity newest = null;
+    for (int index = 0; index < PAGE_COUNT; index++) {
+      int position = index * Page.BYTES;
+      Page page = Page.decode(buffer, position, PAGE_FILE_ID, index);
+      if (page != null) {
+        DiskIdentity identity =
+            DiskIdentity.parseFrom(
+                buffer.slice(position + Page.HEADER_BYTES, page.payloadLength()));
+        if (newest == null || identity.getGeneration() > newest.getGeneration()) {
+          newest = identity;
+          nextPageIndex = (index + 1) % PAGE_COUNT;
+        }
+      }
+    }
+    return Optional.ofNullable(newest);
+  }
+
+  void write(DiskIdentity identity) throws IOException {
+    if (!isCreated) {
+      disk.createFile(name);
+      disk.syncDirectory();
+      isCreated = true;
+    }
+    int index = nextPageIndex;
+    byte[] payload = identity.toByteArray();
+    ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES).put(Page.HEADER_BYTES, payload);
+    new Page(PAGE_FILE_ID, index, 0, 0, payload.length).encode(buffer, 0);
+    try (DiskFile file = disk.openFile(name)) {
+      file.write((long) index * Page.BYTES, buffer);
+      file.sync();
+    }
+    nextPageIndex = (index + 1) % PAGE_COUNT;
+  }
+}

@@ -1,0 +1,161 @@
+package io.regionstore.fileservice.server;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.AsyncLoops;
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.RangeRequest;
+import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.disk.DiskScheduler.Priority;
+import io.regionstore.fileservice.disk.Extent;
+import io.regionstore.fileservice.wire.CopyRequest;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Throttle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Completes this server's replicas from other servers, and removes those that the catalog does not
+ * list.
+ *
+ * <p>Both run one at a time for each file. Repair lists a server before it asks for a copy, so a
+ * removal either reads that listing, or ends before the copy begins.
+ */
+final class ReplicaCopier {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ProcessContext context;
+  private final EventLoop loop;
+  private final Catalog catalog;
+  private final ReplicaStore store;
+  private final Throttle repairThrottle;
+  private final Map<Long, CompletableFuture<Void>> lastTasksByFileId = new HashMap<>();
+
+  ReplicaCopier(ProcessContext context, Catalog catalog, ReplicaStore store) {
+    this.context = context;
+    this.loop = context.environment().getEventLoop();
+    this.catalog = catalog;
+    this.store = store;
+    this.repairThrottle =
+        new Throttle(loop, context.settings().get(FileServiceSettings.REPAIR_RATE));
+  }
+
+  /** Completes once this server holds the requested prefix durably, with no known damage. */
+  CompletableFuture<Void> copyReplica(CopyRequest request) {
+    return runExclusively(request.getFileId(), new Transfer(request)::run);
+  }
+
+  /** Deletes the replica if its file is deleted, or is sealed and does not list this server. */
+  CompletableFuture<Void> deleteIfUnlisted(long fileId, Runnable deletion) {
+    return runExclusively(
+        fileId,
+        () ->
+            catalog
+                .readFile(fileId)
+                .thenAccept(
+                    file -> {
+                      if (file.isEmpty() || isUnlisted(file.get().value())) {
+                        deletion.run();
+                      }
+                    }));
+  }
+
+  private boolean isUnlisted(FileRecord file) {
+    return file.hasSealedLength() && !FileRecords.getServerNames(file).contains(context.name());
+  }
+
+  private CompletableFuture<Void> runExclusively(
+      long fileId, Supplier<CompletableFuture<Void>> task) {
+    CompletableFuture<Void> result =
+        lastTasksByFileId
+            .getOrDefault(fileId, Futures.completedVoid())
+            .handle((_, failure) -> task)
+            .thenCompose(Supplier::get);
+    lastTasksByFileId.put(fileId, result);
+    AsyncLoops.observe(result, (_, failure) -> lastTasksByFileId.remove(fileId, result));
+    return result;
+  }
+
+  /** One copy request in progress. */
+  private final class Transfer {
+    private final CopyRequest request;
+    private final Priority priority;
+    private int sourceIndex;
+    private long offset;
+
+    Transfer(CopyRequest request) {
+      this.request = request;
+      this.priority = request.getIsRecovery() ? Priority.URGENT : Priority.BULK_WRITE;
+    }
+
+    CompletableFuture<Void> run() {
+      Replica replica = store.findReplica(request.getFileId());
+      if (replica == null) {
+        return rebuildReplica();
+      }
+      return replica
+          .loadExtentAfterWrites(priority)
+          .exceptionally(failure -> Extent.EMPTY.withDamage())
+          .thenCompose(
+              extent ->
+                  extent.isDamaged() ? rebuildReplica() : fillReplica(replica, extent.length()));
+    }
+
+    private CompletableFuture<Void> rebuildReplica() {
+      return store.rebuildReplica(request.getFileId(), replica -> fillReplica(replica, 0));
+    }
+
+    private CompletableFuture<Void> fillReplica(Replica replica, long startOffset) {
+      if (startOffset >= request.getLength()) {
+        return Futures.completedVoid();
+      }
+      offset = startOffset;
+      return AsyncLoops.repeatWhile(
+              loop, () -> offset < request.getLength(), () -> copyChunk(replica))
+          .thenCompose(_ -> replica.finish());
+    }
+
+    private CompletableFuture<Void> copyChunk(Replica replica) {
+      int length = (int) Math.min(FileMethods.CHUNK_BYTES, request.getLength() - offset);
+      var range = new RangeRequest(request.getFileId(), offset, length);
+      offset += length;
+      CompletableFuture<Void> permit = Futures.completedVoid();
+      if (!request.getIsRecovery()) {
+        store.getSpace().claimSpace(false, length);
+        permit = repairThrottle.awaitPermit(length);
+      }
+      return permit
+          .thenCompose(_ -> readChunk(range, new ArrayList<>()))
+          .thenCompose(bytes -> replica.appendCopy(priority, range.offset(), bytes));
+    }
+
+    /** Reads from the source that answered last, and then from each of the others. */
+    private CompletableFuture<byte[]> readChunk(RangeRequest range, List<String> failures) {
+      int sourceCount = request.getSourceAddressesCount();
+      if (failures.size() == sourceCount) {
+        return Futures.fail(
+            ErrorCode.UNAVAILABLE, "no source could serve %s: %s".formatted(range, failures));
+      }
+      Address source = Address.parse(request.getSourceAddresses(sourceIndex));
+      return context
+          .transport()
+          .call(source, FileMethods.READ_BULK, range, READ_TIMEOUT)
+          .exceptionallyCompose(
+              failure -> {
+                failures.add(source + ": " + Futures.unwrap(failure).getMessage());
+                sourceIndex = (sourceIndex + 1) % sourceCount;
+                return readChunk(range, failures);
+              });
+    }
+  }
+}

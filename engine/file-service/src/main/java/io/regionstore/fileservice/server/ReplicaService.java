@@ -1,0 +1,275 @@
+package io.regionstore.fileservice.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.AppendRequest;
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.FileMethods.WriterMethods;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.RangeRequest;
+import io.regionstore.fileservice.TaskLimiter;
+import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.disk.DiskScheduler.Priority;
+import io.regionstore.fileservice.disk.Extent;
+import io.regionstore.fileservice.disk.Page;
+import io.regionstore.fileservice.wire.CopyRequest;
+import io.regionstore.fileservice.wire.CreateRequest;
+import io.regionstore.fileservice.wire.FenceResponse;
+import io.regionstore.fileservice.wire.FileRequest;
+import io.regionstore.fileservice.wire.InventoryRequest;
+import io.regionstore.fileservice.wire.InventoryResponse;
+import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ReplicaSummary;
+import io.regionstore.fileservice.wire.ServerRecord;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.fileservice.wire.WriterRequest;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of one incarnation of a file server.
+ *
+ * <p>Only a create that names this incarnation makes a replica writable, and nothing makes it
+ * writable again. So neither a restart nor a deletion forgets a fence, although none is stored.
+ *
+ * <p>While the disk has failed, no call reports or confirms what it holds. Reads are still
+ * attempted, because their pages are verified and may be the last copy. Barriers need no disk.
+ */
+final class ReplicaService {
+  private static final int INVENTORY_PAGE_SIZE = 1000;
+
+  private final ProcessContext context;
+  private final Registration registration;
+  private final ReplicaStore store;
+  private final DiskMonitor diskMonitor;
+  private final ReplicaCopier copier;
+  private final Tombstones tombstones = new Tombstones();
+  private final TaskLimiter inventoryLoads = new TaskLimiter(1);
+  private final boolean isDecommissioning;
+  private final long maxQueuedBytes;
+  private long queuedBytes;
+  private boolean isStopped;
+
+  ReplicaService(
+      ProcessContext context,
+      Catalog catalog,
+      Registration registration,
+      ReplicaStore store,
+      DiskMonitor diskMonitor) {
+    this.context = context;
+    this.registration = registration;
+    this.store = store;
+    this.diskMonitor = diskMonitor;
+    this.copier = new ReplicaCopier(context, catalog, store);
+    this.isDecommissioning = context.settings().get(FileServiceSettings.DECOMMISSION);
+    this.maxQueuedBytes = context.settings().get(FileServiceSettings.MAX_QUEUED_SIZE);
+  }
+
+  void start() {
+    for (WriterMethods methods :
+        List.of(FileMethods.LOG_SEGMENT_WRITER, FileMethods.STORE_FILE_WRITER)) {
+      serveCommand(methods.create(), this::createReplica);
+      serveCommand(methods.append(), this::append);
+      serveCommand(methods.barrier(), this::confirmNotFenced);
+      serveCommand(methods.finish(), this::finishReplica);
+    }
+    serve(FileMethods.PROBE, request -> completedFuture(createStatus()));
+    serve(FileMethods.FENCE, this::fenceReplica);
+    serve(FileMethods.LIST_REPLICAS, this::listReplicas);
+    serve(FileMethods.READ_SMALL, request -> read(Priority.SMALL_READ, request));
+    serve(FileMethods.READ_BULK, request -> read(Priority.BULK_READ, request));
+    serve(FileMethods.READ_FOR_REPLAY, request -> read(Priority.REPLAY_READ, request));
+    serveCommand(FileMethods.COPY, this::copyReplica);
+    serveCommand(
+        FileMethods.DELETE,
+        request -> Futures.completedVoid().thenRun(() -> deleteReplica(request.getFileId())));
+    serveCommand(
+        FileMethods.DELETE_IF_UNLISTED,
+        request ->
+            copier.deleteIfUnlisted(request.getFileId(), () -> deleteReplica(request.getFileId())));
+  }
+
+  /** Refuses all later calls. */
+  void stop() {
+    isStopped = true;
+  }
+
+  private CompletableFuture<Void> createReplica(CreateRequest request) {
+    checkDisk();
+    long fileId = request.getFileId();
+    checkIncarnation(request.getIncarnation());
+    tombstones.checkCreatable(fileId, request.getGeneration());
+    if (fileId <= 0 || store.findReplica(fileId) != null) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "fileId=%d is in use or is not positive".formatted(fileId));
+    }
+    store.getSpace().claimSpace(request.getIsLogSegment(), Page.BYTES);
+    return store.createForWriter(fileId, request.getIsLogSegment(), request.getExpectedLength());
+  }
+
+  private CompletableFuture<Void> append(AppendRequest request) {
+    Replica replica = getWriterReplica(request.fileId(), request.incarnation());
+    replica.checkWritable();
+    checkDisk();
+    int length = request.bytes().readableBytes();
+    // Store files get half of the queue, so that they cannot cause the refusal of a log's append.
+    if (queuedBytes > (replica.isLogSegment() ? maxQueuedBytes : maxQueuedBytes / 2)) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE, "the disk is overloaded: queuedBytes=" + queuedBytes);
+    }
+    store.getSpace().claimSpace(replica.isLogSegment(), length);
+    ByteBuf bytes = request.retainBytes();
+    queuedBytes += length;
+    return Futures.invoke(() -> replica.append(request.offset(), bytes.nioBuffer()))
+        .whenComplete(
+            (_, _) -> {
+              queuedBytes -= length;
+              bytes.release();
+            });
+  }
+
+  private CompletableFuture<Void> confirmNotFenced(WriterRequest request) {
+    getWriterReplica(request.getFileId(), request.getIncarnation()).checkWritable();
+    return Futures.completedVoid();
+  }
+
+  private CompletableFuture<Void> finishReplica(WriterRequest request) {
+    return getWriterReplica(request.getFileId(), request.getIncarnation()).finish();
+  }
+
+  private CompletableFuture<FenceResponse> fenceReplica(FileRequest request) {
+    Replica replica = fenceFile(request.getFileId());
+    checkDisk();
+    return (replica == null ? completedFuture(Extent.EMPTY) : replica.loadExtent(Priority.URGENT))
+        .thenApply(
+            extent ->
+                FenceResponse.newBuilder()
+                    .setStatus(createStatus())
+                    .setReplica(summarizeReplica(request.getFileId(), extent))
+                    .build());
+  }
+
+  private CompletableFuture<Void> copyReplica(CopyRequest request) {
+    if (!request.getServerName().equals(context.name())) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "this is file server %s, not %s".formatted(context.name(), request.getServerName()));
+    }
+    fenceFile(request.getFileId());
+    checkDisk();
+    return copier.copyReplica(request);
+  }
+
+  private CompletableFuture<byte[]> read(Priority priority, RangeRequest request) {
+    return store.getReplica(request.fileId()).read(priority, request.offset(), request.length());
+  }
+
+  private CompletableFuture<InventoryResponse> listReplicas(InventoryRequest request) {
+    checkDisk();
+    List<CompletableFuture<ReplicaSummary>> summaries =
+        store.listReplicasAfter(request.getAfterFileId(), INVENTORY_PAGE_SIZE).stream()
+            .map(replica -> inventoryLoads.submit(() -> loadSummary(replica)))
+            .toList();
+    return Futures.collectAll(summaries)
+        .thenApply(replicas -> InventoryResponse.newBuilder().addAllReplicas(replicas).build());
+  }
+
+  private static CompletableFuture<ReplicaSummary> loadSummary(Replica replica) {
+    return replica
+        .loadExtent(Priority.BULK_READ)
+        .exceptionally(_ -> Extent.EMPTY.withDamage())
+        .thenApply(extent -> summarizeReplica(replica.getFileId(), extent));
+  }
+
+  private void deleteReplica(long fileId) {
+    fenceFile(fileId);
+    store.deleteReplica(fileId);
+  }
+
+  /** Fences {@code fileId}, even if it is unknown, and returns its replica. */
+  private @Nullable Replica fenceFile(long fileId) {
+    tombstones.addFile(fileId, registration.getPublishedRecord().getGeneration());
+    Replica replica = store.findReplica(fileId);
+    if (replica != null) {
+      replica.fence();
+    }
+    return replica;
+  }
+
+  private Replica getWriterReplica(long fileId, long incarnation) {
+    checkIncarnation(incarnation);
+    if (store.findReplica(fileId) == null) {
+      tombstones.checkNotFenced(fileId);
+    }
+    return store.getReplica(fileId);
+  }
+
+  private void checkIncarnation(long incarnation) {
+    long ownIncarnation = registration.getPublishedRecord().getIncarnation();
+    if (incarnation != ownIncarnation) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "the file server has restarted: incarnation=%d, not %d"
+              .formatted(ownIncarnation, incarnation));
+    }
+  }
+
+  private void checkDisk() {
+    Optional<String> diskFailure = diskMonitor.findFailureReason();
+    if (diskFailure.isPresent()) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, diskFailure.get());
+    }
+  }
+
+  private ServerStatus createStatus() {
+    Optional<String> diskFailure = diskMonitor.findFailureReason();
+    boolean acceptsReplicas = !isDecommissioning && diskFailure.isEmpty();
+    ServerRecord published = registration.getPublishedRecord();
+    return ServerStatus.newBuilder()
+        .setServerName(context.name())
+        .setFailureDomain(published.getFailureDomain())
+        .setIncarnation(published.getIncarnation())
+        .setFirstCurrentIncarnation(published.getFirstCurrentIncarnation())
+        .setGeneration(published.getGeneration())
+        .setAcceptsLogSegments(acceptsReplicas && store.getSpace().hasSpace(true))
+        .setAcceptsStoreFiles(acceptsReplicas && store.getSpace().hasSpace(false))
+        .setIsDecommissioning(isDecommissioning)
+        .setDiskFailure(diskFailure.orElse(""))
+        .setReplicaCount(store.getReplicaCount())
+        .setFreeBytes(store.getSpace().getFreeDataBytes())
+        .build();
+  }
+
+  private static ReplicaSummary summarizeReplica(long fileId, Extent extent) {
+    return ReplicaSummary.newBuilder()
+        .setFileId(fileId)
+        .setLength(extent.length())
+        .setIsDamaged(extent.isDamaged())
+        .build();
+  }
+
+  private <Q> void serveCommand(
+      RpcMethod<Q, NoContent> method, Function<Q, CompletableFuture<Void>> handler) {
+    serve(method, request -> handler.apply(request).thenApply(_ -> NoContent.getDefaultInstance()));
+  }
+
+  private <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    context
+        .transport()
+        .serve(
+            method,
+            request ->
+                isStopped
+                    ? Futures.fail(ErrorCode.UNAVAILABLE, "the file server has stopped")
+                    : Futures.invoke(() -> handler.apply(request)));
+  }
+}

@@ -1,0 +1,63 @@
+package io.regionstore.fileservice.disk;
+
+import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileWriter;
+import io.regionstore.fileservice.LocalFileCluster;
+import io.regionstore.fileservice.LocalFileCluster.Client;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalDiskTest {
+  @TempDir Path directory;
+
+  @Test
+  void refusesDirectoryThatIsInUse() throws IOException {
+    try (LocalDisk _ = LocalDisk.open(directory)) {
+      assertThatThrownBy(() -> LocalDisk.open(directory)).hasMessageContaining("in use");
+    }
+    LocalDisk.open(directory).close();
+  }
+
+  @Test
+  void refusesPathThatIsNotDirectory() throws IOException {
+    Path file = Files.createFile(directory.resolve("file"));
+
+    assertThatThrownBy(() -> LocalDisk.open(file)).hasMessageContaining("cannot open");
+  }
+
+  @Test
+  void recoversFilesAfterAllServersRestartAtNewAddresses() throws IOException {
+    byte[] content = createContent(1, 3_000_000);
+    try (var cluster = new LocalFileCluster(directory)) {
+      cluster.startServers(3);
+      Client owner = cluster.startClient();
+      FileWriter log = owner.run(() -> owner.files().createFile(FileKind.LOG_SEGMENT, 1));
+      FileWriter storeFile = owner.run(() -> owner.files().createFile(FileKind.STORE_FILE, 1));
+      for (FileWriter writer : List.of(log, storeFile)) {
+        owner.run(() -> writer.append(content, 0, 100));
+        owner.run(() -> writer.append(content, 100, content.length - 100));
+      }
+      owner.run(storeFile::seal);
+      cluster.stopProcesses();
+      cluster.startServers(3);
+
+      Client reader = cluster.startClient();
+      for (long fileId : List.of(log.getFileId(), storeFile.getFileId())) {
+        assertThat(reader.run(() -> reader.files().fenceAndSeal(fileId))).isEqualTo(content.length);
+        assertThat(reader.run(() -> reader.files().read(fileId, 0, content.length)))
+            .isEqualTo(content);
+        assertThat(reader.run(() -> reader.files().read(fileId, 50, 5000)))
+            .isEqualTo(Arrays.copyOfRange(content, 50, 5050));
+      }
+    }
+  }
+}

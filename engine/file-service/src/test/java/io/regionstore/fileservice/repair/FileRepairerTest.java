@@ -1,0 +1,262 @@
+package io.regionstore.fileservice.repair;
+
+import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.fileservice.FileHealthReport;
+import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.FileWriter;
+import io.regionstore.fileservice.SimulatedFileCluster;
+import io.regionstore.fileservice.SimulatedFileCluster.Client;
+import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.fileservice.wire.FileRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FileRepairerTest {
+  private static final byte[] CONTENT = createContent(1, 1_200_000);
+
+  private final SimulatedFileCluster cluster = new SimulatedFileCluster(1, 3);
+  private final Client client = cluster.startClient();
+  private final long fileId = cluster.writeStoreFile(client, CONTENT);
+  private final Node target = cluster.nodes.getFirst();
+
+  @Test
+  void refillsEmptyDisk() {
+    target.restartAfter(target.disk::wipe);
+
+    cluster.waitUntilHealthy(cluster.startRepairer());
+
+    cluster.assertReplica(client, target, fileId, CONTENT);
+  }
+
+  @Test
+  void replacesDeadServerAndRemovesItsReplicaWhenItReturns() {
+    Node spare = cluster.addNode();
+    target.process.kill();
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.startRepairer();
+    assertThat(cluster.await(repairer.checkHealth()).underReplicatedFileCount()).isEqualTo(1);
+
+    cluster.waitUntilHealthy(repairer);
+    target.start();
+    cluster.runForSeconds(15);
+
+    assertThat(cluster.getReplicaNodes(client, fileId)).hasSize(3).doesNotContain(target);
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+    assertThat(target.findReplicaName(fileId)).isEmpty();
+  }
+
+  @Test
+  void addsThirdReplicaToFileThatWasWrittenOnTwoServers() {
+    target.process.kill();
+    cluster.runForSeconds(2);
+    long degradedFileId = cluster.writeStoreFile(client, CONTENT);
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(30);
+    target.start();
+
+    cluster.waitUntilHealthy(repairer);
+
+    cluster.assertReplica(client, target, degradedFileId, CONTENT);
+  }
+
+  @Test
+  void scrubsAndAssemblesFileFromThreeDamagedReplicas() {
+    for (int index = 0; index < 3; index++) {
+      cluster.nodes.get(index).corruptPage(fileId, 1 + 130 * index);
+    }
+    cluster.startRepairer();
+
+    cluster.runForSeconds(40);
+
+    cluster.nodes.forEach(node -> cluster.assertReplica(client, node, fileId, CONTENT));
+  }
+
+  @Test
+  void drainsDecommissionedServerOnlyOnceAnotherCanTakeOver() {
+    target.settings = target.settings.withValue(FileServiceSettings.DECOMMISSION, "true");
+    target.restartAfter(() -> {});
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(30);
+    cluster.assertReplica(client, target, fileId, CONTENT);
+
+    Node spare = cluster.addNode();
+    cluster.waitUntilHealthy(repairer);
+    cluster.runForSeconds(15);
+
+    assertThat(target.findReplicaName(fileId)).isEmpty();
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+  }
+
+  @Test
+  void drainsEmptySegmentAndCountsItWhileItIsOpen() {
+    FileWriter segment = cluster.await(client.files().createFile(FileKind.LOG_SEGMENT, 1));
+    cluster.addNode();
+    target.settings = target.settings.withValue(FileServiceSettings.DECOMMISSION, "true");
+    target.restartAfter(() -> {});
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(30);
+    assertThat(cluster.await(repairer.checkHealth()).underReplicatedFileCount()).isEqualTo(1);
+
+    cluster.await(segment.seal());
+    cluster.waitUntilHealthy(repairer);
+    cluster.runForSeconds(15);
+
+    assertThat(cluster.listReplicas(client, target))
+        .noneMatch(replica -> replica.getFileId() == segment.getFileId());
+    assertThat(cluster.getReplicaNodes(client, segment.getFileId()))
+        .hasSize(3)
+        .doesNotContain(target);
+  }
+
+  @Test
+  void sealsAndRepairsOpenFileThatItsWriterNeverCloses() {
+    FileWriter segment = cluster.await(client.files().createFile(FileKind.LOG_SEGMENT, 7));
+    cluster.await(segment.append(CONTENT, 0, CONTENT.length));
+    target.restartAfter(target.disk::wipe);
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(20);
+    assertThat(cluster.await(repairer.checkHealth()).underReplicatedSamples())
+        .singleElement()
+        .asString()
+        .startsWith("fileId=" + segment.getFileId() + ", an open log segment of creatorId=7")
+        .contains(target.name + " has lost its disk");
+
+    cluster.waitUntilHealthy(repairer);
+
+    cluster.assertReplica(client, target, segment.getFileId(), CONTENT);
+    assertThatThrownBy(() -> cluster.await(segment.append(CONTENT, 0, 1)))
+        .hasMessageContaining("fenced");
+  }
+
+  @Test
+  void keepsReplicasInSharedFailureDomainUntilAnotherDomainHasCopy() {
+    target.restartWithSetting(FileServiceSettings.FAILURE_DOMAIN, "server-1");
+    Node wiped = cluster.nodes.getLast();
+    wiped.restartAfter(wiped.disk::wipe);
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(30);
+    cluster.nodes.forEach(node -> cluster.assertReplica(client, node, fileId, CONTENT));
+    assertThat(cluster.await(repairer.checkHealth()).underReplicatedSamples())
+        .singleElement()
+        .asString()
+        .contains("server-0 shares the failure domain 'server-1'");
+
+    Node spare = cluster.addNode();
+    cluster.waitUntilHealthy(repairer);
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.getReplicaNodes(client, fileId)).hasSize(3).contains(wiped, spare);
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+  }
+
+  @Test
+  void movesOpenFilesOutOfSharedFailureDomain() {
+    FileWriter emptySegment = cluster.createLogSegment(client);
+    FileWriter segment = cluster.createLogSegment(client);
+    cluster.append(segment, CONTENT, 0, CONTENT.length);
+    cluster.runForSeconds(1);
+    Node spare = cluster.addNode();
+    target.restartWithSetting(FileServiceSettings.FAILURE_DOMAIN, "server-1");
+
+    cluster.waitUntilHealthy(cluster.startRepairer());
+    cluster.runForSeconds(1);
+
+    cluster.assertReplica(client, spare, segment.getFileId(), CONTENT);
+    assertThat(cluster.getReplicaNodes(client, emptySegment.getFileId()))
+        .hasSize(3)
+        .contains(spare);
+  }
+
+  @Test
+  void copiesLastReplicaWithoutRepairDelay() {
+    Node spare = cluster.addNode();
+    cluster.startRepairer();
+    cluster.runForSeconds(1);
+
+    cluster.nodes.subList(0, 2).forEach(node -> node.process.kill());
+    cluster.runForSeconds(2);
+
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+  }
+
+  @Test
+  void replacesTargetThatIsHealthyButFailsItsCopy() {
+    Node spare = cluster.addNode();
+    target.restartAfter(target.disk::wipe);
+    for (Node source : cluster.nodes.subList(1, 4)) {
+      cluster.simulation.getNetwork().partition(target.address, source.address);
+    }
+
+    cluster.waitUntilHealthy(cluster.startRepairer());
+
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+  }
+
+  @Test
+  void keepsDeadServerListedWhileNoOtherCanReplaceIt() {
+    target.process.kill();
+    FileRepairer repairer = cluster.startRepairer();
+    cluster.runForSeconds(30);
+    Node wiped = cluster.nodes.getLast();
+    wiped.restartAfter(wiped.disk::wipe);
+    cluster.runForSeconds(15);
+
+    cluster.assertReplica(client, wiped, fileId, CONTENT);
+    assertThat(cluster.getReplicaNodes(client, fileId)).contains(target);
+    assertThat(cluster.await(repairer.checkHealth()).underReplicatedFileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void followsFileWhoseReplicasHaveAllMoved() {
+    for (Node node : List.copyOf(cluster.nodes)) {
+      cluster.addNode();
+      node.settings = node.settings.withValue(FileServiceSettings.DECOMMISSION, "true");
+      node.restartAfter(() -> {});
+    }
+    cluster.waitUntilHealthy(cluster.startRepairer());
+    cluster.nodes.subList(0, 3).forEach(node -> node.process.kill());
+
+    cluster.assertContent(client, fileId, CONTENT, CONTENT.length);
+  }
+
+  @Test
+  void removesReplicaOfFileThatWasDeletedWhileItsServerWasDown() {
+    target.process.kill();
+    cluster.await(client.files().deleteFile(fileId));
+    cluster.runForSeconds(1);
+    target.start();
+    assertThat(target.findReplicaName(fileId)).isPresent();
+
+    cluster.startRepairer();
+    cluster.runForSeconds(10);
+
+    assertThat(target.findReplicaName(fileId)).isEmpty();
+  }
+
+  @Test
+  void keepsReplicaThatStaleSurveyCallsUnlisted() {
+    FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
+
+    cluster.await(cluster.call(client, target, FileMethods.DELETE_IF_UNLISTED, request));
+
+    cluster.assertReplica(client, target, fileId, CONTENT);
+  }
+
+  @Test
+  void namesTheServersThatUnavailableFileNeeds() {
+    List<String> expectedNames =
+        cluster.getReplicaNodes(client, fileId).stream().map(node -> node.name).toList();
+    cluster.nodes.forEach(node -> node.process.kill());
+
+    FileHealthReport report = cluster.await(cluster.startRepairer().checkHealth());
+
+    assertThat(report.unavailableFiles())
+        .containsExactly(new UnavailableFile(fileId, expectedNames));
+  }
+}

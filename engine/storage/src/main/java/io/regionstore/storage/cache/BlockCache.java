@@ -1,0 +1,110 @@
+package io.regionstore.storage.cache;
+
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.MetricSink;
+import io.regionstore.storage.MemoryBudget;
+import io.regionstore.storage.file.BlockCodec;
+import io.regionstore.storage.file.BlockHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The blocks of store files that are in memory, in two tiers. It is confined to the event loop.
+ *
+ * <p>Every block that is read or flushed enters the compressed tier. The decoded tier takes indexes
+ * and filters at once, and a data block only after repeated use, because the garbage collector has
+ * to copy whatever enters it. Any other data block is decoded for one request and dies young.
+ */
+public final class BlockCache {
+  private static final int DECODED_SHARE_DIVISOR = 3;
+  private static final long LARGE_VALUE_BUDGET_BYTES = 32 << 20;
+
+  /** The uses after which a data block evicts others from the decoded tier. */
+  private static final int ADMISSION_USE_COUNT = 4;
+
+  private final MissRateMonitor missRate;
+  private final DecodedBlockCache decodedBlocks;
+  private final CompressedBlockCache compressedBlocks;
+  private final MemoryBudget largeValueBudget = new MemoryBudget(LARGE_VALUE_BUDGET_BYTES);
+  private long hitCount;
+  private long missCount;
+
+  /**
+   * While misses are frequent, the compressed tier grows the cache by up to {@code growthFactor}.
+   */
+  public BlockCache(EventLoop loop, long capacityBytes, int growthFactor) {
+    long decodedBytes = capacityBytes / DECODED_SHARE_DIVISOR;
+    missRate = new MissRateMonitor(loop);
+    decodedBlocks = new DecodedBlockCache(decodedBytes);
+    compressedBlocks =
+        new CompressedBlockCache(
+            capacityBytes - decodedBytes,
+            growthFactor * capacityBytes - decodedBytes,
+            missRate::isMissRateHigh);
+  }
+
+  /** Counts a read of the file service that a request waits for. */
+  void recordMiss() {
+    missCount++;
+    missRate.recordMiss();
+  }
+
+  public void reportMetrics(MetricSink sink) {
+    sink.addCounter("block.cache.hits", "Block lookups that the cache served", (double) hitCount);
+    sink.addCounter(
+        "block.cache.misses", "File reads that requests waited for", (double) missCount);
+  }
+
+  /** Evicts every block, and frees all slabs but one permanently. */
+  public void shrink() {
+    decodedBlocks.evictAll();
+    compressedBlocks.shrink();
+  }
+
+  /** Returns the bound on the large values that loads and jobs hold outside this cache. */
+  public MemoryBudget getLargeValueBudget() {
+    return largeValueBudget;
+  }
+
+  boolean containsBlock(BlockId id) {
+    return decodedBlocks.findBlock(id.fileId(), id.offset(), /* countsAsUse= */ false) != null
+        || compressedBlocks.containsBlock(id.fileId(), id.offset());
+  }
+
+  /** Returns a block, or null. A block that {@code countsAsUse} stays in the cache for longer. */
+  @Nullable Cacheable findDecodedBlock(long fileId, long offset, boolean countsAsUse) {
+    Cacheable block = decodedBlocks.findBlock(fileId, offset, countsAsUse);
+    hitCount += block == null ? 0 : 1;
+    return block;
+  }
+
+  DecodedBlockCache.@Nullable Entry findDecodedEntry(long fileId, long offset) {
+    return decodedBlocks.findEntry(fileId, offset);
+  }
+
+  /** Decodes a block of the compressed tier, or returns null. */
+  @Nullable Cacheable decodeCompressedBlock(BlockId id, boolean countsAsUse) {
+    CompressedBlockCache.Hit hit =
+        compressedBlocks.findBlock(id.fileId(), id.offset(), countsAsUse);
+    if (hit == null) {
+      return null;
+    }
+    hitCount++;
+    Cacheable block = BlockCodec.decodeBlock(hit.array(), hit.offset(), id.fileId());
+    byte kind = BlockCodec.getKind(hit.array(), hit.offset());
+    if ((kind != BlockCodec.DATA_KIND && kind != BlockCodec.VALUE_KIND)
+        || decodedBlocks.hasFreeSpace(block)
+        || (countsAsUse && hit.useCount() >= ADMISSION_USE_COUNT)) {
+      decodedBlocks.addBlock(id, block);
+    }
+    return block;
+  }
+
+  public void addDecodedBlock(BlockId id, Cacheable block) {
+    decodedBlocks.addBlock(id, block);
+  }
+
+  /** Copies the verified block at {@code array[offset]}, or returns false if it is too large. */
+  public boolean addCompressedBlock(long fileId, BlockHandle handle, byte[] array, int offset) {
+    return compressedBlocks.addBlock(fileId, handle, array, offset);
+  }
+}

@@ -1,0 +1,256 @@
+package io.regionstore.storage.cache;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.protocol.FileReference;
+import io.regionstore.runtime.Futures;
+import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.FileAccess;
+import io.regionstore.storage.file.BlockCodec;
+import io.regionstore.storage.file.BlockHandle;
+import io.regionstore.storage.file.ExternalValue;
+import io.regionstore.storage.file.FileSummary;
+import io.regionstore.storage.file.SortedBlock;
+import io.regionstore.storage.read.RequestContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives requests the blocks of store files, on the event loop. A lookup that finds no block in
+ * memory starts or joins a load, records it in the request's context, and returns null.
+ */
+public final class BlockLoader {
+  /** Holds the footer and, for all but large files, the summary. */
+  private static final int TAIL_BYTES = 4 << 10;
+
+  private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
+
+  private final FileAccess fileAccess;
+  private final BlockCache cache;
+  private final Map<BlockId, CompletableFuture<List<LoadedBlock>>> runningLoads = new HashMap<>();
+
+  public BlockLoader(FileAccess fileAccess, BlockCache cache) {
+    this.fileAccess = fileAccess;
+    this.cache = cache;
+  }
+
+  public @Nullable FileSummary findSummary(FileReference file, RequestContext context) {
+    var id = new BlockId(file.getFileId(), BlockId.getSummaryOffset(file.getStartOffset()));
+    Cacheable summary = findInMemory(id.fileId(), id.offset(), /* countsAsUse= */ true, context);
+    if (summary == null && !joinLoad(id, context)) {
+      startLoad(List.of(id), () -> readSummary(file, id), context);
+    }
+    return (FileSummary) summary;
+  }
+
+  /** Looks up a summary without starting a load. */
+  public DecodedBlockCache.@Nullable Entry findSummaryEntry(FileReference file) {
+    return cache.findDecodedEntry(
+        file.getFileId(), BlockId.getSummaryOffset(file.getStartOffset()));
+  }
+
+  /** Looks up an index or a filter. */
+  public @Nullable Cacheable findMetadataBlock(
+      long fileId, BlockHandle handle, RequestContext context) {
+    Cacheable block = findInMemory(fileId, handle.offset(), /* countsAsUse= */ true, context);
+    if (block == null && !joinLoad(new BlockId(fileId, handle.offset()), context)) {
+      loadBlocks(fileId, List.of(handle), /* countsAsUse= */ true, context);
+    }
+    return block;
+  }
+
+  /**
+   * Returns the contents of one row's or receipt's values, or throws {@link BlockMissException}.
+   */
+  public List<ExternalValue.Content> getExternalValues(
+      List<ExternalValue> values, RequestContext context) {
+    context.admitExternalValues(
+        values.stream()
+            .filter(
+                value ->
+                    cache.findDecodedBlock(
+                            value.fileId(), value.handle().offset(), /* countsAsUse= */ false)
+                        == null)
+            .toList());
+    var contents = new ArrayList<ExternalValue.Content>();
+    for (ExternalValue value : values) {
+      Cacheable content =
+          findInMemory(value.fileId(), value.handle().offset(), /* countsAsUse= */ true, context);
+      if (content != null) {
+        contents.add((ExternalValue.Content) content);
+      } else if (!joinLoad(value.getBlockId(), context)) {
+        startLoad(
+            List.of(value.getBlockId()),
+            () ->
+                cache.getLargeValueBudget().runTask(value.length(), () -> readExternalValue(value)),
+            context);
+      }
+    }
+    context.throwIfBlocked();
+    return contents;
+  }
+
+  private CompletableFuture<List<LoadedBlock>> readExternalValue(ExternalValue value) {
+    return fileAccess
+        .read(value.fileId(), value.handle().offset(), value.handle().length())
+        .thenApply(
+            block -> {
+              ExternalValue.Content content = value.decodeContent(block);
+              if (!cache.addCompressedBlock(value.fileId(), value.handle(), block, 0)) {
+                cache.addDecodedBlock(value.getBlockId(), content);
+              }
+              return List.of(new LoadedBlock(value.getBlockId(), content));
+            });
+  }
+
+  /** Looks up a data block without starting a load. */
+  public @Nullable SortedBlock findDataBlock(
+      long fileId, BlockHandle handle, boolean countsAsUse, RequestContext context) {
+    return (SortedBlock) findInMemory(fileId, handle.offset(), countsAsUse, context);
+  }
+
+  /**
+   * Loads the data block at {@code blockIndex} of a partition and, in the same read, the blocks
+   * from there to {@code readAheadIndex}, which may be lower or higher.
+   */
+  public void loadDataBlocks(
+      long fileId,
+      SortedBlock partition,
+      int blockIndex,
+      int readAheadIndex,
+      boolean countsAsUse,
+      RequestContext context) {
+    if (!joinLoad(new BlockId(fileId, partition.getHandle(blockIndex, 0).offset()), context)) {
+      loadBlocks(
+          fileId,
+          collectAbsentBlocks(fileId, partition, blockIndex, readAheadIndex),
+          countsAsUse,
+          context);
+    }
+  }
+
+  private @Nullable Cacheable findInMemory(
+      long fileId, long offset, boolean countsAsUse, RequestContext context) {
+    Cacheable block = cache.findDecodedBlock(fileId, offset, countsAsUse);
+    return block != null ? block : decodeBlock(new BlockId(fileId, offset), countsAsUse, context);
+  }
+
+  /** The context keeps the result, so that a request decodes no block twice. */
+  private @Nullable Cacheable decodeBlock(BlockId id, boolean countsAsUse, RequestContext context) {
+    LoadedBlock loadedBlock = context.findLoadedBlock(id);
+    if (loadedBlock != null) {
+      return loadedBlock.decodeBlock();
+    }
+    Cacheable block = cache.decodeCompressedBlock(id, countsAsUse);
+    if (block != null) {
+      context.retainBlock(new LoadedBlock(id, block));
+    }
+    return block;
+  }
+
+  private boolean joinLoad(BlockId id, RequestContext context) {
+    CompletableFuture<List<LoadedBlock>> load = runningLoads.get(id);
+    if (load != null) {
+      context.addPendingLoad(load);
+    }
+    return load != null;
+  }
+
+  /** Returns adjacent handles in file order. Cached blocks between absent ones are read again. */
+  private List<BlockHandle> collectAbsentBlocks(
+      long fileId, SortedBlock partition, int firstIndex, int lastIndex) {
+    int direction = Integer.signum(lastIndex - firstIndex);
+    var handles = new ArrayList<>(List.of(partition.getHandle(firstIndex, 0)));
+
+    for (int index = firstIndex + direction; index != lastIndex + direction; index += direction) {
+      BlockHandle handle = partition.getHandle(index, 0);
+      var id = new BlockId(fileId, handle.offset());
+      // The distance includes the external values between the blocks.
+      if (Math.abs(handle.offset() - handles.getFirst().offset()) + handle.length()
+              > MAX_READ_AHEAD_BYTES
+          || runningLoads.containsKey(id)) {
+        break;
+      }
+      handles.add(handle);
+    }
+    while (handles.size() > 1
+        && cache.containsBlock(new BlockId(fileId, handles.getLast().offset()))) {
+      handles.removeLast();
+    }
+    return direction < 0 ? handles.reversed() : handles;
+  }
+
+  private void loadBlocks(
+      long fileId, List<BlockHandle> handles, boolean countsAsUse, RequestContext context) {
+    if (countsAsUse) {
+      cache.recordMiss();
+    }
+    var ids = new ArrayList<BlockId>(handles.size());
+    handles.forEach(handle -> ids.add(new BlockId(fileId, handle.offset())));
+    long offset = handles.getFirst().offset();
+    startLoad(
+        ids,
+        () ->
+            fileAccess
+                .read(fileId, offset, (int) (handles.getLast().getEndOffset() - offset))
+                .thenApply(bytes -> cacheBlocks(fileId, handles, bytes, countsAsUse)),
+        context);
+  }
+
+  private void startLoad(
+      List<BlockId> ids,
+      Supplier<CompletableFuture<List<LoadedBlock>>> read,
+      RequestContext context) {
+    var load = new CompletableFuture<List<LoadedBlock>>();
+    ids.forEach(id -> runningLoads.put(id, load));
+    context.addPendingLoad(load);
+    Futures.forward(
+        Futures.invoke(read).whenComplete((_, _) -> ids.forEach(runningLoads::remove)), load);
+  }
+
+  /** Verifies the adjacent blocks in {@code bytes}, and adds them to the cache. */
+  private List<LoadedBlock> cacheBlocks(
+      long fileId, List<BlockHandle> handles, byte[] bytes, boolean countsAsUse) {
+    var blocks = new ArrayList<LoadedBlock>(handles.size());
+    for (BlockHandle handle : handles) {
+      int offset = (int) (handle.offset() - handles.getFirst().offset());
+      BlockCodec.verifyBlock(bytes, offset, fileId, handle);
+      var block = new LoadedBlock(new BlockId(fileId, handle.offset()), bytes, offset);
+      boolean isCached = cache.addCompressedBlock(fileId, handle, bytes, offset);
+      if (BlockCodec.getKind(bytes, offset) != BlockCodec.DATA_KIND || (countsAsUse && !isCached)) {
+        cache.addDecodedBlock(block.getId(), block.decodeBlock());
+      }
+      blocks.add(block);
+    }
+    return blocks;
+  }
+
+  private CompletableFuture<List<LoadedBlock>> readSummary(FileReference file, BlockId id) {
+    long endOffset = file.getStartOffset() + file.getFileSizeBytes();
+    long tailOffset = Math.max(file.getStartOffset(), endOffset - TAIL_BYTES);
+    return fileAccess
+        .read(file.getFileId(), tailOffset, (int) (endOffset - tailOffset))
+        .thenCompose(
+            tail -> {
+              BlockHandle handle = FileSummary.decodeFooter(tail, file);
+              return handle.offset() < tailOffset
+                  ? fileAccess
+                      .read(file.getFileId(), handle.offset(), handle.length())
+                      .thenApply(bytes -> cacheSummary(id, handle, bytes, 0))
+                  : completedFuture(
+                      cacheSummary(id, handle, tail, (int) (handle.offset() - tailOffset)));
+            });
+  }
+
+  private List<LoadedBlock> cacheSummary(BlockId id, BlockHandle handle, byte[] bytes, int offset) {
+    BlockCodec.verifyBlock(bytes, offset, id.fileId(), handle);
+    var summary = new LoadedBlock(id, bytes, offset);
+    cache.addDecodedBlock(id, summary.decodeBlock());
+    return List.of(summary);
+  }
+}

@@ -1,0 +1,6 @@
+package io.regionstore.storage.cache;
+
+/** A decoded part of a store file. */
+public interface Cacheable {
+  long getSizeBytes();
+}

@@ -1,0 +1,150 @@
+package io.regionstore.storage.file;
+
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.compression.AdaptiveCompressor;
+import io.regionstore.runtime.compression.AdaptiveCompressor.Payload;
+import io.regionstore.runtime.compression.Codec;
+import io.regionstore.storage.cache.Cacheable;
+import io.regionstore.storage.row.Bytes;
+import io.regionstore.storage.row.CellIndex;
+import io.regionstore.storage.row.Slice;
+import java.util.zip.CRC32C;
+import java.util.zip.DataFormatException;
+
+/**
+ * The stored form of a block. Blocks delimit themselves, so a compaction reads no index.
+ *
+ * <pre>
+ * block = checksum:4 kind:1 payloadLength:4 contentLength:4 payload
+ * </pre>
+ *
+ * <p>A payload that is as long as the content is the content. A shorter one is in {@link
+ * Codec#ZSTD} if the highest bit of {@code kind} is set, and otherwise in {@link Codec#LZ4}. The
+ * checksum is the CRC32C of the block's 8-byte file offset and all that follows the checksum.
+ */
+public final class BlockCodec {
+  static final int HEADER_BYTES = 13;
+
+  public static final byte DATA_KIND = 1;
+  static final byte INDEX_KIND = 2;
+  public static final byte FILTER_KIND = 3;
+  static final byte SUMMARY_KIND = 4;
+
+  /** Holds one {@link ExternalValue}. */
+  public static final byte VALUE_KIND = 5;
+
+  /**
+   * Precedes a value block and holds its 4-byte length, so that a compaction can skip it unread.
+   */
+  static final byte SKIP_KIND = 6;
+
+  static final int SKIP_BLOCK_BYTES = HEADER_BYTES + Integer.BYTES;
+
+  private static final int KIND_OFFSET = 4;
+  private static final int PAYLOAD_LENGTH_OFFSET = 5;
+  private static final int CONTENT_LENGTH_OFFSET = 9;
+
+  private static final int ZSTD_FLAG = 0x80;
+
+  private BlockCodec() {}
+
+  public static int getMaxBlockLength(int contentLength) {
+    return HEADER_BYTES + Codec.getMaxPayloadLength(contentLength);
+  }
+
+  /** Writes a block at {@code target[offset]}, and returns its length. */
+  public static int encodeBlock(
+      byte kind, byte[] content, int contentLength, long fileOffset, byte[] target, int offset) {
+    return encodeBlock(
+        kind, new AdaptiveCompressor(), content, contentLength, fileOffset, target, offset);
+  }
+
+  /** Writes one of a sequence of similar blocks, which share {@code compressor}. */
+  static int encodeBlock(
+      byte kind,
+      AdaptiveCompressor compressor,
+      byte[] content,
+      int contentLength,
+      long fileOffset,
+      byte[] target,
+      int offset) {
+    Payload payload;
+    if (kind == FILTER_KIND || kind == SKIP_KIND) {
+      System.arraycopy(content, 0, target, offset + HEADER_BYTES, contentLength);
+      payload = new Payload(Codec.NONE, contentLength);
+    } else {
+      payload = compressor.compress(content, 0, contentLength, target, offset + HEADER_BYTES);
+    }
+    target[offset + KIND_OFFSET] = (byte) (payload.codec() == Codec.ZSTD ? kind | ZSTD_FLAG : kind);
+    Bytes.setInt(target, offset + PAYLOAD_LENGTH_OFFSET, payload.length());
+    Bytes.setInt(target, offset + CONTENT_LENGTH_OFFSET, contentLength);
+    int length = HEADER_BYTES + payload.length();
+    Bytes.setInt(target, offset, computeChecksum(target, offset, length, fileOffset));
+    return length;
+  }
+
+  /** Returns the length that the header at {@code offset} states. It is not yet verified. */
+  static long getBlockLength(byte[] array, int offset) {
+    return HEADER_BYTES
+        + Integer.toUnsignedLong(Bytes.getInt(array, offset + PAYLOAD_LENGTH_OFFSET));
+  }
+
+  public static byte getKind(byte[] array, int offset) {
+    return (byte) (array[offset + KIND_OFFSET] & ~ZSTD_FLAG);
+  }
+
+  /** Returns the content length of the block at {@code offset}, or throws {@code CORRUPTED}. */
+  public static int verifyBlock(byte[] array, int offset, long fileId, BlockHandle handle) {
+    if (handle.length() < HEADER_BYTES
+        || handle.length() > array.length - offset
+        || getBlockLength(array, offset) != handle.length()
+        || Bytes.getInt(array, offset)
+            != computeChecksum(array, offset, handle.length(), handle.offset())) {
+      throw createCorruptionException(fileId, "the checksum or length of " + handle + " is wrong");
+    }
+    return Bytes.getInt(array, offset + CONTENT_LENGTH_OFFSET);
+  }
+
+  /** Writes the content of a verified block to the start of {@code target}. */
+  static void extractContent(byte[] array, int offset, long fileId, byte[] target) {
+    int payloadLength = Bytes.getInt(array, offset + PAYLOAD_LENGTH_OFFSET);
+    int contentLength = Bytes.getInt(array, offset + CONTENT_LENGTH_OFFSET);
+    boolean isZstd = (array[offset + KIND_OFFSET] & ZSTD_FLAG) != 0;
+    Codec codec = payloadLength == contentLength ? Codec.NONE : isZstd ? Codec.ZSTD : Codec.LZ4;
+    try {
+      codec.decompress(array, offset + HEADER_BYTES, payloadLength, target, contentLength);
+    } catch (DataFormatException exception) {
+      throw createCorruptionException(fileId, "a block " + exception.getMessage());
+    }
+  }
+
+  /** Decodes the verified block at {@code offset}. */
+  public static Cacheable decodeBlock(byte[] array, int offset, long fileId) {
+    byte[] content = new byte[Bytes.getInt(array, offset + CONTENT_LENGTH_OFFSET)];
+    extractContent(array, offset, fileId, content);
+    byte kind = getKind(array, offset);
+    return switch (kind) {
+      case DATA_KIND, INDEX_KIND -> SortedBlock.decode(content);
+      case FILTER_KIND -> new BloomFilter(content);
+      case VALUE_KIND -> new ExternalValue.Content(Slice.wrap(content), new CellIndex());
+      case SUMMARY_KIND -> FileSummary.decode(content);
+      default -> throw createCorruptionException(fileId, "a block has unknown kind " + kind);
+    };
+  }
+
+  static StoreException createCorruptionException(long fileId, String problem) {
+    return new StoreException(
+        ErrorCode.CORRUPTED,
+        "store file %s is corrupted: %s".formatted(Long.toUnsignedString(fileId), problem));
+  }
+
+  private static int computeChecksum(byte[] array, int offset, int length, long fileOffset) {
+    byte[] offsetBytes = new byte[Long.BYTES];
+    Bytes.setLong(offsetBytes, 0, fileOffset);
+    var checksum = new CRC32C();
+    checksum.update(offsetBytes);
+    checksum.update(array, offset + KIND_OFFSET, length - KIND_OFFSET);
+    return (int) checksum.getValue();
+  }
+}

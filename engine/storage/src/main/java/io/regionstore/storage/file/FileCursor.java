@@ -1,0 +1,303 @@
+package io.regionstore.storage.file;
+
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.cache.BlockLoader;
+import io.regionstore.storage.read.RequestContext;
+import io.regionstore.storage.read.SourceCursor;
+import io.regionstore.storage.read.SourceQuery;
+import io.regionstore.storage.read.ValueSink;
+import io.regionstore.storage.row.Slice;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one section of a store file through the block cache, in either direction. */
+public final class FileCursor extends SourceCursor {
+  /** A scan that expects more blocks than this does not keep the ones it reads in the cache. */
+  private static final int MAX_READ_AHEAD_BLOCK_COUNT = 48;
+
+  private final BlockLoader loader;
+  private final StoreFile file;
+  private final SourceQuery query;
+  private final RequestContext context;
+  private final int direction;
+
+  // The path to the current entry. A level is null until it has been entered.
+  private @Nullable SortedBlock sectionIndex;
+  private int partitionIndex;
+  private @Nullable SortedBlock partition;
+  private int blockIndex;
+  private @Nullable SortedBlock block;
+  private int entryIndex;
+
+  private boolean hasSeriesFilter;
+  private int rowsPerBlock;
+  private int returnedRowCount;
+
+  @SuppressWarnings("UnusedVariable")
+  private int touchedSum;
+
+  public FileCursor(BlockLoader loader, StoreFile file, SourceQuery query, RequestContext context) {
+    this.loader = loader;
+    this.file = file;
+    this.query = query;
+    this.context = context;
+    this.direction = query.isReverse() ? -1 : 1;
+  }
+
+  @Override
+  public Step advance() {
+    while (true) {
+      if (block != null) {
+        entryIndex += direction;
+        if (block.hasEntry(entryIndex)) {
+          block.readKey(entryIndex, key);
+          returnedRowCount++;
+          return query.bounds().isPassed(key, query.isReverse()) ? Step.END : Step.ENTRY;
+        }
+        block = null;
+        blockIndex += direction;
+      }
+      if (partition != null && !partition.hasEntry(blockIndex)) {
+        partition = null;
+        partitionIndex += direction;
+      }
+      Step step;
+      if (sectionIndex == null) {
+        step = enterSection();
+      } else {
+        step = partition == null ? enterPartition(sectionIndex) : enterBlock(partition);
+      }
+      if (step != Step.ENTRY) {
+        return step;
+      }
+    }
+  }
+
+  @Override
+  public void emitValues(ValueSink sink) {
+    readValue();
+    if (ExternalValue.isPointer(value)) {
+      sink.addExternalValue(ExternalValue.decodePointer(file.getFileId(), value));
+    } else {
+      sink.addOlderValue(value, requireNonNull(block).findCellIndex(entryIndex));
+    }
+  }
+
+  @Override
+  public boolean isDeletedRow() {
+    readValue();
+    return value.getLength() == 1
+        && value.getArray()[value.getOffset()] == PackedMutations.DELETE_ROW_TAG;
+  }
+
+  @Override
+  public int copyPlainRows(PageRequest request, @Nullable Slice stopKey) {
+    SortedBlock rows = requireNonNull(block);
+    if (!rows.describeRows().isSelectedBy(request.filter())) {
+      return 0;
+    }
+    long fittingCount = request.maxBytes() * rows.getEntryCount() / rows.getContent().length;
+    int laterCount =
+        (int)
+            Math.min(
+                Math.min(request.maxRowCount() - 1, fittingCount), countLaterRows(rows, stopKey));
+    request.page().appendEntries(rows, entryIndex, entryIndex + direction * laterCount);
+    entryIndex += direction * laterCount;
+    returnedRowCount += laterCount;
+    rows.readKey(entryIndex, key);
+    return 1 + laterCount;
+  }
+
+  /** Without a series index, the sizes of a partition's two filters give the rows per series. */
+  @Override
+  public int estimateRemainingCount() {
+    if (query.target() != SourceQuery.Target.SERIES) {
+      return Integer.MAX_VALUE;
+    }
+    if (query.seriesRowCount() > 0) {
+      return Math.max(0, query.seriesRowCount() - returnedRowCount);
+    }
+    if (!hasSeriesFilter || sectionIndex == null || !sectionIndex.hasEntry(partitionIndex)) {
+      return 1;
+    }
+    int rowsPerSeries =
+        sectionIndex.getHandle(partitionIndex, FileSummary.KEY_FILTER_HANDLE).length()
+            / sectionIndex.getHandle(partitionIndex, FileSummary.SERIES_FILTER_HANDLE).length();
+    return Math.max(0, rowsPerSeries - returnedRowCount);
+  }
+
+  /** Returns the current value, or throws {@link BlockMissException}. */
+  public byte[] copyValue() {
+    readValue();
+    if (ExternalValue.isPointer(value)) {
+      return loader
+          .getExternalValues(List.of(ExternalValue.decodePointer(file.getFileId(), value)), context)
+          .getFirst()
+          .value()
+          .toByteArray();
+    }
+    return value.toByteArray();
+  }
+
+  BlockHandle getBlockHandle() {
+    return requireNonNull(partition).getHandle(blockIndex, 0);
+  }
+
+  /** Returns the offset of the current entry, as if its block were evenly compressed. */
+  long estimateFileOffset() {
+    BlockHandle handle = getBlockHandle();
+    return handle.offset() + (long) handle.length() * key.getOffset() / key.getArray().length;
+  }
+
+  private void readValue() {
+    value.readField(key.getArray(), key.getEndOffset());
+  }
+
+  private Step enterSection() {
+    FileSummary summary = file.findSummary(loader, context);
+    if (summary == null) {
+      return Step.BLOCKED;
+    }
+    hasSeriesFilter = summary.seriesPrefixLength() == query.filterKey().length;
+    Step step =
+        switch (query.target()) {
+          case ROW -> testFilter(summary, FileSummary.KEY_FILTER_HANDLE);
+          case SERIES ->
+              hasSeriesFilter && query.seriesRowCount() == 0
+                  ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE)
+                  : Step.ENTRY;
+          case ROW_RANGE, RECEIPT -> Step.ENTRY;
+        };
+    if (step == Step.ENTRY) {
+      sectionIndex =
+          query.target() == SourceQuery.Target.RECEIPT
+              ? summary.receiptIndex()
+              : summary.rowIndex();
+      partitionIndex = findBoundaryChild(sectionIndex, query.isReverse());
+      rowsPerBlock = summary.rowsPerBlock();
+    }
+    return step;
+  }
+
+  /** Tests the filter of the partition that has the first key at or above the filter key. */
+  private Step testFilter(FileSummary summary, int handleIndex) {
+    int index = summary.rowIndex().findCeilingIndex(query.filterKey());
+    if (!summary.rowIndex().hasEntry(index)) {
+      return Step.END;
+    }
+    var filter =
+        (BloomFilter)
+            loader.findMetadataBlock(
+                file.getFileId(), summary.rowIndex().getHandle(index, handleIndex), context);
+    if (filter == null) {
+      return Step.BLOCKED;
+    }
+    return filter.mayContain(query.filterKey()) ? Step.ENTRY : Step.END;
+  }
+
+  private Step enterPartition(SortedBlock parent) {
+    if (!mayHaveKeysInBounds(parent, partitionIndex)) {
+      return Step.END;
+    }
+    partition =
+        (SortedBlock)
+            loader.findMetadataBlock(
+                file.getFileId(),
+                parent.getHandle(partitionIndex, FileSummary.INDEX_HANDLE),
+                context);
+    if (partition == null) {
+      return Step.BLOCKED;
+    }
+    blockIndex = findBoundaryChild(partition, query.isReverse());
+    return Step.ENTRY;
+  }
+
+  private Step enterBlock(SortedBlock parent) {
+    if (!mayHaveKeysInBounds(parent, blockIndex)) {
+      return Step.END;
+    }
+    int laterBlockCount = Math.ceilDiv(Math.max(0, predictRowCount() - 1), rowsPerBlock);
+    boolean countsAsUse =
+        laterBlockCount <= MAX_READ_AHEAD_BLOCK_COUNT || endsWithinReadAhead(parent);
+    block =
+        loader.findDataBlock(
+            file.getFileId(), parent.getHandle(blockIndex, 0), countsAsUse, context);
+    if (block == null) {
+      int readAheadCount =
+          Math.min(Math.min(laterBlockCount, countLaterBlocks(parent)), MAX_READ_AHEAD_BLOCK_COUNT);
+      loader.loadDataBlocks(
+          file.getFileId(),
+          parent,
+          blockIndex,
+          blockIndex + direction * readAheadCount,
+          countsAsUse,
+          context);
+      return Step.BLOCKED;
+    }
+    if (returnedRowCount > 0) {
+      entryIndex = query.isReverse() ? block.getEntryCount() : -1;
+    } else {
+      entryIndex =
+          query.isReverse()
+              ? block.findEndIndex(query.bounds())
+              : block.findCeilingIndex(query.bounds().start()) - 1;
+    }
+    int likelyRowCount = Math.min(predictRowCount(), block.getEntryCount());
+    if (query.target() == SourceQuery.Target.SERIES && returnedRowCount == 0) {
+      likelyRowCount = Math.min(likelyRowCount, estimateRemainingCount() + 1);
+    }
+    if (likelyRowCount > 1 && (query.isReverse() || !block.isKnownPlain())) {
+      touchedSum +=
+          block.touchEntries(entryIndex + direction, entryIndex + direction * likelyRowCount);
+    }
+    return Step.ENTRY;
+  }
+
+  /** A scan that has passed its expected rows is leaving rows out, and will go on doing so. */
+  private int predictRowCount() {
+    return Math.abs(query.expectedRowCount() - returnedRowCount);
+  }
+
+  /** Returns how many rows of the block follow the current one within the bounds. */
+  private int countLaterRows(SortedBlock rows, @Nullable Slice stopKey) {
+    if (!query.isReverse()) {
+      int endIndex = rows.findEndIndex(query.bounds());
+      return (stopKey == null ? endIndex : Math.min(endIndex, rows.findCeilingIndex(stopKey)))
+          - entryIndex
+          - 1;
+    }
+    int startIndex = rows.findCeilingIndex(query.bounds().start());
+    return entryIndex
+        - (stopKey == null
+            ? startIndex
+            : Math.max(startIndex, rows.findCeilingIndex(stopKey.createSuccessor())));
+  }
+
+  /** Returns how many blocks of the partition follow the current one within the bounds. */
+  private int countLaterBlocks(SortedBlock parent) {
+    return Math.abs(findBoundaryChild(parent, !query.isReverse()) - blockIndex);
+  }
+
+  private boolean endsWithinReadAhead(SortedBlock parent) {
+    int blockCount = countLaterBlocks(parent);
+    return blockCount <= MAX_READ_AHEAD_BLOCK_COUNT
+        && (parent.hasEntry(blockIndex + direction * (blockCount + 1))
+            || partitionIndex
+                == findBoundaryChild(requireNonNull(sectionIndex), !query.isReverse()));
+  }
+
+  /** Returns the child of an index that holds the upper or the lower end of the bounds. */
+  private int findBoundaryChild(SortedBlock index, boolean isUpperEnd) {
+    return isUpperEnd
+        ? Math.min(index.findEndIndex(query.bounds()), index.getEntryCount() - 1)
+        : index.findCeilingIndex(query.bounds().start());
+  }
+
+  private boolean mayHaveKeysInBounds(SortedBlock index, int childIndex) {
+    return index.hasEntry(childIndex)
+        && index.getKey(childIndex).compareTo(query.bounds().start()) >= 0;
+  }
+}

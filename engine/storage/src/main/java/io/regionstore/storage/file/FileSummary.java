@@ -1,0 +1,120 @@
+package io.regionstore.storage.file;
+
+import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.storage.cache.Cacheable;
+import io.regionstore.storage.row.Bytes;
+import io.regionstore.storage.row.Slice;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root of a store file, from which all its blocks are found.
+ *
+ * <pre>
+ * summary = receiptsOffset:8 summaryOffset:8 seriesPrefixLength rowsPerBlock rowIndex receiptIndex
+ *           seriesIndex?
+ * footer  = summaryBlockLength:4 formatVersion:4 magic:8
+ * </pre>
+ *
+ * <p>The two numbers are varints. The first two indexes are each a varint length and the content of
+ * a {@link SortedBlock} with one entry per partition.
+ *
+ * @param receiptsOffset where the row section ends and the receipt section starts
+ * @param seriesPrefixLength the length of the keys in the series filters, or 0 if there are none
+ * @param rowsPerBlock the mean, at least 1, from which a scan derives how far to read ahead
+ */
+public record FileSummary(
+    long receiptsOffset,
+    long summaryOffset,
+    int seriesPrefixLength,
+    int rowsPerBlock,
+    SortedBlock rowIndex,
+    SortedBlock receiptIndex,
+    @Nullable SeriesIndex seriesIndex)
+    implements Cacheable {
+  static final int FOOTER_BYTES = 16;
+
+  // The handles in the value of a partition's entry. Only row partitions have filters.
+  public static final int INDEX_HANDLE = 0;
+  static final int KEY_FILTER_HANDLE = 1;
+  static final int SERIES_FILTER_HANDLE = 2;
+
+  private static final int FORMAT_VERSION = 2;
+
+  /** Version 1 differs only in that it has no zstd blocks. */
+  private static final int MIN_FORMAT_VERSION = 1;
+
+  /** "RGNSTORE" in ASCII. */
+  private static final long MAGIC = 0x52474e53544f5245L;
+
+  static FileSummary decode(byte[] content) {
+    var reader = new ByteReader();
+    reader.reset(content, 0, content.length);
+    return new FileSummary(
+        reader.readLong(),
+        reader.readLong(),
+        reader.readVarint(),
+        reader.readVarint(),
+        readIndex(reader),
+        readIndex(reader),
+        reader.hasRemaining() ? SeriesIndex.decode(reader) : null);
+  }
+
+  byte[] encode() {
+    var output = new ByteWriter(64);
+    output.writeLong(receiptsOffset);
+    output.writeLong(summaryOffset);
+    output.writeVarint(seriesPrefixLength);
+    output.writeVarint(rowsPerBlock);
+    output.writeField(rowIndex.getContent());
+    output.writeField(receiptIndex.getContent());
+    if (seriesIndex != null) {
+      seriesIndex.encode(output);
+    }
+    return output.toByteArray();
+  }
+
+  static byte[] encodeFooter(BlockHandle summaryHandle) {
+    return ByteBuffer.allocate(FOOTER_BYTES)
+        .putInt(summaryHandle.length())
+        .putInt(FORMAT_VERSION)
+        .putLong(MAGIC)
+        .array();
+  }
+
+  /** Returns the summary's handle from the last bytes of a file, or throws {@code CORRUPTED}. */
+  public static BlockHandle decodeFooter(byte[] tail, FileReference file) {
+    if (tail.length < FOOTER_BYTES || Bytes.getLong(tail, tail.length - Long.BYTES) != MAGIC) {
+      throw BlockCodec.createCorruptionException(file.getFileId(), "the footer is missing");
+    }
+    int length = Bytes.getInt(tail, tail.length - FOOTER_BYTES);
+    int version = Bytes.getInt(tail, tail.length - FOOTER_BYTES + Integer.BYTES);
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+      throw BlockCodec.createCorruptionException(
+          file.getFileId(),
+          "its format version is %d, expected %d to %d"
+              .formatted(version, MIN_FORMAT_VERSION, FORMAT_VERSION));
+    }
+    long offset = file.getStartOffset() + file.getFileSizeBytes() - FOOTER_BYTES - length;
+    if (length < BlockCodec.HEADER_BYTES || offset < file.getStartOffset()) {
+      throw BlockCodec.createCorruptionException(
+          file.getFileId(), "the summary length is " + length);
+    }
+    return new BlockHandle(offset, length);
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return rowIndex.getSizeBytes()
+        + receiptIndex.getSizeBytes()
+        + (seriesIndex == null ? 0 : seriesIndex.slots().length);
+  }
+
+  private static SortedBlock readIndex(ByteReader reader) {
+    var content = new Slice();
+    content.readField(reader);
+    return SortedBlock.decode(content.toByteArray());
+  }
+}

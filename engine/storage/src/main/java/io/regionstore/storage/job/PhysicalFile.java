@@ -1,0 +1,76 @@
+package io.regionstore.storage.job;
+
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.runtime.Futures;
+import io.regionstore.storage.FileAccess.FileOutput;
+import io.regionstore.storage.cache.BlockId;
+import io.regionstore.storage.file.FileBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of the file service that is being written. It holds one store file, or several that are
+ * packed one after another. It is created with its first append.
+ */
+final class PhysicalFile {
+  private final MergeJob.Resources resources;
+  private final FileBuffer buffer = new FileBuffer();
+  private @Nullable FileOutput output;
+
+  PhysicalFile(MergeJob.Resources resources) {
+    this.resources = resources;
+  }
+
+  FileBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Appends the buffer's pending bytes, if there are at least {@code minLength}. */
+  CompletableFuture<Void> appendPendingBytes(int minLength) {
+    if (buffer.getPendingLength() < minLength) {
+      return Futures.completedVoid();
+    }
+    if (output != null) {
+      return drainBufferTo(output);
+    }
+    return resources
+        .fileAccess()
+        .createFile(Math.min(resources.expectedOutputBytes(), resources.maxFileBytes()))
+        .thenCompose(
+            createdFile -> {
+              output = createdFile;
+              return drainBufferTo(createdFile);
+            });
+  }
+
+  /** Makes the file durable, leaves its indexes and filters in the cache, and returns its id. */
+  CompletableFuture<Long> finish() {
+    return appendPendingBytes(0)
+        .thenCompose(_ -> requireNonNull(output).finish())
+        .thenApply(
+            _ -> {
+              long fileId = requireNonNull(output).getFileId();
+              buffer
+                  .getMetadataBlocks()
+                  .forEach(
+                      (offset, block) ->
+                          resources.cache().addDecodedBlock(new BlockId(fileId, offset), block));
+              return fileId;
+            });
+  }
+
+  void abandon() {
+    if (output != null) {
+      output.abandon();
+    }
+  }
+
+  private CompletableFuture<Void> drainBufferTo(FileOutput target) {
+    if (resources.cachesDataBlocks()) {
+      buffer.cachePendingDataBlocks(resources.cache(), target.getFileId());
+    }
+    CompletableFuture<Void> permit = resources.throttle().awaitPermit(buffer.getPendingLength());
+    return CompletableFuture.allOf(permit, buffer.drainTo(target));
+  }
+}

@@ -1,0 +1,5 @@
+/** The choice of compactions and split keys. */
+@NullMarked
+package io.regionstore.storage.policy;
+
+import org.jspecify.annotations.NullMarked;

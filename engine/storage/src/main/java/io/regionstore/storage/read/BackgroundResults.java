@@ -1,0 +1,39 @@
+package io.regionstore.storage.read;
+
+import io.regionstore.protocol.FilterExpression;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.filter.FilterProgram;
+import io.regionstore.storage.filter.FilterRow;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The work that one request has moved off the event loop. Its next attempt finds the results here.
+ */
+public final class BackgroundResults {
+  /** {@code output} is not encoded yet, because its encoding can be far larger than the row. */
+  public record FilteredRow(FilterRow input, CompletableFuture<List<FilterRow.Cell>> output) {}
+
+  public final Map<FilterExpression, CompletableFuture<FilterProgram>> compilations =
+      new HashMap<>();
+  public final Map<ByteBuffer, FilteredRow> filteredRowsByKey = new HashMap<>();
+
+  /**
+   * Returns the result or throws the failure of {@code work}, or throws {@link BlockMissException}
+   * until it has one.
+   */
+  public static <T> T getOrDefer(CompletableFuture<T> work) {
+    if (!work.isDone()) {
+      throw new BlockMissException(Futures.awaitEnd(work));
+    }
+    if (work.isCompletedExceptionally() && work.exceptionNow() instanceof StoreException failure) {
+      throw failure;
+    }
+    return work.join();
+  }
+}

@@ -1,0 +1,59 @@
+package io.regionstore.storage.read;
+
+import io.regionstore.runtime.Futures;
+import io.regionstore.storage.row.CellFilter;
+import io.regionstore.storage.row.Slice;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over the rows or receipts of one memtable or file, and never waits for I/O. */
+public abstract class SourceCursor {
+  /** The outcome of an attempt to advance. */
+  public enum Step {
+    ENTRY,
+    END,
+    /** Data is missing. The attempt is to be repeated when it has arrived. */
+    BLOCKED
+  }
+
+  /** What a page still has space for. {@code filter} {@link CellFilter#returnsStoredRows}. */
+  public record PageRequest(PageWriter page, CellFilter filter, int maxRowCount, long maxBytes) {}
+
+  /** The key of the current entry. */
+  public final Slice key = new Slice();
+
+  /** The value that was last emitted, or is emitted next. */
+  public final Slice value = new Slice();
+
+  /** Moves to the next entry in scan direction. The first call seeks. */
+  public abstract Step advance();
+
+  /** Passes the values of the current entry to {@code sink}, newest first. */
+  public abstract void emitValues(ValueSink sink);
+
+  /**
+   * Appends the current row and following ones to a page, if they need no merge, and stays at the
+   * last of them. It replaces {@link #emitValues} unless it returns 0.
+   *
+   * @param stopKey a key after the current one, at which another source may have a row
+   * @return the number of rows
+   */
+  public int copyPlainRows(PageRequest request, @Nullable Slice stopKey) {
+    return 0;
+  }
+
+  /** Returns true only if the current row is deleted, so that a read needs none of its values. */
+  public boolean isDeletedRow() {
+    return false;
+  }
+
+  /** Returns how many more entries are likely to follow, for deciding what to load ahead. */
+  public int estimateRemainingCount() {
+    return 0;
+  }
+
+  /** Called on the event loop between background steps. Completes when the cursor can advance. */
+  public CompletableFuture<Void> refillInput() {
+    return Futures.completedVoid();
+  }
+}

@@ -1,0 +1,100 @@
+package io.regionstore.storage.read;
+
+import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.cache.BlockLoader;
+import io.regionstore.storage.file.ExternalValue;
+import io.regionstore.storage.row.CellIndex;
+import io.regionstore.storage.row.DeltaMerger;
+import io.regionstore.storage.row.Generations;
+import io.regionstore.storage.row.Slice;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that the sources hold for one key, newest first, of which the external ones are not
+ * loaded yet. A row's values end at its newest row delete.
+ */
+public final class StoredValues implements ValueSink {
+  private sealed interface Value {}
+
+  private record Inline(Slice bytes, @Nullable CellIndex cellIndex) implements Value {}
+
+  private record External(ExternalValue pointer) implements Value {}
+
+  private final boolean isRow;
+  private final List<Value> values = new ArrayList<>();
+  private long sizeBytes;
+  private boolean hasRowDelete;
+
+  private StoredValues(boolean isRow) {
+    this.isRow = isRow;
+  }
+
+  public static StoredValues forRow() {
+    return new StoredValues(/* isRow= */ true);
+  }
+
+  public static StoredValues forReceipt() {
+    return new StoredValues(/* isRow= */ false);
+  }
+
+  @Override
+  public void addOlderValue(Slice value, @Nullable CellIndex cellIndex) {
+    if (!hasRowDelete) {
+      values.add(new Inline(value.copyView(), cellIndex));
+      sizeBytes += value.getLength();
+      hasRowDelete = isRow && Generations.hasRowDelete(value);
+    }
+  }
+
+  @Override
+  public void addExternalValue(ExternalValue value) {
+    if (!hasRowDelete) {
+      values.add(new External(value));
+      sizeBytes += value.length();
+      hasRowDelete = value.hasRowDelete();
+    }
+  }
+
+  @Override
+  public boolean hasRowDelete() {
+    return hasRowDelete;
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public List<ExternalValue> listExternalValues() {
+    return values.stream()
+        .<ExternalValue>mapMulti(
+            (value, consumer) -> {
+              if (value instanceof External(var pointer)) {
+                consumer.accept(pointer);
+              }
+            })
+        .toList();
+  }
+
+  /** Passes all values to {@code sink}. {@code contents} matches {@link #listExternalValues}. */
+  public void emitValues(List<ExternalValue.Content> contents, ValueSink sink) {
+    Iterator<ExternalValue.Content> remainingContents = contents.iterator();
+    for (Value value : values) {
+      switch (value) {
+        case Inline(var bytes, var cellIndex) -> sink.addOlderValue(bytes, cellIndex);
+        case External _ -> {
+          ExternalValue.Content content = remainingContents.next();
+          sink.addOlderValue(content.value(), content.cellIndex());
+        }
+      }
+    }
+  }
+
+  /** Replaces the row in {@code merger} with this one, or throws {@link BlockMissException}. */
+  public void loadInto(DeltaMerger merger, BlockLoader loader, RequestContext context) {
+    merger.clear();
+    emitValues(loader.getExternalValues(listExternalValues(), context), merger);
+  }
+}

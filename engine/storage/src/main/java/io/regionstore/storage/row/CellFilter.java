@@ -1,0 +1,142 @@
+package io.regionstore.storage.row;
+
+import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.ColumnSelector;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.storage.filter.FilterProgram;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cells that a merge outputs.
+ *
+ * @param spans disjoint and in column order
+ * @param isRead whether the output goes to a client, and not into a memtable or file
+ * @param program what a read applies to the output of the merge, if anything
+ */
+public record CellFilter(
+    Retention retention,
+    CellSelection selection,
+    List<Span> spans,
+    boolean isRead,
+    @Nullable FilterProgram program) {
+  private static final List<Span> WHOLE_ROW =
+      List.of(new Span(Column.of(0, Bytes.EMPTY), Extent.ROW));
+  private static final Comparator<ColumnSelector> SELECTOR_ORDER =
+      Comparator.comparingInt(ColumnSelector::getFamilyId)
+          .thenComparing(ColumnSelector::hasQualifier)
+          .thenComparing(ColumnSelector::getQualifier, KeyRange.KEY_ORDER);
+
+  static final CellFilter KEEP_ALL = forRewrite(TableSchema.getDefaultInstance(), 0);
+
+  enum Extent {
+    ROW,
+    FAMILY,
+    COLUMN
+  }
+
+  /** The columns from {@code firstColumn} to the end of its row or family, or that column alone. */
+  record Span(Column firstColumn, Extent extent) {
+    boolean contains(MutationCursor cell) {
+      return switch (extent) {
+        case ROW -> true;
+        case FAMILY -> firstColumn.getFamilyId() == cell.getFamilyId();
+        case COLUMN -> firstColumn.compareTo(cell) == 0;
+      };
+    }
+  }
+
+  public static CellFilter forRewrite(TableSchema schema, long nowMicros) {
+    return new CellFilter(
+        new Retention(schema, nowMicros),
+        CellSelection.getDefaultInstance(),
+        WHOLE_ROW,
+        /* isRead= */ false,
+        null);
+  }
+
+  /** Returns a rewrite that applies no age limit: at a time of 0, no cell has reached one. */
+  public static CellFilter forVersionLimits(TableSchema schema) {
+    return forRewrite(schema, 0);
+  }
+
+  /** Returns a filter that selects the key of every row that has a cell, expired or not. */
+  public static CellFilter forKeysOfStoredRows() {
+    return new CellFilter(
+        KEEP_ALL.retention,
+        CellSelection.newBuilder().setIsKeysOnly(true).build(),
+        WHOLE_ROW,
+        /* isRead= */ false,
+        null);
+  }
+
+  public static CellFilter forRead(TableSchema schema, long nowMicros, CellSelection selection) {
+    return forRead(schema, nowMicros, selection, null);
+  }
+
+  public static CellFilter forRead(
+      TableSchema schema,
+      long nowMicros,
+      CellSelection selection,
+      @Nullable FilterProgram program) {
+    List<Span> spans = selection.getColumnsCount() == 0 ? WHOLE_ROW : createSpans(selection);
+    return new CellFilter(
+        new Retention(schema, nowMicros), selection, spans, /* isRead= */ true, program);
+  }
+
+  /** Returns a filter that passes what {@code newRetention} keeps of the selected columns. */
+  CellFilter forRewriteOfSameColumns(Retention newRetention) {
+    return new CellFilter(
+        newRetention, CellSelection.getDefaultInstance(), spans, /* isRead= */ false, null);
+  }
+
+  /** Returns the rule of a family, or null if none of its cells is output. */
+  @Nullable RetentionRule findRule(int familyId) {
+    return isRead ? retention.findRule(familyId) : retention.findStorageRule(familyId);
+  }
+
+  /** Returns whether the newest version of every column is output, unless it has expired. */
+  public boolean selectsEveryColumn() {
+    return selection.getColumnsCount() == 0
+        && selection.getStartTimestampMicros() == 0
+        && selection.getEndTimestampMicros() == 0;
+  }
+
+  /** Returns whether a scan returns a bare, {@link PlainCells plain} and live row as stored. */
+  public boolean returnsStoredRows() {
+    return program == null
+        && !selection.getIsKeysOnly()
+        && selectsEveryColumn()
+        && Generations.getCurrent(retention.schema()) == 0;
+  }
+
+  boolean isBelowEndTimestamp(long timestampMicros) {
+    return selection.getEndTimestampMicros() == 0
+        || timestampMicros < selection.getEndTimestampMicros();
+  }
+
+  private static List<Span> createSpans(CellSelection selection) {
+    var selectors = new ArrayList<>(selection.getColumnsList());
+    selectors.sort(SELECTOR_ORDER);
+    var spans = new ArrayList<Span>();
+    ColumnSelector previous = null;
+    for (ColumnSelector selector : selectors) {
+      if (previous == null
+          || previous.getFamilyId() != selector.getFamilyId()
+          || (previous.hasQualifier()
+              && !previous.getQualifier().equals(selector.getQualifier()))) {
+        spans.add(
+            new Span(
+                Column.of(selector.getFamilyId(), selector.getQualifier().toByteArray()),
+                selector.hasQualifier() ? Extent.COLUMN : Extent.FAMILY));
+        previous = selector;
+      }
+    }
+    return spans;
+  }
+}

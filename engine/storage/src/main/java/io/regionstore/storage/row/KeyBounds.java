@@ -1,0 +1,66 @@
+package io.regionstore.storage.row;
+
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.KeyRange;
+import java.util.Arrays;
+
+/** A {@link KeyRange} as arrays, which slices compare against without a copy. */
+public record KeyBounds(byte[] start, byte[] end) {
+  public static final KeyBounds ALL = new KeyBounds(Bytes.EMPTY, Bytes.EMPTY);
+
+  public static KeyBounds of(KeyRange range) {
+    return new KeyBounds(range.start().toByteArray(), range.end().toByteArray());
+  }
+
+  public static KeyBounds of(FileReference reference) {
+    return of(KeyRange.of(reference));
+  }
+
+  /** Returns the bounds that contain only {@code key}. */
+  public static KeyBounds ofKey(byte[] key) {
+    return new KeyBounds(key, Bytes.createSuccessor(key, 0, key.length));
+  }
+
+  public boolean hasEnd() {
+    return end.length > 0;
+  }
+
+  /** Returns the bound at which a scan starts. */
+  public byte[] getFirstBound(boolean isReverse) {
+    return isReverse ? end : start;
+  }
+
+  public boolean isEmpty() {
+    return hasEnd() && Arrays.compareUnsigned(start, end) >= 0;
+  }
+
+  public boolean contains(Slice key) {
+    return key.compareTo(start) >= 0 && isBelowEnd(key);
+  }
+
+  /** Returns whether a scan that started within these bounds has left them at {@code key}. */
+  public boolean isPassed(Slice key, boolean isReverse) {
+    return isReverse ? key.compareTo(start) < 0 : !isBelowEnd(key);
+  }
+
+  public KeyBounds intersect(KeyBounds other) {
+    return new KeyBounds(
+        Arrays.compareUnsigned(start, other.start) >= 0 ? start : other.start,
+        !other.hasEnd() || (hasEnd() && Arrays.compareUnsigned(end, other.end) <= 0)
+            ? end
+            : other.end);
+  }
+
+  /** Returns the narrowest bounds that contain both these and {@code other}. */
+  public KeyBounds span(KeyBounds other) {
+    return new KeyBounds(
+        Arrays.compareUnsigned(start, other.start) <= 0 ? start : other.start,
+        !hasEnd() || (other.hasEnd() && Arrays.compareUnsigned(end, other.end) >= 0)
+            ? end
+            : other.end);
+  }
+
+  private boolean isBelowEnd(Slice key) {
+    return !hasEnd() || key.compareTo(end) < 0;
+  }
+}

@@ -1,0 +1,105 @@
+package io.regionstore.storage.row;
+
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.RetentionRules;
+import io.regionstore.protocol.TableSchema;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates a schema's retention rules at one time.
+ *
+ * <p>Every rule that selects a cell also selects the older versions of its column. That is why a
+ * merge of only some sources may drop the cells that have expired among them.
+ */
+public record Retention(TableSchema schema, long nowMicros, boolean appliesVersionLimits) {
+  public static final long NO_AGE_LIMIT = Long.MAX_VALUE;
+
+  public Retention(TableSchema schema, long nowMicros) {
+    this(schema, nowMicros, /* appliesVersionLimits= */ true);
+  }
+
+  Retention withoutVersionLimits() {
+    return new Retention(schema, nowMicros, /* appliesVersionLimits= */ false);
+  }
+
+  /** Returns the rule of a family, or null if the schema lacks the family. */
+  public @Nullable RetentionRule findRule(int familyId) {
+    for (int index = 0; index < schema.getFamiliesCount(); index++) {
+      if (schema.getFamilies(index).getFamilyId() == familyId) {
+        return schema.getFamilies(index).getRetention();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the rule for stored cells, or null if the family was dropped. A family that is newer
+   * than the schema keeps everything.
+   */
+  public @Nullable RetentionRule findStorageRule(int familyId) {
+    RetentionRule rule = findRule(familyId);
+    return rule == null && familyId > schema.getLastFamilyId()
+        ? RetentionRule.getDefaultInstance()
+        : rule;
+  }
+
+  /** Returns whether {@code rule} selects a cell that has {@code newerVersionCount} newer ones. */
+  boolean isExpired(RetentionRule rule, int newerVersionCount, long timestampMicros) {
+    return switch (rule.getRuleCase()) {
+      case MAX_VERSIONS ->
+          appliesVersionLimits
+              && Integer.compareUnsigned(newerVersionCount, rule.getMaxVersions()) >= 0;
+      case MAX_AGE_MICROS ->
+          timestampMicros < nowMicros
+              && Long.compareUnsigned(nowMicros - timestampMicros, rule.getMaxAgeMicros()) > 0;
+      case ANY_OF -> countSelectingRules(rule.getAnyOf(), newerVersionCount, timestampMicros) > 0;
+      case ALL_OF ->
+          countSelectingRules(rule.getAllOf(), newerVersionCount, timestampMicros)
+              == Math.max(1, rule.getAllOf().getRulesCount());
+      case RULE_NOT_SET -> false;
+    };
+  }
+
+  /** Returns whether every stored cell of a family up to {@code timestampMicros} has expired. */
+  public boolean isFamilyExpired(int familyId, long timestampMicros) {
+    RetentionRule rule = findStorageRule(familyId);
+    return rule == null || isExpired(rule, 0, timestampMicros);
+  }
+
+  /** Returns the age above which every cell of the table expires, or {@link #NO_AGE_LIMIT}. */
+  public long getTableMaxAgeMicros() {
+    return schema.getFamiliesList().stream()
+        .mapToLong(family -> getMaxAgeMicros(family.getRetention()))
+        .max()
+        .orElse(NO_AGE_LIMIT);
+  }
+
+  /** Returns the age above which every cell of a family expires, or {@link #NO_AGE_LIMIT}. */
+  public long getMaxAgeMicros(int familyId) {
+    RetentionRule rule = findRule(familyId);
+    return rule == null ? NO_AGE_LIMIT : getMaxAgeMicros(rule);
+  }
+
+  private static long getMaxAgeMicros(RetentionRule rule) {
+    return switch (rule.getRuleCase()) {
+      case MAX_AGE_MICROS -> rule.getMaxAgeMicros() < 0 ? NO_AGE_LIMIT : rule.getMaxAgeMicros();
+      case ANY_OF -> streamMaxAges(rule.getAnyOf()).min().orElse(NO_AGE_LIMIT);
+      case ALL_OF -> streamMaxAges(rule.getAllOf()).max().orElse(NO_AGE_LIMIT);
+      case MAX_VERSIONS, RULE_NOT_SET -> NO_AGE_LIMIT;
+    };
+  }
+
+  private static LongStream streamMaxAges(RetentionRules rules) {
+    return rules.getRulesList().stream().mapToLong(rule -> getMaxAgeMicros(rule));
+  }
+
+  private int countSelectingRules(
+      RetentionRules rules, int newerVersionCount, long timestampMicros) {
+    int count = 0;
+    for (int index = 0; index < rules.getRulesCount(); index++) {
+      count += isExpired(rules.getRules(index), newerVersionCount, timestampMicros) ? 1 : 0;
+    }
+    return count;
+  }
+}

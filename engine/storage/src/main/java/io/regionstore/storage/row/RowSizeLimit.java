@@ -1,0 +1,112 @@
+package io.regionstore.storage.row;
+
+import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.MutationType;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.RegionStore;
+import io.regionstore.storage.StorageSettings;
+import io.regionstore.storage.read.LargeRowPacer;
+import io.regionstore.storage.read.RequestContext;
+import io.regionstore.storage.read.SourceSet;
+import io.regionstore.storage.read.StoredValues;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what a read, flush or compaction holds in memory for one row.
+ *
+ * <p>A row's cells never exceed the limit, because a write that would pass it is refused. Its
+ * deltas also hold overwritten, deleted and expired cells. Those since the last row delete never
+ * exceed the limit by more than a sixteenth, because such a write becomes a row delete and the
+ * remaining cells.
+ *
+ * <p>Confined to the event loop.
+ */
+public final class RowSizeLimit {
+  private static final int SLACK_DIVISOR = 16;
+
+  private final LargeRowPacer pacer;
+  private final long maxRowBytes;
+  private final long slackBytes;
+
+  public RowSizeLimit(EventLoop eventLoop, long maxRowBytes) {
+    this.pacer = new LargeRowPacer(eventLoop);
+    this.maxRowBytes = maxRowBytes;
+    this.slackBytes = maxRowBytes / SLACK_DIVISOR;
+  }
+
+  public boolean isExceededBy(long sizeBytes) {
+    return sizeBytes > maxRowBytes;
+  }
+
+  /** See {@link RegionStore#limitRowSize}. */
+  public @Nullable ByteWriter limitRowSize(
+      RowEntryCursor entry, SourceSet sources, CellFilter filter, RequestContext context) {
+    var mutations = new Slice();
+    mutations.set(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
+    StoredValues row = StoredValues.forRow();
+    row.addOlderValue(new Canonicalizer().canonicalize(mutations), null);
+    sources.emitRow(entry.copyKey(), row, context);
+    boolean setsCell = setsCell(mutations);
+    if (row.getSizeBytes() <= maxRowBytes + (setsCell ? 0 : slackBytes)) {
+      return null;
+    }
+    ByteWriter replacement = mergeRow(row, sources, filter, context);
+    if (!isExceededBy(replacement.getLength())) {
+      return row.getSizeBytes() - replacement.getLength() >= slackBytes ? replacement : null;
+    }
+    if (setsCell) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "row '%s' would have %d bytes, and %s is %d: delete cells from it, or use another row"
+              .formatted(
+                  ByteText.format(entry.copyKey()),
+                  replacement.getLength(),
+                  StorageSettings.MAX_ROW_SIZE.key(),
+                  maxRowBytes));
+    }
+    return null; // The row was written under a higher limit.
+  }
+
+  /** Returns a row delete, followed by the cells that remain of {@code row}. */
+  private ByteWriter mergeRow(
+      StoredValues row, SourceSet sources, CellFilter filter, RequestContext context) {
+    context.announceLongStep();
+    // A write cannot wait for each pause, because its batch would then merge its refused rows
+    // again.
+    pacer.refuseDuringPause();
+    var merger = new DeltaMerger();
+    row.loadInto(merger, sources.loader(), context);
+    if (merger.isNewerThanSchema(filter)) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE, "the server lacks the table's latest retention rules");
+    }
+    var output =
+        new ByteWriter(Math.toIntExact(row.getSizeBytes()) + PackedMutations.GENERATION_BYTES + 1);
+    Generations.writeWholeRow(
+        output,
+        Generations.getCurrent(filter.retention().schema()),
+        () -> {
+          PackedMutations.writeDeleteRow(output);
+          merger.writeCells(output, filter);
+        });
+    pacer.startPause(output.getLength());
+    return output;
+  }
+
+  private static boolean setsCell(Slice mutations) {
+    var mutation = new MutationCursor();
+    mutation.reset(mutations.getArray(), mutations.getOffset(), mutations.getLength());
+    while (mutation.advance()) {
+      if (mutation.getType() == MutationType.SET_CELL) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
