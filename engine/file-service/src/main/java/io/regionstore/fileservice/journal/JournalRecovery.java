@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JournalRecovery {
   /**
+   * The recovered state of a journal.
+   *
    * @param files oldest first
    * @param hasLostCommits whether both manifests of a synced commit are lost, so that any replica
    *     may be longer than {@code index} shows

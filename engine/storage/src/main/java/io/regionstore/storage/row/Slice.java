@@ -5,7 +5,7 @@ import io.regionstore.protocol.ByteWriter;
 import java.util.Arrays;
 
 /** A reusable view of part of a byte array, compared in unsigned order. It copies nothing. */
-public final class Slice {
+public final class Slice implements Comparable<Slice> {
   private byte[] array = Bytes.EMPTY;
   private int offset;
   private int length;
@@ -72,6 +72,7 @@ public final class Slice {
     return offset + length;
   }
 
+  @Override
   public int compareTo(Slice other) {
     return compareTo(other.array, other.offset, other.length);
   }
