@@ -101,7 +101,7 @@ ZooKeeper's `reconfig` would avoid the restarts, but it keeps the membership on 
 
 Generations miss a rollback of under a second, and corruption that makes the log look shorter. That could lose a write
 with no timeout involved: A and B acknowledge it, B is rolled back, A confirms B's generation and stops, and B and C elect
-a leader. `keepsARecordAcrossARollbackWithinOneGeneration` is that sequence.
+a leader. `keepsARecordAcrossARollbackWithinOneDiskEpoch` is that sequence.
 
 A shorter generation only narrows the gap. So members now also exchange the ends of their logs, and a restarted member
 supports only a leader whose log reaches as far as each peer's did (`LeaderApproval`). Ends are compared by epoch and then

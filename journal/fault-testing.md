@@ -21,7 +21,7 @@ has to cover those, with the same workload and checker.
 
 | symptom | cause | fix |
 | --- | --- | --- |
-| After a power loss, each region server registered three or four times before it joined | Calls to the master timed out after 400 ms, while heartbeats tolerate 1 s. With answers delayed by 600 ms in the simulation, a dead server's regions never opened | The timeout is 3 s, and a call ends as soon as a newer master is known. `RecoveryTest.recoversWhileEveryAnswerOfTheMasterIsSlow` |
+| After a power loss, each region server registered three or four times before it joined | Calls to the master timed out after 400 ms, while heartbeats tolerate 1 s. With answers delayed by 600 ms in the simulation, a dead server's regions never opened | The timeout is 3 s, and a call ends as soon as a newer master is known. `RecoveryTest.recoversWhileEveryResponseOfTheMasterIsSlow` |
 | Settling after a power loss took 37 s and 41 s | JVM starts took 13 s on saturated CPUs. Then the two masters deposed each other every 5 s: each stalled just after its activation, and a single answer had reset the other's doubled timeout | The timeout resets only after the successor has been active for 3 s. `RecoveryTest.deposedMasterToleratesOnePauseOfItsNewSuccessor` |
 | Settling took 12.7 s after a coordinator was wiped | The owner's deletion of a journal record was lost, and the master waited for the record to be 10 s old | A record whose parent is gone is deleted at once. `RecoveryTest.deletesJournalRecordOfCommittedSplitWithoutWaitingForItsAge` |
 | `check` took 2 to 6 s for a few hundred files | 256 catalog buckets, listed 8 at a time, and each step waits for a quorum write | 64 at a time. There is no regression test |

@@ -48,18 +48,18 @@ One rule was removed at a time. The last row survived until its test was added.
 | Sync after a scan | `syncsWhatKilledProcessLeftUnsyncedBeforeReportingIt` |
 | Sync of the disk's identity | `sealsAtOnceOnAllThreeReplicasAfterPowerLoss` |
 | Incarnation check | `keepsFenceAcrossLossOfTheDisk` |
-| Refusal of a late create | `refusesLateCreateOfFileThatWasFencedWhileUnknown` |
-| The fence | `refusesWriterOfFencedFile` |
+| Refusal of a late create | `rejectsLateCreateOfFileThatWasFencedWhileUnknown` |
+| The fence | `rejectsWriterOfFencedFile` |
 | Fence check after the sync | `withholdsAcknowledgementOfCommitThatFenceOvertook` |
 | Fence check in a barrier | `failsDeposedWritersAppendsAndBarriers` |
 | Quorum of appends; of barriers | `completesNeitherAppendNorBarrierOnOneReplica` |
-| No barrier after a seal | `refusesBarrierOfSealedFileWhoseReplicasMissedTheSeal` |
+| No barrier after a seal | `rejectsBarrierOfSealedFileWhoseReplicasMissedTheSeal` |
 | Two witnesses | `neverShortensLogWhenOnlyReachableCopyFailsItsChecksum` |
 | A restarted replica waits for the third | `waitsForThirdReplicaWhenRestartedOneMayHaveLostItsTail` |
-| An empty or old disk does not vouch | `neverLetsEmptyDiskVouch` |
-| Generation check | `neverLetsOldDiskVouchEvenAfterAnotherRestart` |
-| New id for a disk that is behind | `neverLetsOldDiskVouchWhoseFirstRegistrationFailed` |
+| An empty or old disk does not vouch | `neverLetsEmptyDiskConfirmLength` |
+| Generation check | `neverLetsOldDiskConfirmLengthEvenAfterAnotherRestart` |
+| New id for a disk that is behind | `neverLetsOldDiskConfirmLengthAfterFailedRegistration` |
 | Corruption is not a torn tail | `neverTakesChecksumErrorForEndOfLog` |
 | Copy of the prefix | `sealsAtOnceOnTwoReplicasThatHaveNotRestartedAndCopiesThePrefix` |
-| Catalog read before an unlisted replica is removed | `keepsReplicaThatStaleSurveyCallsUnlisted` |
+| Catalog read before an unlisted replica is removed | `keepsReplicaThatStaleInventoryCallsUnlisted` |
 | Three confirmations before unlisting | `keepsDeadServerListedWhileNoOtherCanReplaceIt` |

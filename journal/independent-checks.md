@@ -186,7 +186,7 @@ Reading found no defect.
 | --- | --- |
 | A fenced server frees its block cache | In 11 pauses, a region server resumed under load and found its log fenced. The only exceptions logged were broken connections and refused commits of dead incarnations. A read holds only decoded copies of blocks, never a slab |
 | Compaction pacing | Every run, and one `table compact` during the faults of R and of S |
-| `RefusalInterceptor` | The refused writes above |
+| `RejectionInterceptor` | The refused writes above |
 | Collector options | S had heaps of 2,320 MiB, which selects the collection every second |
 | Refusal of a write before parsing | Four bursts of 160 writes of 1 MiB while three file servers were paused. Whether they reached the limit was not counted |
 

@@ -7,7 +7,7 @@ a power loss stalled them for up to 19 s, and promise 4 failed twice. The replay
 
 | | symptom | cause | fix |
 | --- | --- | --- | --- |
-| 1 | Losing one machine stalled its ranges for 4 to 11 s | By reading the code: a replay has eight 4 MiB reads in flight, and each was hedged after 50 ms, so up to three replicas sent it | A bulk read waits for its transfer, and while its server answers others. `FileServiceTest.sendsBulkReadsOnceWhileTheirAnswersQueueOnSlowLink` |
+| 1 | Losing one machine stalled its ranges for 4 to 11 s | By reading the code: a replay has eight 4 MiB reads in flight, and each was hedged after 50 ms, so up to three replicas sent it | A bulk read waits for its transfer, and while its server answers others. `FileServiceTest.sendsBulkReadsOnceWhileTheirResponsesQueueOnSlowLink` |
 | 2 | Run C was no better: 131 MB took 13 s on one server and 0.7 s on another | A server that had just restarted got 473 of 479 regions | Equal shares. `RecoveryTest.sharesReplayBetweenEmptyServerAndLoadedOne` |
 | 3 | The same | Clients resent their backlog to the replaying server every 32 ms | The stated delay grows with the offline time. `ScriptedScenarioTest.aWriteIsResentRarelyDuringALongReplay` |
 | 4 | After a power loss of all machines, replay took over 20 s | Four servers read each of five logs | The fan-out falls with the number of dead servers. `RecoveryTest.givesEachLogToOneServerAfterWholeClusterRestart` |

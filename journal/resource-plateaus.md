@@ -32,7 +32,7 @@ In the soak of an hour, a region server's live heap rose from 31 to 37 MiB in th
 Twelve class histograms of a 9-minute soak (`--cycle 40s --rate 300 --seed 7`, 2,206 splits) showed no class that grew with splits,
 moves or connections. Byte arrays rose and fell by 7 MiB, about the size of the soak's block cache.
 
-Heap dumps showed two block caches. Each incarnation has its own, and a timer of `ReceiptSplitter` kept a fenced one reachable for
+Heap dumps showed two block caches. Each incarnation has its own, and a timer of `DeduplicationRecordSplitter` kept a fenced one reachable for
 up to a minute. Fencing freed only its native memory, although the heap is sized for one cache. It now evicts every block, and frees all slabs but one.
 
 | `--cycle 60s --rate 1000 --seed 8`, one run each | fencings | most slabs in 9 dumps | their size |

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>regionstore-workload</artifactId>
-  <description>Load generators and answer checkers that drive any ordered table store.</description>
+  <description>Load generators and result checkers that drive any ordered table store.</description>
 
   <properties>
     <!-- The HBase driver in bench/hbase/ runs these classes on JDK 17. -->

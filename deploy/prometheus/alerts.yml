@@ -38,7 +38,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} file servers refuse store files"
+          summary: "{{ $value }} file servers reject store files"
       - alert: RegionstoreRegionsNotServed
         expr: regionstore_table_unserved_regions > 0
         for: 1m

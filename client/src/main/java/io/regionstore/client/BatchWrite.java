@@ -32,11 +32,12 @@ final class BatchWrite implements OutcomeListener {
   }
 
   /** Returns the result of a batch that the client did not admit. */
-  static BatchResult refuseAll(List<MutationSnapshot> mutations, RequestRefusedException refusal) {
+  static BatchResult rejectAll(
+      List<MutationSnapshot> mutations, RequestRefusedException rejection) {
     return new BatchResult(
         mutations.size(),
         IntStream.range(0, mutations.size())
-            .mapToObj(index -> new RowFailure(index, mutations.get(index).key().clone(), refusal))
+            .mapToObj(index -> new RowFailure(index, mutations.get(index).key().clone(), rejection))
             .toList());
   }
 

@@ -15,7 +15,7 @@ final class BlockingCaller {
     this.loop = loop;
   }
 
-  /** Waits for an operation that changes nothing. An interrupt is a refusal. */
+  /** Waits for an operation that changes nothing. An interrupt is a rejection. */
   <T extends @Nullable Object> T awaitRead(Supplier<CompletableFuture<T>> operation) {
     return await(operation, RequestRefusedException::new);
   }

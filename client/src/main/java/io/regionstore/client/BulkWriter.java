@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
  * Streams mutations to a table with bounded memory. Thread-safe.
  *
  * <p>Mutations of one row take effect in the order in which they were added, across any retries. If
- * one fails, those that wait behind it are refused.
+ * one fails, those that wait behind it are rejected.
  */
 public interface BulkWriter extends AutoCloseable {
   /** The default bound on the bytes that have been added and not yet acknowledged. */

@@ -1,6 +1,6 @@
 package io.regionstore.client;
 
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.rpc.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,13 +70,13 @@ final class Call<O extends Operation> {
   }
 
   /**
-   * Releases and returns the held operations that {@code refusal} names, or all if it names none.
+   * Releases and returns the held operations that {@code rejection} names, or all if it names none.
    */
-  List<O> releaseRefused(Refusal refusal) {
+  List<O> releaseRejected(Rejection rejection) {
     return release(
-        refusal.getRowIndexesCount() == 0
+        rejection.getRowIndexesCount() == 0
             ? operations
-            : refusal.getRowIndexesList().stream().map(operations::get).toList());
+            : rejection.getRowIndexesList().stream().map(operations::get).toList());
   }
 
   List<O> releaseRemaining() {

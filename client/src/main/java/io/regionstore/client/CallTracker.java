@@ -2,8 +2,8 @@ package io.regionstore.client;
 
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.rpc.Address;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,20 +20,20 @@ import java.util.function.Function;
  * Sends a table's calls through a {@link SendQueue} per server and kind, and rescues those that
  * wait for a server that has lost their keys.
  *
- * <p>Silence alone neither fails nor repeats anything, because a slow server looks the same as a
- * paused one. It starts lookups at other servers, and an operation is sent again only once the
- * location cache names another owner.
+ * <p>A missing response alone neither fails nor repeats anything, because a slow server looks the
+ * same as a paused one. It starts lookups at other servers, and an operation is sent again only
+ * once the location cache names another owner.
  */
 final class CallTracker {
   /** A server may hold retries while their region opens, so they have a window of their own. */
-  private record CallKind(int methodId, Lane lane, boolean isRetry) {}
+  private record CallKind(int methodId, TrafficClass trafficClass, boolean isRetry) {}
 
   private static final class ServerCalls {
     /** Queued and outstanding calls, in the order in which they are checked for another owner. */
     final Set<Call<?>> calls = new LinkedHashSet<>();
 
     final Map<CallKind, SendQueue> queuesByKind = new HashMap<>();
-    long silentSinceNanos;
+    long unresponsiveSinceNanos;
     int writeCallCount;
     long lastWriteNanos;
 
@@ -85,7 +85,7 @@ final class CallTracker {
     }
     ServerCalls serverCalls = callsByServer.computeIfAbsent(server, unused -> new ServerCalls());
     if (serverCalls.calls.isEmpty()) {
-      serverCalls.silentSinceNanos = nowNanos;
+      serverCalls.unresponsiveSinceNanos = nowNanos;
     }
     serverCalls.calls.add(call);
     if (call.isWrite) {
@@ -94,7 +94,7 @@ final class CallTracker {
     }
     SendQueue queue =
         serverCalls.queuesByKind.computeIfAbsent(
-            new CallKind(method.id(), method.lane(), operations.get(0).retryCause != null),
+            new CallKind(method.id(), method.trafficClass(), operations.get(0).retryCause != null),
             unused -> new SendQueue(context.loop, lateCall -> shedCall(serverCalls, lateCall)));
     queuedCallCount++;
     queue.submitCall(
@@ -114,7 +114,7 @@ final class CallTracker {
           Futures.handleOutcome(
               context.transport.call(server, method, request, timeout),
               response -> {
-                serverCalls.silentSinceNanos = context.loop.getMonotonicNanos();
+                serverCalls.unresponsiveSinceNanos = context.loop.getMonotonicNanos();
                 try {
                   responseHandler.accept(call, response);
                 } finally {
@@ -130,7 +130,7 @@ final class CallTracker {
 
   /**
    * Returns how long a small write to {@code server} should wait for further rows. It is positive
-   * only while several writes are unanswered. See journal/write-linger.md.
+   * only while several writes are outstanding. See journal/write-linger.md.
    */
   long getWriteLingerNanos(Address server) {
     ServerCalls serverCalls = callsByServer.get(server);
@@ -150,7 +150,7 @@ final class CallTracker {
   boolean isWriteQueueSaturated(Address server, long timeoutNanos) {
     ServerCalls serverCalls = callsByServer.get(server);
     return serverCalls != null
-        && !hasStalled(serverCalls.silentSinceNanos)
+        && !hasStalled(serverCalls.unresponsiveSinceNanos)
         && serverCalls.queuesByKind.entrySet().stream()
             .anyMatch(
                 entry ->
@@ -166,14 +166,14 @@ final class CallTracker {
         .removeIf(
             serverCalls ->
                 serverCalls.calls.isEmpty()
-                    && context.timing.getElapsedNanos(serverCalls.silentSinceNanos)
+                    && context.timing.getElapsedNanos(serverCalls.unresponsiveSinceNanos)
                         > WINDOW_RETENTION.toNanos());
     List.copyOf(callsByServer.values()).forEach(this::checkNextCalls);
   }
 
   /** Continues in round-robin order, so that the cost does not grow with the backlog. */
   private void checkNextCalls(ServerCalls serverCalls) {
-    boolean isSilent = hasStalled(serverCalls.silentSinceNanos);
+    boolean isUnresponsive = hasStalled(serverCalls.unresponsiveSinceNanos);
     Set<Call<?>> calls = serverCalls.calls;
     int budget = MAX_CHECKED_OPERATIONS_PER_SERVER;
     for (int callCount = calls.size();
@@ -182,13 +182,14 @@ final class CallTracker {
       Call<?> call = calls.iterator().next();
       calls.remove(call);
       calls.add(call);
-      budget -= isSilent || hasStalled(call.createdNanos) ? rerouteCall(call, isSilent) : 1;
+      budget -=
+          isUnresponsive || hasStalled(call.createdNanos) ? rerouteCall(call, isUnresponsive) : 1;
     }
   }
 
   /** Returns the number of operations that it checked, or 0 if it rerouted any. */
-  private int rerouteCall(Call<?> call, boolean isServerSilent) {
-    if (isServerSilent) {
+  private int rerouteCall(Call<?> call, boolean isServerUnresponsive) {
+    if (isServerUnresponsive) {
       context.directory.demoteServer(call.server);
     }
     boolean hasRerouted = false;
@@ -201,7 +202,7 @@ final class CallTracker {
         operation.isAmbiguous |= call.isSent;
         router.route(operation);
         hasRerouted = true;
-      } else if (isServerSilent) {
+      } else if (isServerUnresponsive) {
         router.locator.refreshLocation(operation);
       }
     }

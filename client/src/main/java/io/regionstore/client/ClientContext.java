@@ -71,7 +71,7 @@ final class ClientContext {
   }
 
   /**
-   * Runs {@code action} on the loop, or refuses it if the client is closed or holds {@link
+   * Runs {@code action} on the loop, or rejects it if the client is closed or holds {@link
    * ClientOptions#maxPendingBytes} already. Thread-safe.
    *
    * @param payloadBytes the heap that the action holds until it completes

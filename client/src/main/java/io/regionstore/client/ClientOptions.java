@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  *     most 2 minutes
  * @param adminTimeout how long a flush, compaction or check may take: 1 hour by default. Other
  *     administrative calls use {@code operationTimeout}
- * @param connectTimeout how long the first operation waits for any seed to answer: 5 s by default
- * @param maxPendingBytes the heap that outstanding operations may hold before new ones are refused:
- *     256 MiB by default. A bulk writer has its own bound
+ * @param connectTimeout how long the first operation waits for any seed to respond: 5 s by default
+ * @param maxPendingBytes the heap that outstanding operations may hold before new ones are
+ *     rejected: 256 MiB by default. A bulk writer has its own bound
  * @param credential the identity for a cluster that uses TLS, or null for plaintext connections
  */
 public record ClientOptions(

@@ -75,8 +75,8 @@ final class DefaultAsyncTable implements AsyncTable {
                 () -> startBatch(snapshots, tableScope.withCancellation(result::isCancelled)))
             .exceptionallyCompose(
                 failure ->
-                    failure instanceof RequestRefusedException refusal
-                        ? completedFuture(BatchWrite.refuseAll(snapshots, refusal))
+                    failure instanceof RequestRefusedException rejection
+                        ? completedFuture(BatchWrite.rejectAll(snapshots, rejection))
                         : failedFuture(failure)),
         result);
     return result;
@@ -190,7 +190,7 @@ final class DefaultAsyncTable implements AsyncTable {
     String message =
         "the batch on table '%s' cannot complete within its timeout: %s is overloaded"
             .formatted(getName(), server.get());
-    return completedFuture(BatchWrite.refuseAll(mutations, new RequestRefusedException(message)));
+    return completedFuture(BatchWrite.rejectAll(mutations, new RequestRefusedException(message)));
   }
 
   private CompletableFuture<Void> startWrite(MutationSnapshot mutation, CallerScope scope) {

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** Wires the parts of one client together. Thread-safe. */
 final class DefaultClient implements RegionStoreClient {
-  /** A table that has left the cache keeps working for its holders. */
+  /** A table that has left the cache keeps working for callers that reference it. */
   static final int MAX_CACHED_TABLE_COUNT = 10_000;
 
   private final ClientContext context;

@@ -19,9 +19,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * A read-only call that any of several servers can answer. It turns to the next server as soon as
- * one fails or is slow, and the first answer wins. While a silent server keeps the call open, those
- * that failed are asked again.
+ * A read-only call that any of several servers can serve. It calls the next server as soon as one
+ * fails or is slow, and the first response wins. While an unresponsive server keeps the call open,
+ * those that failed are asked again.
  */
 final class HedgedCall<R> {
   private static final Duration FIRST_HEDGE_DELAY = Duration.ofMillis(100);

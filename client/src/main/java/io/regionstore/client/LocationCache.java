@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The known owners of one table's keys, as disjoint intervals. For every key the epoch never falls:
  * a location replaces only those parts of older ones that it overlaps. Nothing is ever evicted,
- * since a wrong location costs only one refusal.
+ * since a wrong location costs only one rejection.
  */
 final class LocationCache {
   /**
@@ -52,7 +52,7 @@ final class LocationCache {
   private static final byte[] UNBOUNDED = {};
   private static final long UNKNOWN_EPOCH = -1;
 
-  // Covers the key space. An interval with UNKNOWN_EPOCH stands for a gap in the knowledge.
+  // Covers the key space. An interval with UNKNOWN_EPOCH represents a range with no known location.
   private final NavigableMap<byte[], Interval> intervalsByStartKey =
       new TreeMap<>(Arrays::compareUnsigned);
 

@@ -17,11 +17,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One administrative request, repeated until the active master answers it.
+ * One administrative request, repeated until the active master responds to it.
  *
  * <p>It keeps asking random servers for the master, also while an attempt is outstanding, and sends
- * to any master that has no outstanding attempt. So it follows a failover from a silent master, and
- * never repeats a request to one that is only slow. The master makes repeats harmless.
+ * to any master that has no outstanding attempt. So it follows a failover from an unresponsive
+ * master, and never repeats a request to one that is only slow. The master makes repeats harmless.
  */
 final class MasterCall<Q, R> implements AdminCall<R> {
   /** What a request does, which decides its timeout and the class of its failure. */

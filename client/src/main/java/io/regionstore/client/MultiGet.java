@@ -88,7 +88,9 @@ final class MultiGet {
   }
 
   private void handleResponse(Schema schema, Call<RowRead> call, GetResponse response) {
-    response.getRefusalsList().forEach(refusal -> router.retryPolicy.handleRefusal(call, refusal));
+    response
+        .getRejectionsList()
+        .forEach(rejection -> router.retryPolicy.handleRejection(call, rejection));
     Set<Integer> presentRowIndexes = Set.copyOf(response.getPresentRowIndexesList());
     for (int index = 0; index < response.getRowsCount(); index++) {
       RowRead read = call.operations.get(index);

@@ -111,8 +111,8 @@ final class MultiScan {
 
   private void handleResponse(Schema schema, Call<PageRead> call, MultiScanResponse response) {
     response
-        .getRefusalsList()
-        .forEach(rejection -> router.retryPolicy.handleRefusal(call, rejection));
+        .getRejectionsList()
+        .forEach(rejection -> router.retryPolicy.handleRejection(call, rejection));
     // The reads that a full response omits go first, so that long scans cannot starve them.
     for (PageRead read :
         call.operations.subList(response.getPagesCount(), call.operations.size())) {

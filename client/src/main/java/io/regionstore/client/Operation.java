@@ -63,7 +63,7 @@ abstract class Operation {
     return startNanos;
   }
 
-  /** Returns whether the caller has given up, so that no further attempt may be sent. */
+  /** Returns whether the caller no longer waits, so that no further attempt may be sent. */
   final boolean isCancelled() {
     return scope.cancellation().getAsBoolean();
   }
@@ -99,7 +99,7 @@ abstract class Operation {
   /** Records that no further attempt will use the id, if there is one. */
   final void retireId() {
     if (id != null) {
-      id.period().retireId(/* hasUnansweredAttempt= */ mayHaveTakenEffect());
+      id.period().retireId(/* hasAttemptWithoutResponse= */ mayHaveTakenEffect());
     }
   }
 }

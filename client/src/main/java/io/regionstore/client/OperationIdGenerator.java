@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class OperationIdGenerator {
   /** Identifies an operation in all its attempts. */
-  record OperationId(long clientId, long timeNanos, SettlementTracker.Period period) {}
+  record OperationId(long clientId, long timeNanos, CompletionTracker.Period period) {}
 
   /** The lead over cluster time at which the ids restart from it, under a new client id. */
   private static final long MAX_LEAD_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final EventLoop loop;
   private final RandomGenerator random;
-  private final SettlementTracker settlement = new SettlementTracker();
+  private final CompletionTracker completionTracker = new CompletionTracker();
   private long clientId = RowEntryCursor.NO_CLIENT_ID;
   private long clusterTimeOffsetNanos;
   private long lastTimeNanos;
@@ -49,10 +49,11 @@ final class OperationIdGenerator {
     }
     long clusterTimeNanos = loop.getMonotonicNanos() + clusterTimeOffsetNanos;
     lastTimeNanos = Math.max(clusterTimeNanos, Math.max(lastTimeNanos, discardedTimeNanos) + 1);
-    return new OperationId(clientId, lastTimeNanos, settlement.addId(clientId, lastTimeNanos));
+    return new OperationId(
+        clientId, lastTimeNanos, completionTracker.addId(clientId, lastTimeNanos));
   }
 
-  SettlementTracker.@Nullable Range getSettledRange() {
-    return settlement.getSettledRange();
+  CompletionTracker.@Nullable Range getCompletedRange() {
+    return completionTracker.getCompletedRange();
   }
 }

@@ -53,7 +53,7 @@ public interface RegionStoreClient extends AutoCloseable {
   AsyncAdmin getAsyncAdmin();
 
   /**
-   * Fails the outstanding operations, as refused or with an unknown outcome, and all later ones.
+   * Fails the outstanding operations, as rejected or with an unknown outcome, and all later ones.
    */
   @Override
   void close();

@@ -11,7 +11,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Collects the operations of one turn of the event loop into bounded requests, per server. Retries
- * get requests of their own, which a server can leave unanswered while their region is opening.
+ * get requests of their own, which a server can hold while their region is opening.
  */
 final class RequestGrouper<O extends Operation> {
   /** Sends one request for {@code operations}, which have about {@code sizeBytes} bytes. */
@@ -82,7 +82,7 @@ final class RequestGrouper<O extends Operation> {
 
   private void sendGroup(Map<Address, Group> openGroups, Address server, Group group) {
     openGroups.remove(server, group);
-    // An operation that has been reported as refused meanwhile must not be sent.
+    // An operation that has been reported as rejected meanwhile must not be sent.
     group.operations.removeIf(operation -> operation.isFinished);
     if (!group.operations.isEmpty()) {
       sender.sendRequest(group.schema, server, group.operations, group.sizeBytes);

@@ -1,6 +1,6 @@
 package io.regionstore.client;
 
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 
-/** Decides what follows an attempt that was refused or failed. */
+/** Decides what follows an attempt that was rejected or failed. */
 final class RetryPolicy {
   private final ClientContext context;
   private final TableRouter router;
@@ -18,34 +18,34 @@ final class RetryPolicy {
     this.router = router;
   }
 
-  void handleRefusal(Call<?> call, Refusal refusal) {
-    if (refusal.hasLocation()) {
-      router.locator.addLocation(refusal.getLocation());
+  void handleRejection(Call<?> call, Rejection rejection) {
+    if (rejection.hasLocation()) {
+      router.locator.addLocation(rejection.getLocation());
     }
-    List<? extends Operation> operations = call.releaseRefused(refusal);
-    String detail = refusal.getMessage().isEmpty() ? "" : " (" + refusal.getMessage() + ")";
-    String cause = call.server + " answered " + refusal.getReason() + detail;
+    List<? extends Operation> operations = call.releaseRejected(rejection);
+    String detail = rejection.getMessage().isEmpty() ? "" : " (" + rejection.getMessage() + ")";
+    String cause = call.server + " responded with " + rejection.getReason() + detail;
     operations.forEach(operation -> operation.retryCause = cause);
-    switch (refusal.getReason()) {
+    switch (rejection.getReason()) {
       case NOT_SERVING -> operations.forEach(operation -> relocate(operation, call.server));
       case STALE_SCHEMA -> operations.forEach(router.locator::awaitLookup);
       case OVERLOADED -> {
         if (operations.size() == call.operations.size()) {
-          call.overloadDelay = getStatedDelay(refusal);
+          call.overloadDelay = getStatedDelay(rejection);
         }
-        backOff(operations, refusal, RetryTiming.MAX_OVERLOAD_BACKOFF_NANOS);
+        backOff(operations, rejection, RetryTiming.MAX_OVERLOAD_BACKOFF_NANOS);
       }
       case INVALID ->
           operations.forEach(
               operation ->
-                  router.fail(operation, ErrorCode.INVALID_ARGUMENT, refusal.getMessage()));
+                  router.fail(operation, ErrorCode.INVALID_ARGUMENT, rejection.getMessage()));
       case STALE_OPERATION_ID -> {
-        operations.forEach(operation -> renewId(operation, refusal));
-        backOff(operations, refusal, RetryTiming.MAX_BACKOFF_NANOS);
+        operations.forEach(operation -> renewId(operation, rejection));
+        backOff(operations, rejection, RetryTiming.MAX_BACKOFF_NANOS);
       }
       case OFFLINE, REASON_UNSPECIFIED, UNRECOGNIZED -> {
         operations.forEach(this::refreshLocationIfStalled);
-        backOff(operations, refusal, RetryTiming.MAX_BACKOFF_NANOS);
+        backOff(operations, rejection, RetryTiming.MAX_BACKOFF_NANOS);
       }
     }
   }
@@ -77,36 +77,36 @@ final class RetryPolicy {
     }
   }
 
-  /** A server that is cut off from the master may keep a region offline that it has lost. */
+  /** A server that is partitioned from the master may keep a region offline that it has lost. */
   private void refreshLocationIfStalled(Operation operation) {
     if (context.timing.getElapsedNanos(operation.startNanos) >= RetryTiming.STALL_THRESHOLD_NANOS) {
       router.locator.refreshLocation(operation);
     }
   }
 
-  private void renewId(Operation operation, Refusal refusal) {
+  private void renewId(Operation operation, Rejection rejection) {
     if (operation.mayHaveTakenEffect()) {
       router.fail(
           operation,
           ErrorCode.OUTCOME_UNKNOWN,
-          "an attempt got no response, and the region no longer has receipts of that age");
+          "an attempt got no response, and the region no longer has deduplication records of that age");
     } else {
       operation.replaceId(
-          context.operationIds.generateId(refusal.getDiscardedOperationTimeNanos()));
+          context.operationIds.generateId(rejection.getDiscardedOperationTimeNanos()));
     }
   }
 
-  private static Duration getStatedDelay(Refusal refusal) {
-    return Duration.ofNanos(1000 * Integer.toUnsignedLong(refusal.getRetryDelayMicros()));
+  private static Duration getStatedDelay(Rejection rejection) {
+    return Duration.ofNanos(1000 * Integer.toUnsignedLong(rejection.getRetryDelayMicros()));
   }
 
   private void backOff(
-      List<? extends Operation> operations, Refusal refusal, long maxBackoffNanos) {
+      List<? extends Operation> operations, Rejection rejection, long maxBackoffNanos) {
     if (operations.isEmpty()) {
       return;
     }
     Duration backoff = context.timing.drawBackoff(operations.get(0).startNanos, maxBackoffNanos);
-    Duration statedDelay = getStatedDelay(refusal);
+    Duration statedDelay = getStatedDelay(rejection);
     // Half of the backoff is added to the stated delay as jitter.
     Duration delay = Collections.max(List.of(backoff, statedDelay.plus(backoff.dividedBy(2))));
     context.loop.schedule(delay, () -> operations.forEach(router::route));

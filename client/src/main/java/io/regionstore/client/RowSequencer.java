@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the mutations of each key in order, by starting one only after the one before it has been
- * acknowledged or found invalid. Sending them together would not do: a server may refuse one and
+ * acknowledged or found invalid. Sending them together would not do: a server may reject one and
  * apply the next.
  */
 final class RowSequencer implements OutcomeListener {

@@ -171,8 +171,8 @@ final class ScanCursor {
     }
 
     private void handleResponse(Schema schema, Call<?> call, ScanResponse response) {
-      if (response.hasRefusal()) {
-        router.retryPolicy.handleRefusal(call, response.getRefusal());
+      if (response.hasRejection()) {
+        router.retryPolicy.handleRejection(call, response.getRejection());
       } else if (call.holds(this)) {
         acceptPage(schema, response);
       }

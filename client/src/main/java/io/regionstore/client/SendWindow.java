@@ -1,7 +1,7 @@
 package io.regionstore.client;
 
 /**
- * An adaptive limit on the bytes of unanswered calls. In each round trip it is multiplied by the
+ * An adaptive limit on the bytes of outstanding calls. In each round trip it is multiplied by the
  * target latency over the observed latency, but at most doubled. So a backlog waits in the client,
  * where it can expire at no cost to the server. See journal/overload.md.
  */

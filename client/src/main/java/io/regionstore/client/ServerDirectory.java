@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The servers that the client asks for locations and for the active master: a few random region
- * servers, and the seeds as a fallback. Lookups stay with one region server while its answers help,
- * so that a client needs few connections and puts no load on the master.
+ * servers, and the seeds as a fallback. Lookups stay with one region server while its responses
+ * help, so that a client needs few connections and puts no load on the master.
  */
 final class ServerDirectory {
   private static final int MAX_LOOKUP_SERVER_COUNT = 4;
@@ -58,7 +58,7 @@ final class ServerDirectory {
     this.options = options;
   }
 
-  /** Returns whether any server has ever answered. Until then, failures are not retried. */
+  /** Returns whether any server has ever responded. Until then, failures are not retried. */
   boolean hasReachedCluster() {
     return hasReachedCluster;
   }
@@ -103,7 +103,7 @@ final class ServerDirectory {
     if (lookupServers.size() < 2) {
       return callAnyServer(listServers(), DataMethods.LOCATE, request);
     }
-    // Slow region servers indicate a stampede, which must not turn towards the masters.
+    // Slow region servers indicate a stampede, which must not be redirected to the masters.
     return callAnyServer(lookupServers, DataMethods.LOCATE, request)
         .exceptionallyCompose(
             failure ->
@@ -112,7 +112,7 @@ final class ServerDirectory {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** Turns to another server after an answer that did not help, since its map may be stale. */
+  /** Switches to another server after a response that did not help, since its map may be stale. */
   void rotateLookupServer() {
     Collections.rotate(lookupServers, -1);
     refreshIfOlderThan(MIN_REFRESH_INTERVAL_NANOS);

@@ -58,7 +58,7 @@ public record TableDefinition(
         name, families, maxRegionSizeBytes, length, hasMillisecondTimestamps);
   }
 
-  /** Rounds server-assigned timestamps down to milliseconds, and refuses finer explicit ones. */
+  /** Rounds server-assigned timestamps down to milliseconds, and rejects finer explicit ones. */
   public TableDefinition withMillisecondTimestamps() {
     return new TableDefinition(name, families, maxRegionSizeBytes, seriesPrefixLength, true);
   }

@@ -24,7 +24,7 @@ final class TableRouter {
   final TableLocator locator;
   final CallTracker calls;
   final RetryPolicy retryPolicy;
-  final SettlementReporter settlementReporter;
+  final CompletionReporter completionReporter;
 
   private final OperationList unfinishedOperations = new OperationList();
   private final TimeoutFailures timeoutFailures;
@@ -38,7 +38,7 @@ final class TableRouter {
     this.locator = new TableLocator(context, this);
     this.calls = new CallTracker(context, this);
     this.retryPolicy = new RetryPolicy(context, this);
-    this.settlementReporter = new SettlementReporter(context);
+    this.completionReporter = new CompletionReporter(context);
   }
 
   void start(Operation operation) {

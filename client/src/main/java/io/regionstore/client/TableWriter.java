@@ -104,7 +104,7 @@ final class TableWriter {
         sizeBytes,
         liveWrites -> encodeRequest(schema, liveWrites, sizeBytes),
         this::handleResponse);
-    router.settlementReporter.recordWrites(server, schema.getTableId(), writes.size());
+    router.completionReporter.recordWrites(server, schema.getTableId(), writes.size());
   }
 
   private WriteRequest encodeRequest(Schema schema, List<RowWrite> writes, int sizeBytes) {
@@ -121,7 +121,9 @@ final class TableWriter {
 
   private void handleResponse(Call<RowWrite> call, WriteResponse response) {
     router.context.operationIds.observeClusterTime(response.getClusterTimeMicros());
-    response.getRefusalsList().forEach(refusal -> router.retryPolicy.handleRefusal(call, refusal));
+    response
+        .getRejectionsList()
+        .forEach(rejection -> router.retryPolicy.handleRejection(call, rejection));
     for (RowWrite write : call.operations) {
       if (call.tryRelease(write)) {
         router.finish(write);

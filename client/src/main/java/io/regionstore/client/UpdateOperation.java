@@ -104,7 +104,7 @@ final class UpdateOperation<T> extends Operation {
         builtRequest.getSerializedSize(),
         unused -> builtRequest,
         (call, response) -> handleResponse(schema, call, response));
-    router.settlementReporter.recordWrites(owner, schema.getTableId(), 1);
+    router.completionReporter.recordWrites(owner, schema.getTableId(), 1);
   }
 
   @Override
@@ -119,13 +119,14 @@ final class UpdateOperation<T> extends Operation {
 
   private void handleResponse(Schema schema, Call<?> call, UpdateResponse response) {
     router.context.operationIds.observeClusterTime(response.getClusterTimeMicros());
-    if (response.getRefusal().getIsFailedIncrement() && call.tryRelease(this)) {
+    if (response.getRejection().getIsFailedIncrement() && call.tryRelease(this)) {
       router.failAsInvalid(
           this,
           new InvalidRequestException(
-              InvalidRequestException.Reason.FAILED_INCREMENT, response.getRefusal().getMessage()));
-    } else if (response.hasRefusal()) {
-      router.retryPolicy.handleRefusal(call, response.getRefusal());
+              InvalidRequestException.Reason.FAILED_INCREMENT,
+              response.getRejection().getMessage()));
+    } else if (response.hasRejection()) {
+      router.retryPolicy.handleRejection(call, response.getRejection());
     } else if (call.holds(this)) {
       T value = resultDecoder.apply(schema, response.getResult());
       call.tryRelease(this);

@@ -30,7 +30,7 @@ class AdminTest extends SimulatedClientTest {
   }
 
   @Test
-  void refusesRetentionRuleOfMoreThanEightLevels() {
+  void rejectsRetentionRuleOfMoreThanEightLevels() {
     Retention deepestRule =
         Stream.iterate(Retention.DEFAULT, Retention::expireOnAll).skip(7).findFirst().orElseThrow();
     assertThatThrownBy(() -> Retention.expireOnAny(Retention.DEFAULT, deepestRule))
@@ -41,7 +41,7 @@ class AdminTest extends SimulatedClientTest {
   }
 
   @Test
-  void refusesDeepFilterWithoutOverflowingStack() {
+  void rejectsDeepFilterWithoutOverflowingStack() {
     RowFilter filter =
         Stream.iterate(RowFilter.PASS_ALL, RowFilter::chain).skip(50_000).findFirst().orElseThrow();
     assertThatThrownBy(() -> Selection.NEWEST.withFilter(filter))
@@ -50,7 +50,7 @@ class AdminTest extends SimulatedClientTest {
   }
 
   @Test
-  void repeatsSameRequestAtSuccessorOfSilentMaster() {
+  void repeatsSameRequestAtSuccessorOfUnresponsiveMaster() {
     var requests = new ArrayList<CreateTableRequest>();
     for (FakeServer server : cluster.servers) {
       server.serve(
@@ -103,7 +103,7 @@ class AdminTest extends SimulatedClientTest {
   }
 
   @Test
-  void refusesAfterOperationTimeoutWithoutMaster() {
+  void rejectsAfterOperationTimeoutWithoutMaster() {
     cluster.masterAddress = "";
     assertThatThrownBy(() -> awaitWithinMillis(admin.compactTable("vehicles"), 30_001))
         .isInstanceOf(RequestRefusedException.class)
@@ -149,7 +149,7 @@ class AdminTest extends SimulatedClientTest {
   }
 
   @Test
-  void reportsUnknownOutcomeOnlyForUnansweredChange() {
+  void reportsUnknownOutcomeOnlyForChangeWithoutResponse() {
     await(table.get("row"));
     firstServer.process.pause();
     assertThatThrownBy(() -> await(admin.moveRegion(1, "server1")))

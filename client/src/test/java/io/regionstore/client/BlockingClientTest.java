@@ -77,7 +77,7 @@ class BlockingClientTest {
   }
 
   @Test
-  void refusesCallsAfterClose() {
+  void rejectsCallsAfterClose() {
     BulkWriter writer = table.newBulkWriter();
     client.close();
     assertThatThrownBy(() -> table.get("row")).isInstanceOf(RequestRefusedException.class);

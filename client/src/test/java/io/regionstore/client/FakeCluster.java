@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 final class FakeCluster {
   record Region(KeyRange range, long epoch, FakeServer owner) {}
 
-  record Receipt(long clientId, long timeNanos) {}
+  record DeduplicationRecord(long clientId, long timeNanos) {}
 
   static final String TABLE_NAME = "vehicles";
   static final long START_TIME_MICROS = 1_000_000_000_000_000L;
@@ -33,7 +33,7 @@ final class FakeCluster {
   final List<FakeServer> servers = new ArrayList<>();
   final List<Region> regions = new ArrayList<>();
   final NavigableMap<ByteString, ByteString> cellsByKey = new TreeMap<>(KeyRange.KEY_ORDER);
-  final Map<Receipt, ByteString> resultsByReceipt = new LinkedHashMap<>();
+  final Map<DeduplicationRecord, ByteString> resultsByDeduplicationRecord = new LinkedHashMap<>();
   TableSchema schema = TableSchema.newBuilder().setTableId(1).setName(TABLE_NAME).build();
   String masterAddress = "";
   long discardedTimeNanos;
@@ -65,7 +65,7 @@ final class FakeCluster {
   void recreateTable() {
     schema = schema.toBuilder().setTableId(schema.getTableId() + 1).build();
     cellsByKey.clear();
-    resultsByReceipt.clear();
+    resultsByDeduplicationRecord.clear();
     regions.clear();
     regions.add(new Region(KeyRange.ALL, 1, servers.get(1)));
   }
@@ -114,15 +114,20 @@ final class FakeCluster {
         .build();
   }
 
-  /** Appends the cells that {@code operation} returns to a row, unless it has a receipt. */
-  ByteString applyOnce(Receipt receipt, ByteString key, Supplier<ByteString> operation) {
-    if (resultsByReceipt.containsKey(receipt)) {
+  /**
+   * Appends the cells that {@code operation} returns to a row, unless it has a deduplication
+   * record.
+   */
+  ByteString applyOnce(
+      DeduplicationRecord deduplicationRecord, ByteString key, Supplier<ByteString> operation) {
+    if (resultsByDeduplicationRecord.containsKey(deduplicationRecord)) {
       repeatedOperationCount++;
     } else {
-      resultsByReceipt.put(receipt, operation.get());
-      cellsByKey.merge(key, resultsByReceipt.get(receipt), ByteString::concat);
+      resultsByDeduplicationRecord.put(deduplicationRecord, operation.get());
+      cellsByKey.merge(
+          key, resultsByDeduplicationRecord.get(deduplicationRecord), ByteString::concat);
     }
-    return resultsByReceipt.get(receipt);
+    return resultsByDeduplicationRecord.get(deduplicationRecord);
   }
 
   List<String> listValues(String key) {

@@ -3,7 +3,7 @@ package io.regionstore.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.client.FakeCluster.Receipt;
+import io.regionstore.client.FakeCluster.DeduplicationRecord;
 import io.regionstore.client.FakeCluster.Region;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
@@ -16,7 +16,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.PackedMutations;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
@@ -35,7 +35,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** A region server of a {@link FakeCluster}, with injectable refusals and a stale map. */
+/** A region server of a {@link FakeCluster}, with injectable rejections and a stale map. */
 final class FakeServer {
   private static final int MAX_ROWS_PER_RESPONSE = 7;
 
@@ -44,8 +44,8 @@ final class FakeServer {
   final List<UpdateRequest> updateRequests = new ArrayList<>();
   final List<ScanRequest> scanRequests = new ArrayList<>();
 
-  /** Returns the reason for which a hosted key is refused, or null. */
-  Function<String, Refusal.Reason> refusalInjector = key -> null;
+  /** Returns the reason for which a hosted key is rejected, or null. */
+  Function<String, Rejection.Reason> rejectionInjector = key -> null;
 
   /** The map that lookups see, or null for the current one. */
   List<Region> staleRegions;
@@ -95,28 +95,29 @@ final class FakeServer {
     return response.build();
   }
 
-  private Refusal.Builder checkKey(long tableId, int version, ByteString key, boolean isReverse) {
+  private Rejection.Builder checkKey(long tableId, int version, ByteString key, boolean isReverse) {
     Region region = cluster.findRegion(key, isReverse);
-    var refusal = Refusal.newBuilder();
+    var rejection = Rejection.newBuilder();
     if (tableId != cluster.schema.getTableId() || version != cluster.schema.getVersion()) {
-      return refusal.setReason(Refusal.Reason.STALE_SCHEMA);
+      return rejection.setReason(Rejection.Reason.STALE_SCHEMA);
     }
     if (!region.owner().equals(this)) {
-      return refusal
-          .setReason(Refusal.Reason.NOT_SERVING)
+      return rejection
+          .setReason(Rejection.Reason.NOT_SERVING)
           .setLocation(cluster.encodeLocation(region));
     }
-    Refusal.Reason reason = refusalInjector.apply(key.toStringUtf8());
+    Rejection.Reason reason = rejectionInjector.apply(key.toStringUtf8());
     return reason == null
         ? null
-        : refusal.setReason(reason).setRetryDelayMicros(1000).setMessage("injected");
+        : rejection.setReason(reason).setRetryDelayMicros(1000).setMessage("injected");
   }
 
-  private Refusal.Builder checkWrite(long tableId, int version, ByteString key, Receipt receipt) {
-    return receipt.timeNanos() > cluster.discardedTimeNanos
+  private Rejection.Builder checkWrite(
+      long tableId, int version, ByteString key, DeduplicationRecord deduplicationRecord) {
+    return deduplicationRecord.timeNanos() > cluster.discardedTimeNanos
         ? checkKey(tableId, version, key, false)
-        : Refusal.newBuilder()
-            .setReason(Refusal.Reason.STALE_OPERATION_ID)
+        : Rejection.newBuilder()
+            .setReason(Rejection.Reason.STALE_OPERATION_ID)
             .setDiscardedOperationTimeNanos(cluster.discardedTimeNanos);
   }
 
@@ -127,15 +128,17 @@ final class FakeServer {
     entry.reset(request.entries(), 0, request.length());
     for (int index = 0; entry.advance(); index++) {
       ByteString key = ByteString.copyFrom(entry.copyKey());
-      var receipt = new Receipt(entry.getClientId(), entry.getOperationTimeNanos());
-      var refusal = checkWrite(request.tableId(), request.schemaVersion(), key, receipt);
-      if (refusal == null) {
+      var deduplicationRecord =
+          new DeduplicationRecord(entry.getClientId(), entry.getOperationTimeNanos());
+      var rejection =
+          checkWrite(request.tableId(), request.schemaVersion(), key, deduplicationRecord);
+      if (rejection == null) {
         ByteString cells =
             ByteString.copyFrom(
                 entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
-        cluster.applyOnce(receipt, key, () -> cells);
+        cluster.applyOnce(deduplicationRecord, key, () -> cells);
       } else {
-        response.addRefusals(refusal.addRowIndexes(index));
+        response.addRejections(rejection.addRowIndexes(index));
       }
     }
     return response.build();
@@ -145,38 +148,44 @@ final class FakeServer {
   private UpdateResponse updateRow(UpdateRequest request) {
     updateRequests.add(request);
     ByteString key = request.getKey();
-    var receipt = new Receipt(request.getClientId(), request.getOperationTimeNanos());
-    var refusal = checkWrite(request.getTableId(), request.getSchemaVersion(), key, receipt);
+    var deduplicationRecord =
+        new DeduplicationRecord(request.getClientId(), request.getOperationTimeNanos());
+    var rejection =
+        checkWrite(request.getTableId(), request.getSchemaVersion(), key, deduplicationRecord);
     var response = UpdateResponse.newBuilder();
-    if (refusal != null) {
-      return response.setRefusal(refusal).build();
+    if (rejection != null) {
+      return response.setRejection(rejection).build();
     }
     if (request.hasCheckAndMutate()) {
       CheckAndMutate update = request.getCheckAndMutate();
       boolean isMatch = cluster.cellsByKey.containsKey(key);
       cluster.applyOnce(
-          receipt, key, isMatch ? update::getMutationsIfTrue : update::getMutationsIfFalse);
+          deduplicationRecord,
+          key,
+          isMatch ? update::getMutationsIfTrue : update::getMutationsIfFalse);
       return response.setResult(ByteString.copyFrom(new byte[] {(byte) (isMatch ? 1 : 0)})).build();
     }
     long count = cluster.listValues(key.toStringUtf8()).size() + 1L;
     var cell = new ByteWriter(0);
     PackedMutations.writeSetCell(
         cell, 1, new byte[0], 0, ByteBuffer.allocate(Long.BYTES).putLong(count).array());
-    return response.setResult(cluster.applyOnce(receipt, key, cell::toByteString)).build();
+    return response
+        .setResult(cluster.applyOnce(deduplicationRecord, key, cell::toByteString))
+        .build();
   }
 
   private GetResponse getRows(GetRequest request) {
     var response = GetResponse.newBuilder();
     for (int index = 0; index < Math.min(request.getKeysCount(), MAX_ROWS_PER_RESPONSE); index++) {
       ByteString key = request.getKeys(index);
-      var refusal = checkKey(request.getTableId(), request.getSchemaVersion(), key, false);
-      if (refusal == null) {
+      var rejection = checkKey(request.getTableId(), request.getSchemaVersion(), key, false);
+      if (rejection == null) {
         response.addRows(selectCells(cluster.cellsByKey.get(key), request.getSelection()));
         if (request.getSelection().getIsKeysOnly() && cluster.cellsByKey.containsKey(key)) {
           response.addPresentRowIndexes(index);
         }
       } else {
-        response.addRows(ByteString.EMPTY).addRefusals(refusal.addRowIndexes(index));
+        response.addRows(ByteString.EMPTY).addRejections(rejection.addRowIndexes(index));
       }
     }
     return response.build();
@@ -186,9 +195,9 @@ final class FakeServer {
     scanRequests.add(request);
     boolean isReverse = request.getIsReverse();
     ByteString firstKey = isReverse ? request.getEndKey() : request.getStartKey();
-    var refusal = checkKey(request.getTableId(), request.getSchemaVersion(), firstKey, isReverse);
-    if (refusal != null) {
-      return ScanResponse.newBuilder().setRefusal(refusal).build();
+    var rejection = checkKey(request.getTableId(), request.getSchemaVersion(), firstKey, isReverse);
+    if (rejection != null) {
+      return ScanResponse.newBuilder().setRejection(rejection).build();
     }
     var requested = new KeyRange(request.getStartKey(), request.getEndKey());
     KeyRange covered = requested.intersect(cluster.findRegion(firstKey, isReverse).range());

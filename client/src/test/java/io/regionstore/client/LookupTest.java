@@ -3,7 +3,7 @@ package io.regionstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.runtime.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,10 +27,10 @@ class LookupTest extends SimulatedClientTest {
 
   @Test
   void keepsLocationsDuringOverload() {
-    firstServer.refusalInjector = key -> Refusal.Reason.OVERLOADED;
+    firstServer.rejectionInjector = key -> Rejection.Reason.OVERLOADED;
     CompletableFuture<Void> write = putValue("row", "value");
     runForMillis(10_000);
-    firstServer.refusalInjector = key -> null;
+    firstServer.rejectionInjector = key -> null;
     await(write);
     assertThat(cluster.lookupCount).isEqualTo(1);
     assertThat(firstServer.writeRequests).hasSizeBetween(40, 120);
@@ -68,7 +68,7 @@ class LookupTest extends SimulatedClientTest {
   }
 
   @Test
-  void failsAfterConnectTimeoutIfAllSeedsAreSilent() {
+  void failsAfterConnectTimeoutIfAllSeedsAreUnresponsive() {
     network.isolate(clientProcess.getAddress());
     assertThatThrownBy(() -> awaitWithinMillis(putValue("row", "value"), 5500))
         .isInstanceOf(RequestRefusedException.class)

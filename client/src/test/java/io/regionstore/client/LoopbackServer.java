@@ -21,7 +21,7 @@ import io.regionstore.rpc.RpcMethod;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A server on a real socket that counts written rows and answers every scan with 12 rows. */
+/** A server on a real socket that counts written rows and responds to every scan with 12 rows. */
 final class LoopbackServer implements AutoCloseable {
   static final int SCAN_ROW_COUNT = 12;
 

@@ -3,7 +3,7 @@ package io.regionstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.protocol.DataMethods;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.rpc.CurrentCaller;
@@ -103,7 +103,7 @@ class OverloadTest extends SimulatedClientTest {
   @Test
   void limitsRetriesToAnOverloadedServerWhateverTheBacklog() {
     writeRows(1);
-    firstServer.refusalInjector = key -> Refusal.Reason.OVERLOADED;
+    firstServer.rejectionInjector = key -> Rejection.Reason.OVERLOADED;
     List<CompletableFuture<Long>> increments =
         IntStream.range(0, 5_000)
             .mapToObj(index -> table.increment(formatKey(index), "f", "n", 1))
@@ -114,7 +114,7 @@ class OverloadTest extends SimulatedClientTest {
 
     // The backoff alone would allow about 26,000 attempts.
     assertThat(firstServer.updateRequests.size()).isLessThan(8_000);
-    firstServer.refusalInjector = key -> null;
+    firstServer.rejectionInjector = key -> null;
     increments.forEach(this::await);
     assertThat(cluster.repeatedOperationCount).isZero();
   }

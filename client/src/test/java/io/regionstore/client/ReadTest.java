@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ColumnSelector;
 import io.regionstore.protocol.DataMethods;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.ScanRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,11 +54,11 @@ class ReadTest extends SimulatedClientTest {
     assertThat(listKeys(await(scanner.readNextPage()))).isEqualTo(keys.subList(0, 2));
     runForMillis(100);
     assertThat(firstServer.scanRequests).hasSize(2);
-    firstServer.refusalInjector = key -> Refusal.Reason.OFFLINE;
+    firstServer.rejectionInjector = key -> Rejection.Reason.OFFLINE;
     assertThat(listKeys(await(scanner.readNextPage()))).isEqualTo(keys.subList(2, 4));
     assertThatThrownBy(() -> await(scanner.readNextPage()))
         .isInstanceOf(RequestRefusedException.class);
-    firstServer.refusalInjector = key -> null;
+    firstServer.rejectionInjector = key -> null;
     assertThat(listKeys(await(scanner.readNextPage()))).isEqualTo(keys.subList(4, 6));
   }
 

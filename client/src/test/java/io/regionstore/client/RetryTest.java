@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.protocol.DataMethods;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
@@ -22,7 +22,7 @@ class RetryTest extends SimulatedClientTest {
   @Test
   void endsRetriesOfCancelledWrites() {
     writeRows(1);
-    cluster.servers.forEach(server -> server.refusalInjector = key -> Refusal.Reason.OFFLINE);
+    cluster.servers.forEach(server -> server.rejectionInjector = key -> Rejection.Reason.OFFLINE);
     List<CompletableFuture<?>> writes =
         List.of(
             putValue("row", "single"),
@@ -33,7 +33,7 @@ class RetryTest extends SimulatedClientTest {
     runForMillis(100);
     writes.forEach(write -> write.cancel(false));
     runForMillis(100);
-    cluster.servers.forEach(server -> server.refusalInjector = key -> null);
+    cluster.servers.forEach(server -> server.rejectionInjector = key -> null);
     await(putValue("row", "later"));
     runForMillis(1000);
     assertThat(cluster.listValues("row")).containsExactly("later");
@@ -63,7 +63,9 @@ class RetryTest extends SimulatedClientTest {
   void datesIdsByClusterTimeDespiteWrongLocalClock() {
     clientProcess.setClockOffset(Duration.ofDays(1000));
     writeRows(100);
-    assertThat(cluster.resultsByReceipt.keySet().stream().map(FakeCluster.Receipt::timeNanos))
+    assertThat(
+            cluster.resultsByDeduplicationRecord.keySet().stream()
+                .map(FakeCluster.DeduplicationRecord::timeNanos))
         .hasSize(100)
         .isSorted()
         .allMatch(timeNanos -> timeNanos / 1000 >= FakeCluster.START_TIME_MICROS)
@@ -88,9 +90,9 @@ class RetryTest extends SimulatedClientTest {
 
   @ParameterizedTest
   @EnumSource(names = {"INVALID", "OFFLINE", "OVERLOADED", "NOT_SERVING"})
-  void reportsUnknownOutcomeForAnyFailureAfterAmbiguousAttempt(Refusal.Reason reason) {
+  void reportsUnknownOutcomeForAnyFailureAfterAmbiguousAttempt(Rejection.Reason reason) {
     CompletableFuture<Void> write = putWithLostReply("row", "value");
-    firstServer.refusalInjector = key -> reason;
+    firstServer.rejectionInjector = key -> reason;
     assertThatThrownBy(() -> await(write)).isInstanceOf(OutcomeUnknownException.class);
   }
 
@@ -104,12 +106,12 @@ class RetryTest extends SimulatedClientTest {
   }
 
   @Test
-  void refusesWriteAtTimeoutAndNeverSendsItAfterwards() {
-    firstServer.refusalInjector = key -> Refusal.Reason.OFFLINE;
+  void rejectsWriteAtTimeoutAndNeverSendsItAfterwards() {
+    firstServer.rejectionInjector = key -> Rejection.Reason.OFFLINE;
     assertThatThrownBy(() -> awaitWithinMillis(putValue("row", "value"), 30_001))
         .isInstanceOf(RequestRefusedException.class)
         .hasMessageContainingAll("30000 ms", "server0:1", "OFFLINE");
-    firstServer.refusalInjector = key -> null;
+    firstServer.rejectionInjector = key -> null;
     runForMillis(10_000);
     assertThat(cluster.cellsByKey).isEmpty();
   }
@@ -118,11 +120,11 @@ class RetryTest extends SimulatedClientTest {
   @CsvSource({"1, 3", "10, 5", "700, 35"})
   void resumesSoonAfterRegionIsOnline(long offlineMillis, long maxDelayMillis) {
     writeRows(1);
-    firstServer.refusalInjector = key -> Refusal.Reason.OFFLINE;
+    firstServer.rejectionInjector = key -> Rejection.Reason.OFFLINE;
     CompletableFuture<Void> write = putValue("row", "value");
     runForMillis(offlineMillis);
     assertThat(write).isNotDone();
-    firstServer.refusalInjector = key -> null;
+    firstServer.rejectionInjector = key -> null;
     awaitWithinMillis(write, maxDelayMillis);
   }
 
@@ -140,7 +142,7 @@ class RetryTest extends SimulatedClientTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void leavesSilentServerOnceItsRegionHasMoved(long seed) {
+  void leavesUnresponsiveServerOnceItsRegionHasMoved(long seed) {
     startCluster(seed);
     writeRows(1);
     firstServer.process.pause();
@@ -173,8 +175,8 @@ class RetryTest extends SimulatedClientTest {
         DataMethods.WRITE,
         request ->
             WriteResponse.newBuilder()
-                .addRefusals(
-                    Refusal.newBuilder().setReason(Refusal.Reason.OFFLINE).addRowIndexes(0))
+                .addRejections(
+                    Rejection.newBuilder().setReason(Rejection.Reason.OFFLINE).addRowIndexes(0))
                 .build());
     cluster.moveRegion("row", 2);
     awaitWithinMillis(putValue("row", "value"), 500);

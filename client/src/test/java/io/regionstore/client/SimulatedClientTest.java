@@ -1,6 +1,6 @@
 package io.regionstore.client;
 
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
@@ -69,11 +69,11 @@ abstract class SimulatedClientTest {
     return keys;
   }
 
-  /** Splits, moves, refuses and resets connections at random, for the rest of the run. */
+  /** Splits, moves, rejects and resets connections at random, for the rest of the run. */
   final void injectRandomFaults(int keyCount) {
     RandomGenerator random = simulation.getRandom();
     FakeServer server = cluster.servers.get(random.nextInt(3));
-    server.refusalInjector = key -> random.nextInt(5) == 0 ? Refusal.Reason.OFFLINE : null;
+    server.rejectionInjector = key -> random.nextInt(5) == 0 ? Rejection.Reason.OFFLINE : null;
     cluster.splitRegion(formatKey(random.nextInt(keyCount)));
     cluster.moveRegion(formatKey(random.nextInt(keyCount)), random.nextInt(3));
     if (random.nextInt(3) == 0) {

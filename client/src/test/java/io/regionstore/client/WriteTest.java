@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.protocol.DataMethods;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
@@ -68,7 +68,7 @@ class WriteTest extends SimulatedClientTest {
 
   @Test
   void reportsOutcomeOfEachRowInBatch() {
-    firstServer.refusalInjector = key -> key.equals("invalid") ? Refusal.Reason.INVALID : null;
+    firstServer.rejectionInjector = key -> key.equals("invalid") ? Rejection.Reason.INVALID : null;
     BatchResult result =
         await(
             table.mutateBatch(
@@ -102,7 +102,7 @@ class WriteTest extends SimulatedClientTest {
 
   @Test
   void sendsNoMutationBehindOneThatMayBeRepeated() {
-    firstServer.refusalInjector = key -> Refusal.Reason.OFFLINE;
+    firstServer.rejectionInjector = key -> Rejection.Reason.OFFLINE;
     BatchResult result =
         await(table.mutateBatch(List.of(createMutation("row", "1"), createMutation("row", "2"))));
 
@@ -160,21 +160,21 @@ class WriteTest extends SimulatedClientTest {
 
   @Test
   void stopsAcceptingRowsWhileBufferIsFull() {
-    firstServer.refusalInjector = key -> Refusal.Reason.OVERLOADED;
+    firstServer.rejectionInjector = key -> Rejection.Reason.OVERLOADED;
     BulkWriter writer = table.newBulkWriter(1, failure -> {});
     assertThat(writer.tryAdd(createMutation("a", "1"))).isTrue();
     CompletableFuture<Void> capacity = writer.awaitCapacity();
     runForMillis(1000);
     assertThat(capacity).isNotDone();
     assertThat(writer.tryAdd(createMutation("b", "2"))).isFalse();
-    firstServer.refusalInjector = key -> null;
+    firstServer.rejectionInjector = key -> null;
     await(capacity);
     assertThat(writer.tryAdd(createMutation("b", "2"))).isTrue();
   }
 
   @Test
   void flushWaitsOnlyForEarlierRowsAndReportsFailureOnce() {
-    firstServer.refusalInjector = key -> key.equals("offline") ? Refusal.Reason.OFFLINE : null;
+    firstServer.rejectionInjector = key -> key.equals("offline") ? Rejection.Reason.OFFLINE : null;
     BulkWriter writer = table.newBulkWriter();
     writer.tryAdd(createMutation("online", "1"));
     CompletableFuture<Void> firstFlush = writer.flushAsync();
@@ -187,7 +187,7 @@ class WriteTest extends SimulatedClientTest {
   }
 
   @Test
-  void refusesOperationsAbovePendingBound() {
+  void rejectsOperationsAbovePendingBound() {
     startClient(OPTIONS.withMaxPendingBytes(1));
     CompletableFuture<Void> admitted = putValue("a", "1");
     assertThat(await(table.mutateBatch(List.of(createMutation("b", "2")))).failures())

@@ -28,11 +28,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /**
- * {@code regionstore bench}: benchmarks of a running cluster. A wrong answer gives exit status 1.
+ * {@code regionstore bench}: benchmarks of a running cluster. A wrong result gives exit status 1.
  */
 @Command(
     name = "bench",
-    description = "Measure a running cluster, checking every answer.",
+    description = "Measure a running cluster, checking every result.",
     footer = "%nExample:%n  regionstore bench fleet --rate 20000 --vehicles 40000 --duration 30s")
 public final class BenchCommand {
   @Command(
@@ -85,7 +85,7 @@ public final class BenchCommand {
   @Command(
       name = "debt",
       description =
-          "Split for generations under load, compact the references away, then audit every row. Start the cluster with region.automatic-compaction=false.",
+          "Split repeatedly under load, compact the references away, then audit every row. Start the cluster with region.automatic-compaction=false.",
       footer = "%nExample:%n  regionstore bench debt --rate 5000 --vehicles 10000 --generations 6")
   int runDebt(
       @Mixin DebtOptions options, @Mixin ClientArguments cluster, @Mixin OutputArguments output)

@@ -134,14 +134,14 @@ final class SharedClients implements ClusterDriver.ClientGroup {
     }
   }
 
-  /** A client's first request is a write, so no other refusal can correct its cache. */
+  /** A client's first request is a write, so no other rejection can correct its cache. */
   private static Object removeLocations(Object message) {
     if (message instanceof WriteResponse response) {
       return response.toBuilder()
-          .clearRefusals()
-          .addAllRefusals(
-              response.getRefusalsList().stream()
-                  .map(refusal -> refusal.toBuilder().clearLocation().build())
+          .clearRejections()
+          .addAllRejections(
+              response.getRejectionsList().stream()
+                  .map(rejection -> rejection.toBuilder().clearLocation().build())
                   .toList())
           .build();
     }

@@ -9,7 +9,7 @@ public interface ClusterDriver extends StoreDriver {
    * How the clients of a {@link ClientGroup} differ from ordinary ones.
    *
    * @param hasOwnSockets whether each client opens its own connections
-   * @param hasDefences if false, a client ignores the locations in refusals, and asks the master
+   * @param hasDefences if false, a client ignores the locations in rejections, and asks the master
    *     for one region per lookup
    */
   record GroupLayout(

@@ -7,9 +7,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Runs the fleet's load while every region splits for several generations and half of the daughters
- * move, and then while compaction rewrites the references and their files are deleted. The debt
- * only accumulates on a cluster with {@code region.automatic-compaction=false}.
+ * Runs the fleet's load while every region splits several times and half of the daughters move, and
+ * then while compaction rewrites the references and their files are deleted. The debt only
+ * accumulates on a cluster with {@code region.automatic-compaction=false}.
  */
 public final class DebtBenchmark implements Benchmark {
   private static final int PRELOADED_ROWS_PER_VEHICLE = 60;
@@ -42,9 +42,7 @@ public final class DebtBenchmark implements Benchmark {
       runPhase(
           run,
           "storm",
-          () ->
-              IntStream.range(0, options.generationCount)
-                  .forEach(generation -> storm.runGeneration()));
+          () -> IntStream.range(0, options.splitDepth).forEach(depth -> storm.splitAllRegions()));
       storm.addFigures(report);
       runPhase(run, "indebted", this::waitForDuration);
 

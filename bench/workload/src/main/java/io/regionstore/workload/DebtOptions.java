@@ -31,7 +31,7 @@ public final class DebtOptions extends TableOptions {
       paramLabel = "N",
       converter = RunOptions.CountConverter.class,
       description = "How many times every region splits. Default: 10.")
-  int generationCount = 10;
+  int splitDepth = 10;
 
   @Option(
       names = "--duration",

@@ -30,7 +30,7 @@ final class HeavyWork implements AutoCloseable {
   final Load load;
   private final CheckedTable table;
 
-  /** The wrong answers of this work are added to {@code violations}. */
+  /** The wrong results of this work are added to {@code violations}. */
   HeavyWork(
       Scenario scenario,
       ScenarioDriver driver,
@@ -91,7 +91,9 @@ final class HeavyWork implements AutoCloseable {
         });
   }
 
-  /** The table does not change, so each scan has one right answer. Its row count is the range's. */
+  /**
+   * The table does not change, so each scan has one correct result. Its row count is the range's.
+   */
   private static Load createRegexScans(CheckedTable table) {
     RowFormat format = table.getFormat();
     int seriesCount = table.getLedger().getSeriesCount();

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Sends operations on a schedule and records their outcomes. Thread-safe: each sending thread calls
  * {@link #sendOperations}.
  *
- * <p>An operation holds a permit from its send until its answer has been verified, which bounds
+ * <p>An operation holds a permit from its send until its response has been verified, which bounds
  * memory. In an open loop, latency counts from the intended send time, so waiting for a permit is
  * included. An operation that is still unsent shortly after the end counts as failed.
  */
@@ -103,7 +103,7 @@ final class LoadGenerator {
     isStopped = true;
   }
 
-  /** Sends one thread's share of the load, and returns when all of its answers are verified. */
+  /** Sends one thread's share of the load, and returns when all of its responses are verified. */
   void sendOperations(int threadIndex, OperationSource source, TableConnection connection)
       throws InterruptedException, TimeoutException {
     int permitCount = (pacing.maxInFlightCount() + threadIndex) / threadCount;
@@ -171,7 +171,7 @@ final class LoadGenerator {
           try {
             verification.run();
           } catch (RuntimeException exception) {
-            violations.add(Violations.Kind.WRONG_VALUE, "undecodable answer: " + exception);
+            violations.add(Violations.Kind.WRONG_VALUE, "undecodable response: " + exception);
           } finally {
             permits.release();
           }

@@ -5,6 +5,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of a successful operation.
  *
- * @param verification checks the answer; too slow for an I/O thread
+ * @param verification checks the response; too slow for an I/O thread
  */
 record Reply(int rowCount, @Nullable Runnable verification) {}

@@ -32,7 +32,7 @@ final class SplitMonitor {
   /** Every listing makes all servers report, and a run without splits needs few. */
   private static final int POLL_SLOWDOWN_WITHOUT_SPLITS = 100;
 
-  private static final long SETTLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long COMPLETION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final double NEAR_LIMIT_FRACTION = 0.95;
   private static final double MIN_PROBED_FRACTION = 0.5;
   private static final int MAX_REQUEST_COUNT = 64;
@@ -60,7 +60,7 @@ final class SplitMonitor {
   }
 
   /** The splits of one phase. */
-  private static final class Tally {
+  private static final class Counters {
     final List<CompletableFuture<Long>> stallNanos = new ArrayList<>();
     int splitCount;
     int requestedCount;
@@ -77,8 +77,8 @@ final class SplitMonitor {
   private final SplittableRandom random;
   private final Map<String, Watch> watchesByRegionId = new LinkedHashMap<>();
   private final List<CompletableFuture<Long>> runningProbes = new ArrayList<>();
-  private final Tally warmupTally = new Tally();
-  private final Tally measuredTally = new Tally();
+  private final Counters warmupCounters = new Counters();
+  private final Counters measuredCounters = new Counters();
   private final int initialRegionCount;
   private volatile List<Region> regions;
 
@@ -109,15 +109,15 @@ final class SplitMonitor {
   void monitorSplits(Schedule schedule) {
     try {
       for (long nowNanos = System.nanoTime();
-          !schedule.hasEnded(nowNanos - (countRequests() > 0 ? SETTLE_TIMEOUT_NANOS : 0));
+          !schedule.hasEnded(nowNanos - (countRequests() > 0 ? COMPLETION_TIMEOUT_NANOS : 0));
           nowNanos = System.nanoTime()) {
         boolean isWarmup = nowNanos - schedule.measurementStartNanos() < 0;
-        Tally tally = isWarmup ? warmupTally : measuredTally;
-        if (pollRegions(tally) && !options.disablesSplits && !schedule.hasEnded(nowNanos)) {
+        Counters counters = isWarmup ? warmupCounters : measuredCounters;
+        if (pollRegions(counters) && !options.disablesSplits && !schedule.hasEnded(nowNanos)) {
           watchLargestRegions();
           long phaseStartNanos =
               isWarmup ? schedule.startNanos() : schedule.measurementStartNanos();
-          planRequests(tally, (nowNanos - phaseStartNanos) / 1e9);
+          planRequests(counters, (nowNanos - phaseStartNanos) / 1e9);
         }
         sendRequests();
         runningProbes.removeIf(probe -> probe.isDone() && !probe.isCompletedExceptionally());
@@ -128,8 +128,8 @@ final class SplitMonitor {
         stopWatch(watch);
         if (watch.request != null) {
           // The split has not finished in time, and its stall must not be left out.
-          measuredTally.failedRequestCount++;
-          measuredTally.stallNanos.add(watch.longestGapNanos);
+          measuredCounters.failedRequestCount++;
+          measuredCounters.stallNanos.add(watch.longestGapNanos);
         }
       }
     }
@@ -145,8 +145,8 @@ final class SplitMonitor {
             : intervalNanos);
   }
 
-  /** Accounts for the splits since the last poll. Returns false if the store did not answer. */
-  private boolean pollRegions(Tally tally) {
+  /** Accounts for the splits since the last poll. Returns false if the store did not respond. */
+  private boolean pollRegions(Counters counters) {
     List<Watch> runningWatches =
         watchesByRegionId.values().stream().filter(watch -> watch.probe.hasSucceeded()).toList();
     List<Region> currentRegions;
@@ -155,29 +155,29 @@ final class SplitMonitor {
     } catch (RuntimeException exception) {
       return false; // As during a master failover. The next poll accounts for the splits.
     }
-    tally.splitCount += currentRegions.size() - regions.size();
+    counters.splitCount += currentRegions.size() - regions.size();
     regions = currentRegions;
     Set<String> regionIds = currentRegions.stream().map(Region::id).collect(Collectors.toSet());
     for (Watch watch : List.copyOf(watchesByRegionId.values())) {
       if (!regionIds.contains(watch.region.id())) {
-        recordSplit(watch, tally);
+        recordSplit(watch, counters);
       } else if (watch.request == null) {
         watch.coversSplit = runningWatches.contains(watch);
         watch.probe.startWindow();
       } else if (watch.request.isCompletedExceptionally()) {
-        tally.failedRequestCount++;
+        counters.failedRequestCount++;
         stopWatch(watch);
       }
     }
     return true;
   }
 
-  private void recordSplit(Watch watch, Tally tally) {
+  private void recordSplit(Watch watch, Counters counters) {
     stopWatch(watch);
-    tally.requestedCount += watch.request == null ? 0 : 1;
+    counters.requestedCount += watch.request == null ? 0 : 1;
     if (watch.coversSplit) {
-      tally.stallNanos.add(watch.longestGapNanos);
-      tally.probedSizeSplitCount += watch.request == null ? 1 : 0;
+      counters.stallNanos.add(watch.longestGapNanos);
+      counters.probedSizeSplitCount += watch.request == null ? 1 : 0;
     }
   }
 
@@ -203,12 +203,12 @@ final class SplitMonitor {
   }
 
   /** Selects the regions to split by which the phase is behind a minimum after {@code seconds}. */
-  private void planRequests(Tally tally, double seconds) {
+  private void planRequests(Counters counters, double seconds) {
     double dueCount = seconds * options.minSplitsPerHour / 3600;
     long missingCount =
         Math.max(
-            (long) Math.ceil(dueCount) - tally.splitCount,
-            (long) (dueCount * MIN_PROBED_FRACTION) - tally.stallNanos.size());
+            (long) Math.ceil(dueCount) - counters.splitCount,
+            (long) (dueCount * MIN_PROBED_FRACTION) - counters.stallNanos.size());
     long newRequestCount = Math.min(missingCount, MAX_REQUEST_COUNT) - countRequests();
     if (newRequestCount <= 0) {
       return;
@@ -219,7 +219,7 @@ final class SplitMonitor {
             .filter(region -> VehicleRange.findInRegion(region, table).getVehicleCount() >= 2)
             .sorted(Comparator.comparingLong(Region::sizeBytes))
             .toList();
-    // HBase refuses to split a region that holds references.
+    // HBase does not split a region that holds references.
     List<Region> compactedCandidates =
         candidates.stream().filter(region -> region.referenceCount() == 0).toList();
     candidates = compactedCandidates.isEmpty() ? candidates : compactedCandidates;
@@ -264,15 +264,16 @@ final class SplitMonitor {
   /** Call after {@link #monitorSplits} has returned. */
   void addFigures(Report report) {
     Latencies stalls = new Latencies();
-    measuredTally.stallNanos.forEach(nanos -> stalls.recordSuccess(nanos.join(), 0));
+    measuredCounters.stallNanos.forEach(nanos -> stalls.recordSuccess(nanos.join(), 0));
     report.addCount("initial_region_count", initialRegionCount);
-    report.addCount("warmup_split_count", warmupTally.splitCount);
-    report.addCount("split_count", measuredTally.splitCount);
-    report.addCount("size_split_count", measuredTally.splitCount - measuredTally.requestedCount);
-    report.addCount("requested_split_count", measuredTally.requestedCount);
-    report.addCount("failed_split_request_count", measuredTally.failedRequestCount);
+    report.addCount("warmup_split_count", warmupCounters.splitCount);
+    report.addCount("split_count", measuredCounters.splitCount);
+    report.addCount(
+        "size_split_count", measuredCounters.splitCount - measuredCounters.requestedCount);
+    report.addCount("requested_split_count", measuredCounters.requestedCount);
+    report.addCount("failed_split_request_count", measuredCounters.failedRequestCount);
     report.addCount("probed_split_count", stalls.getSuccessCount());
-    report.addCount("probed_size_split_count", measuredTally.probedSizeSplitCount);
+    report.addCount("probed_size_split_count", measuredCounters.probedSizeSplitCount);
     stalls.addPercentiles(report, "split_stall");
   }
 }

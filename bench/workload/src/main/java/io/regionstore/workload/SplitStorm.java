@@ -33,8 +33,11 @@ final class SplitStorm {
         .map(index -> (int) ((long) vehicleCount * index / regionCount));
   }
 
-  /** Runs one generation, and blocks until its moves have ended. Leaves out one-vehicle regions. */
-  void runGeneration() {
+  /**
+   * Adds one level of split depth, and blocks until its moves have ended. Leaves out one-vehicle
+   * regions.
+   */
+  void splitAllRegions() {
     long startNanos = System.nanoTime();
     Semaphore permits = new Semaphore(MAX_CONCURRENT_SPLITS);
     Set<byte[]> splitKeys = new TreeSet<>(Arrays::compareUnsigned);

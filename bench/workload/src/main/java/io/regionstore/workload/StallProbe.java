@@ -7,8 +7,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Writes a reading and reads it back, for random vehicles of one region, with one operation in
- * flight and no pause. It measures the gaps between successful operations. Its rows and answers are
- * checked like all others.
+ * flight and no pause. It measures the gaps between successful operations. Its rows and responses
+ * are checked like all others.
  *
  * <p>{@link #probeUntilStopped} runs on a thread of its own. Another thread calls the rest.
  */

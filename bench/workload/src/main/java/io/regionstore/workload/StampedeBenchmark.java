@@ -44,7 +44,7 @@ public final class StampedeBenchmark implements Benchmark {
         }
         listener.printProgress("splitting and moving");
         SplitStorm storm = new SplitStorm(driver, options.tableName, table);
-        storm.runGeneration();
+        storm.splitAllRegions();
         storm.addFigures(report);
         if (options.hasColdCaches) {
           try (ClientGroup coldClients = openClients()) {
@@ -99,7 +99,7 @@ public final class StampedeBenchmark implements Benchmark {
                       .whenComplete((reply, error) -> permits.release());
                 })
             .toList();
-    // The answers are checked after the last has arrived, so that checking delays none of them.
+    // The responses are checked after the last has arrived, so that checking delays none of them.
     replies.stream().map(CompletableFuture::join).toList().stream()
         .map(Reply::verification)
         .filter(Objects::nonNull)

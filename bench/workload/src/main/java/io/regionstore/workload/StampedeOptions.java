@@ -24,7 +24,7 @@ public final class StampedeOptions extends TableOptions {
   @Option(
       names = "--no-defences",
       description =
-          "Ignore the locations in refusals, and ask the master for one region per lookup.")
+          "Ignore the locations in rejections, and ask the master for one region per lookup.")
   boolean disablesDefences;
 
   @Option(

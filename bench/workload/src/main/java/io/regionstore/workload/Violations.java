@@ -3,7 +3,7 @@ package io.regionstore.workload;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Counts wrong answers and keeps the first few descriptions. Thread-safe. */
+/** Counts wrong results and keeps the first few descriptions. Thread-safe. */
 final class Violations {
   private static final int MAX_DESCRIPTION_COUNT = 10;
 

@@ -1,5 +1,5 @@
 /**
- * Benchmarks that check every answer and reach the store only through {@link
+ * Benchmarks that check every result and reach the store only through {@link
  * io.regionstore.workload.StoreDriver}.
  *
  * <p>Every workload addresses a row by a <em>position</em>: a series, such as a vehicle, and a

@@ -74,7 +74,7 @@ class FleetBenchmarkTest {
           @Override
           public synchronized CompletableFuture<?> splitRegion(
               String tableName, Region region, byte[] splitKey) {
-            return failedFuture(new IllegalStateException("requests are refused"));
+            return failedFuture(new IllegalStateException("requests are rejected"));
           }
 
           // Once two polls have seen the probe running, its next write waits for a split by size.
@@ -102,7 +102,9 @@ class FleetBenchmarkTest {
         .isGreaterThanOrEqualTo((double) stallMillis);
   }
 
-  /** Corrupts the answers of dashboard reads only, so the audit cannot be what finds the fault. */
+  /**
+   * Corrupts the responses of dashboard reads only, so the audit cannot be what finds the fault.
+   */
   enum ReadFault {
     STALE(Kind.MISSING_ROW),
     GAP(Kind.MISSING_ROW),

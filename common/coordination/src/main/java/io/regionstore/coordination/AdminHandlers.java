@@ -6,8 +6,8 @@ import com.google.protobuf.Empty;
 import io.regionstore.coordination.CoordinatorMessages.MemberReport;
 import io.regionstore.coordination.CoordinatorMessages.MemberRequest;
 import io.regionstore.rpc.Address;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Futures;
 import java.util.Collections;
@@ -16,16 +16,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A member's side of {@link CoordinatorAdmin}. Confined to the event loop. */
-record AdminHandlers(Ensemble ensemble, GenerationFile generations, PeerExchange peers) {
+record AdminHandlers(Ensemble ensemble, DiskEpochFile diskEpochs, PeerExchange peers) {
   static final RpcMethod<Empty, MemberReport> GET_REPORT =
       RpcMethod.ofProtobuf(
-          401, "GetMemberReport", Lane.CONTROL, Empty.parser(), MemberReport.parser());
+          401, "GetMemberReport", TrafficClass.CONTROL, Empty.parser(), MemberReport.parser());
   static final RpcMethod<MemberRequest, Empty> VALIDATE_DECLARATION =
       RpcMethod.ofProtobuf(
-          402, "ValidateDeclaration", Lane.CONTROL, MemberRequest.parser(), Empty.parser());
+          402, "ValidateDeclaration", TrafficClass.CONTROL, MemberRequest.parser(), Empty.parser());
   static final RpcMethod<MemberRequest, Empty> STORE_DECLARATION =
       RpcMethod.ofProtobuf(
-          403, "StoreDeclaration", Lane.CONTROL, MemberRequest.parser(), Empty.parser());
+          403, "StoreDeclaration", TrafficClass.CONTROL, MemberRequest.parser(), Empty.parser());
 
   void serveMethods(Transport transport, Supplier<MemberReport> reportSupplier) {
     transport.serve(GET_REPORT, _ -> CompletableFuture.completedFuture(reportSupplier.get()));
@@ -33,14 +33,14 @@ record AdminHandlers(Ensemble ensemble, GenerationFile generations, PeerExchange
     transport.serve(
         STORE_DECLARATION,
         request ->
-            generations
+            diskEpochs
                 .declareLost(getPeerIndex(request))
                 .thenApply(_ -> Empty.getDefaultInstance()));
   }
 
   private CompletableFuture<Empty> validateDeclaration(int peerIndex) {
     List<Integer> otherLostIndexes =
-        generations.listLostPeers().stream().filter(index -> index != peerIndex).toList();
+        diskEpochs.listLostPeers().stream().filter(index -> index != peerIndex).toList();
     return peers
         .probePeer(peerIndex)
         .thenCombine(
@@ -51,8 +51,8 @@ record AdminHandlers(Ensemble ensemble, GenerationFile generations, PeerExchange
                   Collections.frequency(otherProbeResults, false) < ensemble.getQuorumPeerCount(),
                   "no majority of coordinators would remain without %s: first replace %s"
                       .formatted(
-                          generations.getMemberName(peerIndex),
-                          otherLostIndexes.stream().map(generations::getMemberName).toList()));
+                          diskEpochs.getMemberName(peerIndex),
+                          otherLostIndexes.stream().map(diskEpochs::getMemberName).toList()));
               return Empty.getDefaultInstance();
             });
   }
@@ -69,6 +69,6 @@ record AdminHandlers(Ensemble ensemble, GenerationFile generations, PeerExchange
 
   private String describeRespondingMember(int index) {
     return "coordinator %s responds, so it cannot be declared lost"
-        .formatted(generations.getMemberName(index));
+        .formatted(diskEpochs.getMemberName(index));
   }
 }

@@ -95,11 +95,11 @@ public final class Coordinator implements Service {
             environment,
             () -> {
               zooKeeper.checkPorts();
-              return GenerationFile.open(environment, dataDirectory, ensemble, name);
+              return DiskEpochFile.open(environment, dataDirectory, ensemble, name);
             })
         .thenApply(
-            generations ->
+            diskEpochs ->
                 new DiskGuard(
-                    environment, transport, ensemble, zooKeeper, generations, absentMemberTimeout));
+                    environment, transport, ensemble, zooKeeper, diskEpochs, absentMemberTimeout));
   }
 }

@@ -20,7 +20,7 @@ public final class CoordinatorSettings {
       Setting.ofDuration(
           "coordinator.failure-timeout",
           "1s",
-          "The silence after which a leader and a follower give each other up. It must exceed the"
+          "The time without a message after which a leader and a follower disconnect. It must exceed the"
               + " slowest fsync.");
 
   public static final Setting<Duration> JOIN_TIMEOUT =

@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs ZooKeeper only on a disk that is new or current, or whose old data has been retired.
  *
- * <p>Before ZooKeeper starts, and every second while it runs, a member raises its disk's generation
- * and publishes it to its peers. A disk that is behind a generation which a peer knows has been
- * wiped or rolled back. A rollback within the last published generation goes unnoticed, and {@link
+ * <p>Before ZooKeeper starts, and every second while it runs, a member raises its disk's epoch and
+ * publishes it to its peers. A disk that is behind a disk epoch which a peer knows has been wiped
+ * or rolled back. A rollback within the last published disk epoch goes unnoticed, and {@link
  * LeaderApproval} makes it harmless. {@link RestartEvidence} decides which peers must respond.
  *
  * <p>Confined to the event loop. One step runs at a time, and a step that fails is repeated.
@@ -30,16 +30,16 @@ import org.slf4j.LoggerFactory;
 final class DiskGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskGuard.class);
   private static final Duration STARTUP_STEP_INTERVAL = Duration.ofMillis(50);
-  private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration DISK_EPOCH_INTERVAL = Duration.ofSeconds(1);
   private static final Duration WAIT_MESSAGE_INTERVAL = Duration.ofSeconds(5);
-  private static final int GENERATIONS_PER_PURGE = 300;
+  private static final int DISK_EPOCHS_PER_PURGE = 300;
 
   private enum Phase {
-    /** The peers' answers do not yet show what the disk is. */
+    /** The peers' responses do not yet show what the disk is. */
     CHECKING,
     /** The disk is old or unreadable, and the others must form a quorum without it. */
     AWAITING_QUORUM,
-    /** The disk has a new generation, which a majority must store before ZooKeeper starts. */
+    /** The disk has a new epoch, which a majority must store before ZooKeeper starts. */
     PUBLISHING,
     /** ZooKeeper runs, and accepts only an approved leader until it has been in a quorum. */
     JOINING,
@@ -49,7 +49,7 @@ final class DiskGuard {
   private final Environment environment;
   private final Ensemble ensemble;
   private final EmbeddedZooKeeper zooKeeper;
-  private final GenerationFile generations;
+  private final DiskEpochFile diskEpochs;
   private final PeerExchange peers;
   private final LeaderApproval leaderApproval = new LeaderApproval();
   private final QuorumPin pin;
@@ -79,18 +79,18 @@ final class DiskGuard {
       Transport transport,
       Ensemble ensemble,
       EmbeddedZooKeeper zooKeeper,
-      GenerationFile generations,
+      DiskEpochFile diskEpochs,
       Optional<Duration> absentMemberTimeout) {
     this.environment = environment;
     this.ensemble = ensemble;
     this.zooKeeper = zooKeeper;
-    this.generations = generations;
+    this.diskEpochs = diskEpochs;
     this.peers =
-        new PeerExchange(ensemble, transport, generations, this::describeMember, leaderApproval);
-    this.pin = new QuorumPin(ensemble, zooKeeper, generations, peers);
-    this.evidence = new RestartEvidence(ensemble, generations, peers, pin, leaderApproval);
+        new PeerExchange(ensemble, transport, diskEpochs, this::describeMember, leaderApproval);
+    this.pin = new QuorumPin(ensemble, zooKeeper, diskEpochs, peers);
+    this.evidence = new RestartEvidence(ensemble, diskEpochs, peers, pin, leaderApproval);
     this.absentMemberTimeout = absentMemberTimeout;
-    new AdminHandlers(ensemble, generations, peers).serveMethods(transport, this::buildReport);
+    new AdminHandlers(ensemble, diskEpochs, peers).serveMethods(transport, this::buildReport);
   }
 
   void start() {
@@ -105,14 +105,14 @@ final class DiskGuard {
         .thenCompose(
             _ ->
                 zooKeeper.isServing()
-                    ? Futures.awaitEnd(advanceGeneration())
+                    ? Futures.awaitEnd(advanceDiskEpoch())
                     : Futures.completedVoid())
-        .thenCompose(_ -> generations.close())
+        .thenCompose(_ -> diskEpochs.close())
         .thenCompose(_ -> DiskTasks.runOnDisk(environment, zooKeeper::stop));
   }
 
   List<String> getAwaitedMemberNames() {
-    return listAwaitedPeers().stream().map(generations::getMemberName).toList();
+    return listAwaitedPeers().stream().map(diskEpochs::getMemberName).toList();
   }
 
   Optional<String> findUnreadyReason() {
@@ -148,16 +148,16 @@ final class DiskGuard {
     peers.callPeers();
     environment
         .getEventLoop()
-        .schedule(failure == null ? getStepInterval() : GENERATION_INTERVAL, this::runStep);
+        .schedule(failure == null ? getStepInterval() : DISK_EPOCH_INTERVAL, this::runStep);
     return null;
   }
 
   private CompletableFuture<Void> advancePhase() {
-    if (generations.isDiskOld() && phase != Phase.AWAITING_QUORUM) {
+    if (diskEpochs.isDiskOld() && phase != Phase.AWAITING_QUORUM) {
       LOGGER.warn(
-          "This disk is empty or old: it has generation {}, and this member had reached {}",
-          generations.getDiskGeneration(),
-          generations.getKnownGenerations().get(ensemble.ownIndex()));
+          "This disk is empty or old: it has disk epoch {}, and this member had reached {}",
+          diskEpochs.getDiskEpoch(),
+          diskEpochs.getKnownDiskEpochs().get(ensemble.ownIndex()));
       return DiskTasks.runOnDisk(environment, zooKeeper::stop)
           .thenRun(() -> enterPhase(Phase.AWAITING_QUORUM));
     }
@@ -166,23 +166,23 @@ final class DiskGuard {
       return DiskTasks.runOnDisk(environment, zooKeeper::stop)
           .thenRun(() -> enterPhase(Phase.PUBLISHING));
     }
-    if (absentMemberTimeout.isPresent() && generations.getPin().hasLogPosition()) {
+    if (absentMemberTimeout.isPresent() && diskEpochs.getPin().hasLogPosition()) {
       // A pin from before the timeout was set would cause a wait that the timeout does not end.
-      return generations.releasePin();
+      return diskEpochs.releasePin();
     }
     if ((phase == Phase.PUBLISHING || phase == Phase.JOINING)
-        && pin.findOwnExcludedGeneration().equals(Optional.of(generations.getDiskGeneration()))) {
-      // Only a newer generation makes the peers release their pins.
-      return advanceGeneration();
+        && pin.findOwnExcludedDiskEpoch().equals(Optional.of(diskEpochs.getDiskEpoch()))) {
+      // Only a newer disk epoch makes the peers release their pins.
+      return advanceDiskEpoch();
     }
     return switch (phase) {
-      case CHECKING -> generations.getDiskGeneration() == 0 ? admitNewDisk() : admitUsedDisk();
+      case CHECKING -> diskEpochs.getDiskEpoch() == 0 ? admitNewDisk() : admitUsedDisk();
       case AWAITING_QUORUM -> renewOldDisk();
       case PUBLISHING -> startZooKeeper();
       case JOINING -> approveLeaders();
       case RUNNING ->
           maintainPin()
-              .thenCompose(_ -> advanceGeneration())
+              .thenCompose(_ -> advanceDiskEpoch())
               .thenCompose(_ -> purgeSnapshotsIfDue());
     };
   }
@@ -192,7 +192,7 @@ final class DiskGuard {
       return awaitPeers("every other coordinator, because this disk is empty");
     }
     return DiskTasks.runOnDisk(environment, zooKeeper::initializeData)
-        .thenCompose(_ -> advanceGeneration())
+        .thenCompose(_ -> advanceDiskEpoch())
         .thenRun(() -> enterPhase(Phase.PUBLISHING));
   }
 
@@ -200,7 +200,7 @@ final class DiskGuard {
     if (!evidence.isUsedDiskConfirmed(hasTimedOut(stepsInPhase))) {
       return awaitPeers("other coordinators to confirm that this disk was not rolled back");
     }
-    return advanceGeneration().thenRun(() -> enterPhase(Phase.PUBLISHING));
+    return advanceDiskEpoch().thenRun(() -> enterPhase(Phase.PUBLISHING));
   }
 
   /**
@@ -225,19 +225,19 @@ final class DiskGuard {
     }
     isRenewalPending = true;
     return retirement
-        .thenCompose(_ -> generations.renewDisk())
+        .thenCompose(_ -> diskEpochs.renewDisk())
         .thenRun(() -> enterPhase(Phase.PUBLISHING));
   }
 
   private CompletableFuture<Void> startZooKeeper() {
     if (peers.countInformedPeers()
         < Math.max(ensemble.getQuorumPeerCount(), peers.listCurrentStatuses().size())) {
-      return awaitPeers("the other coordinators to store this disk's generation");
+      return awaitPeers("the other coordinators to store this disk's epoch");
     }
     if (isRenewalPending && !evidence.isRenewalPublished()) {
       return awaitPeers("a majority of other coordinators to store that this disk was renewed");
     }
-    if (pin.findOwnExcludedGeneration().isPresent()) {
+    if (pin.findOwnExcludedDiskEpoch().isPresent()) {
       return awaitPeers("the coordinators that served without this one to admit it");
     }
     isRenewalPending = false;
@@ -250,14 +250,14 @@ final class DiskGuard {
 
   /** The log of a member that is declared lost may have diverged. Thread-safe. */
   private boolean isExcluded(int memberIndex) {
-    return pin.isExcluded(memberIndex) || generations.listLostPeers().contains(memberIndex);
+    return pin.isExcluded(memberIndex) || diskEpochs.listLostPeers().contains(memberIndex);
   }
 
   private CompletableFuture<Void> approveLeaders() {
     if (zooKeeper.isServing()) {
       isApprovedLeader = _ -> true;
       enterPhase(Phase.RUNNING);
-      return advanceGeneration();
+      return advanceDiskEpoch();
     }
     zooKeeper
         .findLogPosition()
@@ -271,7 +271,7 @@ final class DiskGuard {
   }
 
   private CompletableFuture<Void> maintainPin() {
-    if (generations.isPinObsolete() && !zooKeeper.isServing()) {
+    if (diskEpochs.isPinObsolete() && !zooKeeper.isServing()) {
       return awaitPeers(
           "another coordinator of the last quorum to admit the one that has returned");
     }
@@ -285,11 +285,11 @@ final class DiskGuard {
   }
 
   private Duration getStepInterval() {
-    return phase == Phase.RUNNING ? GENERATION_INTERVAL : STARTUP_STEP_INTERVAL;
+    return phase == Phase.RUNNING ? DISK_EPOCH_INTERVAL : STARTUP_STEP_INTERVAL;
   }
 
-  private CompletableFuture<Void> advanceGeneration() {
-    return generations.advanceGeneration(zooKeeper.isServing());
+  private CompletableFuture<Void> advanceDiskEpoch() {
+    return diskEpochs.advanceDiskEpoch(zooKeeper.isServing());
   }
 
   private MemberStatus.Builder describeMember() {
@@ -303,21 +303,21 @@ final class DiskGuard {
 
   private MemberReport buildReport() {
     return MemberReport.newBuilder()
-        .addAllMemberNames(generations.getMemberNames())
+        .addAllMemberNames(diskEpochs.getMemberNames())
         .setIsServing(zooKeeper.isServing())
         .addAllAwaitedIndexes(listAwaitedPeers())
-        .addAllLostIndexes(generations.listLostPeers())
+        .addAllLostIndexes(diskEpochs.listLostPeers())
         .build();
   }
 
   private List<Integer> listAwaitedPeers() {
     return peers.listFailedPeers().stream()
-        .filter(index -> isAwaitingPeers && !generations.isDeclaredLost(index))
+        .filter(index -> isAwaitingPeers && !diskEpochs.isDeclaredLost(index))
         .toList();
   }
 
   private CompletableFuture<Void> purgeSnapshotsIfDue() {
-    return generations.getDiskGeneration() % GENERATIONS_PER_PURGE == 0
+    return diskEpochs.getDiskEpoch() % DISK_EPOCHS_PER_PURGE == 0
         ? DiskTasks.runOnDisk(environment, zooKeeper::purgeSnapshots)
         : Futures.completedVoid();
   }

@@ -54,7 +54,8 @@ final class EmbeddedZooKeeper {
           entry("zookeeper.cnxTimeout", "1000"),
           entry("zookeeper.fastleader.maxNotificationInterval", "400"),
           entry("zookeeper.leader.maxTimeToWaitForEpoch", "1000"),
-          // Closing a TLS socket to a silent peer blocks for the read timeout, before any election.
+          // Closing a TLS socket to an unresponsive peer blocks for the read timeout, before any
+          // election.
           entry("zookeeper.learner.closeSocketAsync", "true"),
           entry("zookeeper.leader.closeSocketAsync", "true"),
           entry("zookeeper.nio.numSelectorThreads", "1"),

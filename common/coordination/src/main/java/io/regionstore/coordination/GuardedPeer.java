@@ -95,7 +95,7 @@ final class GuardedPeer extends QuorumPeer {
     return isExcluded.test((int) serverId - 1);
   }
 
-  /** The zxid with which an epoch begins is in no log, so the epoch alone stands for it. */
+  /** The zxid with which an epoch begins is in no log, so the epoch alone represents it. */
   private static LogPosition extendPosition(LogPosition position, long proposedZxid) {
     long zxid = Math.max(position.getZxid(), proposedZxid);
     return position.toBuilder().setZxid(ZxidUtils.getCounterFromZxid(zxid) == 0 ? 0 : zxid).build();

@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 /**
  * Decides which leaders a restarted member may support.
  *
- * <p>Its disk may have lost the last transactions that it acknowledged, too recently for a
- * generation to show it. Another member of that quorum still has each of them. So it supports only
- * a leader whose log reaches as far as every other member's did after this one had restarted.
+ * <p>Its disk may have lost the last transactions that it acknowledged, too recently for a disk
+ * epoch to show it. Another member of that quorum still has each of them. So it supports only a
+ * leader whose log reaches as far as every other member's did after this one had restarted.
  */
 final class LeaderApproval {
   /** The order of ZooKeeper's election. */

@@ -2,8 +2,8 @@ package io.regionstore.coordination;
 
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
 import io.regionstore.rpc.Address;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -18,24 +18,28 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges known generations with the other coordinators, and remembers their answers. Each side
- * stores what it learns before it acts on it or answers. Confined to the event loop.
+ * Exchanges known disk epochs with the other coordinators, and remembers their responses. Each side
+ * stores what it learns before it acts on it or responds. Confined to the event loop.
  */
 final class PeerExchange {
   static final RpcMethod<MemberStatus, MemberStatus> EXCHANGE_STATUS =
       RpcMethod.ofProtobuf(
-          400, "ExchangeStatus", Lane.CONTROL, MemberStatus.parser(), MemberStatus.parser());
+          400,
+          "ExchangeStatus",
+          TrafficClass.CONTROL,
+          MemberStatus.parser(),
+          MemberStatus.parser());
 
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Members that stop together differ by up to this many generations of a third. */
-  private static final int MAX_GENERATION_SKEW = 5;
+  /** Members that stop together differ by up to this many disk epochs of a third. */
+  private static final int MAX_DISK_EPOCH_SKEW = 5;
 
   private static final class Peer {
     final int index;
     boolean isCallPending;
 
-    /** The last answer since this process started. */
+    /** The last response since this process started. */
     @Nullable MemberStatus status;
 
     /** Why the last call failed, or null if it succeeded or none has ended. */
@@ -48,7 +52,7 @@ final class PeerExchange {
 
   private final Ensemble ensemble;
   private final Transport transport;
-  private final GenerationFile generations;
+  private final DiskEpochFile diskEpochs;
   private final Supplier<MemberStatus.Builder> memberState;
   private final LeaderApproval leaderApproval;
   private final List<Peer> peers;
@@ -56,12 +60,12 @@ final class PeerExchange {
   PeerExchange(
       Ensemble ensemble,
       Transport transport,
-      GenerationFile generations,
+      DiskEpochFile diskEpochs,
       Supplier<MemberStatus.Builder> memberState,
       LeaderApproval leaderApproval) {
     this.ensemble = ensemble;
     this.transport = transport;
-    this.generations = generations;
+    this.diskEpochs = diskEpochs;
     this.memberState = memberState;
     this.leaderApproval = leaderApproval;
     this.peers = ensemble.listPeerIndexes().stream().map(Peer::new).toList();
@@ -78,24 +82,23 @@ final class PeerExchange {
     return sendStatus(peerIndex).handle((_, failure) -> failure == null);
   }
 
-  /** Returns whether the peer has answered since this process started. */
-  boolean hasAnswered(int peerIndex) {
+  /** Returns whether the peer has responded since this process started. */
+  boolean hasResponded(int peerIndex) {
     return getPeer(peerIndex).status != null;
   }
 
   /**
-   * Returns whether this member was in a quorum with a peer that has not answered, after all that
-   * have answered had left it. Only that peer can tell whether this disk was rolled back since.
+   * Returns whether this member was in a quorum with a peer that has not responded, after all that
+   * have responded had left it. Only that peer can tell whether this disk was rolled back since.
    */
   boolean needsAbsentPeer() {
     return peers.stream().filter(peer -> peer.status == null).anyMatch(this::isOnlyWitness);
   }
 
-  /** Counts the peers that have stored this disk's generation. */
+  /** Counts the peers that have stored this disk's epoch. */
   int countInformedPeers() {
     return countPeers(
-        status ->
-            status.getKnownGenerations(ensemble.ownIndex()) >= generations.getDiskGeneration());
+        status -> status.getKnownDiskEpochs(ensemble.ownIndex()) >= diskEpochs.getDiskEpoch());
   }
 
   /** Returns the response to the last call to the peer, or nothing if that call failed. */
@@ -140,15 +143,15 @@ final class PeerExchange {
   }
 
   private boolean isOnlyWitness(Peer absent) {
-    long minGeneration =
-        getGeneration(generations.getServedGenerations(), absent) - MAX_GENERATION_SKEW;
+    long minDiskEpoch =
+        getDiskEpoch(diskEpochs.getServedDiskEpochs(), absent) - MAX_DISK_EPOCH_SKEW;
     return countPeers(
-            status -> getGeneration(status.getServedGenerationsList(), absent) >= minGeneration)
+            status -> getDiskEpoch(status.getServedDiskEpochsList(), absent) >= minDiskEpoch)
         == 0;
   }
 
-  private static long getGeneration(List<Long> servedGenerations, Peer peer) {
-    return servedGenerations.isEmpty() ? 0 : servedGenerations.get(peer.index);
+  private static long getDiskEpoch(List<Long> servedDiskEpochs, Peer peer) {
+    return servedDiskEpochs.isEmpty() ? 0 : servedDiskEpochs.get(peer.index);
   }
 
   private int countPeers(Predicate<MemberStatus> condition) {
@@ -162,9 +165,9 @@ final class PeerExchange {
     sendStatus(peer.index)
         .thenCompose(
             status ->
-                generations
+                diskEpochs
                     .mergeResponse(peer.index, status)
-                    .thenRun(() -> recordAnswer(peer, status)))
+                    .thenRun(() -> recordResponse(peer, status)))
         .whenComplete(
             (_, failure) -> {
               peer.isCallPending = false;
@@ -177,7 +180,7 @@ final class PeerExchange {
         ensemble.getTransportAddress(peerIndex), EXCHANGE_STATUS, buildStatus(), CALL_TIMEOUT);
   }
 
-  private void recordAnswer(Peer peer, MemberStatus status) {
+  private void recordResponse(Peer peer, MemberStatus status) {
     peer.status = status;
     if (status.hasLogPosition()) {
       leaderApproval.recordPosition(peer.index, status.getLogPosition());
@@ -192,8 +195,8 @@ final class PeerExchange {
           "the members disagree: coordinators=%s and coordinators=%s"
               .formatted(status.getCoordinators(), ensemble.formatMembers()));
     }
-    return generations
-        .mergeGenerations(status.getKnownGenerationsList())
+    return diskEpochs
+        .mergeDiskEpochs(status.getKnownDiskEpochsList())
         .thenApply(_ -> buildStatus());
   }
 
@@ -201,11 +204,11 @@ final class PeerExchange {
     return memberState
         .get()
         .setCoordinators(ensemble.formatMembers())
-        .addAllKnownGenerations(generations.getKnownGenerations())
-        .addAllServedGenerations(generations.getServedGenerations())
-        .addAllMemberNames(generations.getMemberNames())
+        .addAllKnownDiskEpochs(diskEpochs.getKnownDiskEpochs())
+        .addAllServedDiskEpochs(diskEpochs.getServedDiskEpochs())
+        .addAllMemberNames(diskEpochs.getMemberNames())
         .setMemberIndex(ensemble.ownIndex())
-        .setPin(generations.getPin())
+        .setPin(diskEpochs.getPin())
         .build();
   }
 }

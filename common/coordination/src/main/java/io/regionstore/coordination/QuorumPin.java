@@ -22,9 +22,9 @@ import org.slf4j.LoggerFactory;
  * follows the others, the excluded members. A transaction that is committed after the pins' log
  * positions is thus on every disk of that majority, and one rollback cannot remove it.
  *
- * <p>A newer generation of an excluded member makes a pin obsolete. A member releases its pin only
- * when a second member of the majority has stored that generation too ({@link
- * GenerationFile#mergeResponse}), so one rollback cannot make all pins valid again.
+ * <p>A newer disk epoch of an excluded member makes a pin obsolete. A member releases its pin only
+ * when a second member of the majority has stored that disk epoch too ({@link
+ * DiskEpochFile#mergeResponse}), so one rollback cannot make all pins valid again.
  *
  * <p>Confined to the event loop, except for {@link #isExcluded}.
  */
@@ -32,20 +32,20 @@ final class QuorumPin {
   private static final Logger LOGGER = LoggerFactory.getLogger(QuorumPin.class);
 
   /** A peer that refuses connections must restart, and then needs both other members anyway. */
-  private static final int STOPPED_PEER_GENERATIONS = 2;
+  private static final int STOPPED_PEER_DISK_EPOCHS = 2;
 
   /** Excluding a peer that is only paused or partitioned costs availability, so it comes late. */
-  private static final int UNRESPONSIVE_PEER_GENERATIONS = 60;
+  private static final int UNRESPONSIVE_PEER_DISK_EPOCHS = 60;
 
   private final Ensemble ensemble;
   private final EmbeddedZooKeeper zooKeeper;
-  private final GenerationFile generations;
+  private final DiskEpochFile diskEpochs;
   private final PeerExchange peers;
 
-  /** By member index, for how many generations of this member the known one has not changed. */
+  /** By member index, for how many disk epochs of this member the known one has not changed. */
   private final long[] unchangedCounts;
 
-  private List<Long> previousGenerations;
+  private List<Long> previousDiskEpochs;
 
   /** The members that are excluded while the pin is being stored. */
   private volatile Set<Integer> pendingIndexes = Set.of();
@@ -53,35 +53,35 @@ final class QuorumPin {
   QuorumPin(
       Ensemble ensemble,
       EmbeddedZooKeeper zooKeeper,
-      GenerationFile generations,
+      DiskEpochFile diskEpochs,
       PeerExchange peers) {
     this.ensemble = ensemble;
     this.zooKeeper = zooKeeper;
-    this.generations = generations;
+    this.diskEpochs = diskEpochs;
     this.peers = peers;
     this.unchangedCounts = new long[ensemble.getMemberCount()];
-    this.previousGenerations = generations.getKnownGenerations();
+    this.previousDiskEpochs = diskEpochs.getKnownDiskEpochs();
   }
 
   /** Returns whether this member must not lead or follow that member. Thread-safe. */
   boolean isExcluded(int memberIndex) {
     return pendingIndexes.contains(memberIndex)
-        || generations.getPin().containsExcludedGenerations(memberIndex);
+        || diskEpochs.getPin().containsExcludedDiskEpochs(memberIndex);
   }
 
-  /** Stores a pin if exactly a minimal majority serves. Called once per generation. */
+  /** Stores a pin if exactly a minimal majority serves. Called once per disk epoch. */
   CompletableFuture<Void> pinMinimalMajority() {
-    Map<Integer, Long> absentGenerations = updateAbsentGenerations();
-    if (generations.getPin().hasLogPosition()
-        || absentGenerations.size() != ensemble.getQuorumPeerCount()
+    Map<Integer, Long> absentDiskEpochs = updateAbsentDiskEpochs();
+    if (diskEpochs.getPin().hasLogPosition()
+        || absentDiskEpochs.size() != ensemble.getQuorumPeerCount()
         || peers.countServingPeers() != ensemble.getQuorumPeerCount()) {
       return Futures.completedVoid();
     }
     // The exclusion takes effect before the position is read, so no transaction falls in between.
-    pendingIndexes = absentGenerations.keySet();
+    pendingIndexes = absentDiskEpochs.keySet();
     return zooKeeper
         .findProposedPosition()
-        .map(position -> storePin(absentGenerations, position))
+        .map(position -> storePin(absentDiskEpochs, position))
         .orElseGet(Futures::completedVoid)
         .whenComplete((_, _) -> pendingIndexes = Set.of());
   }
@@ -92,11 +92,10 @@ final class QuorumPin {
    * has released this member's pin.
    */
   Optional<LogPosition> findConfirmedPosition() {
-    PinRecord ownPin = generations.getPin();
+    PinRecord ownPin = diskEpochs.getPin();
     List<LogPosition> positions =
         Stream.concat(Stream.of(ownPin), streamPeerPins())
-            .filter(
-                pin -> pin.getExcludedGenerationsMap().equals(ownPin.getExcludedGenerationsMap()))
+            .filter(pin -> pin.getExcludedDiskEpochsMap().equals(ownPin.getExcludedDiskEpochsMap()))
             .filter(PinRecord::hasLogPosition)
             .map(PinRecord::getLogPosition)
             .toList();
@@ -105,10 +104,10 @@ final class QuorumPin {
         : Optional.empty();
   }
 
-  /** Returns the highest generation at which the pin of a responding peer excludes this member. */
-  Optional<Long> findOwnExcludedGeneration() {
+  /** Returns the highest disk epoch at which the pin of a responding peer excludes this member. */
+  Optional<Long> findOwnExcludedDiskEpoch() {
     return streamPeerPins()
-        .flatMap(pin -> Stream.ofNullable(pin.getExcludedGenerationsMap().get(ensemble.ownIndex())))
+        .flatMap(pin -> Stream.ofNullable(pin.getExcludedDiskEpochsMap().get(ensemble.ownIndex())))
         .max(Long::compare);
   }
 
@@ -116,34 +115,34 @@ final class QuorumPin {
     return peers.listCurrentStatuses().stream().map(MemberStatus::getPin);
   }
 
-  /** Returns the known generation of each absent peer, by member index. */
-  private Map<Integer, Long> updateAbsentGenerations() {
-    List<Long> knownGenerations = generations.getKnownGenerations();
+  /** Returns the known disk epoch of each absent peer, by member index. */
+  private Map<Integer, Long> updateAbsentDiskEpochs() {
+    List<Long> knownDiskEpochs = diskEpochs.getKnownDiskEpochs();
     for (int index : ensemble.listPeerIndexes()) {
-      boolean isUnchanged = knownGenerations.get(index).equals(previousGenerations.get(index));
+      boolean isUnchanged = knownDiskEpochs.get(index).equals(previousDiskEpochs.get(index));
       unchangedCounts[index] = isUnchanged ? unchangedCounts[index] + 1 : 0;
     }
-    previousGenerations = knownGenerations;
+    previousDiskEpochs = knownDiskEpochs;
     return peers.listFailedPeers().stream()
         .filter(this::isAbsent)
-        .collect(toUnmodifiableMap(index -> index, knownGenerations::get));
+        .collect(toUnmodifiableMap(index -> index, knownDiskEpochs::get));
   }
 
   private boolean isAbsent(int peerIndex) {
     return unchangedCounts[peerIndex]
         >= (peers.isConnectionRefused(peerIndex)
-            ? STOPPED_PEER_GENERATIONS
-            : UNRESPONSIVE_PEER_GENERATIONS);
+            ? STOPPED_PEER_DISK_EPOCHS
+            : UNRESPONSIVE_PEER_DISK_EPOCHS);
   }
 
   private CompletableFuture<Void> storePin(
-      Map<Integer, Long> excludedGenerations, LogPosition position) {
+      Map<Integer, Long> excludedDiskEpochs, LogPosition position) {
     LOGGER.info(
         "Pinning the quorum without {}, so that it can restart without waiting",
-        excludedGenerations.keySet().stream().map(generations::getMemberName).toList());
-    return generations.storePin(
+        excludedDiskEpochs.keySet().stream().map(diskEpochs::getMemberName).toList());
+    return diskEpochs.storePin(
         PinRecord.newBuilder()
-            .putAllExcludedGenerations(excludedGenerations)
+            .putAllExcludedDiskEpochs(excludedDiskEpochs)
             .setLogPosition(position)
             .build());
   }

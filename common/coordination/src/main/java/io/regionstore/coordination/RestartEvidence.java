@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
  */
 record RestartEvidence(
     Ensemble ensemble,
-    GenerationFile generations,
+    DiskEpochFile diskEpochs,
     PeerExchange peers,
     QuorumPin pin,
     LeaderApproval leaderApproval) {
@@ -36,11 +36,11 @@ record RestartEvidence(
   }
 
   /**
-   * Returns whether a majority that excludes this member has stored its renewed generation, which
+   * Returns whether a majority that excludes this member has stored its renewed disk epoch, which
    * revokes a declaration. With fewer, one rollback could restore the declaration on a majority.
    */
   boolean isRenewalPublished() {
-    return peers.countInformedPeers() + generations.listLostPeers().size()
+    return peers.countInformedPeers() + diskEpochs.listLostPeers().size()
         > ensemble.getQuorumPeerCount();
   }
 
@@ -49,9 +49,9 @@ record RestartEvidence(
     IntPredicate isWitness =
         index ->
             index != ensemble.ownIndex()
-                && !generations.isDeclaredLost(index)
+                && !diskEpochs.isDeclaredLost(index)
                 && (!hasTimedOut || peers.isResponding(index));
-    long peerCount = leaderApproval.countMembers(isWitness) + generations.listLostPeers().size();
+    long peerCount = leaderApproval.countMembers(isWitness) + diskEpochs.listLostPeers().size();
     if (peerCount < ensemble.getQuorumPeerCount()) {
       return Set.of();
     }
@@ -72,7 +72,7 @@ record RestartEvidence(
   boolean isEmptyVoterRequired() {
     List<Optional<LogPosition>> positions =
         ensemble.listPeerIndexes().stream()
-            .filter(index -> !generations.isDeclaredLost(index))
+            .filter(index -> !diskEpochs.isDeclaredLost(index))
             .map(peers::findCurrentStatus)
             .map(
                 status ->
@@ -80,7 +80,7 @@ record RestartEvidence(
             .toList();
     long voterCount =
         positions.stream().flatMap(Optional::stream).filter(end -> end.getEpoch() > 0).count();
-    return !generations.listLostPeers().isEmpty()
+    return !diskEpochs.listLostPeers().isEmpty()
         && positions.stream().allMatch(Optional::isPresent)
         && voterCount > 0
         && voterCount <= ensemble.getQuorumPeerCount();
@@ -88,7 +88,7 @@ record RestartEvidence(
 
   private long countRespondingOrLostPeers() {
     return ensemble.listPeerIndexes().stream()
-        .filter(index -> peers.hasAnswered(index) || generations.isDeclaredLost(index))
+        .filter(index -> peers.hasResponded(index) || diskEpochs.isDeclaredLost(index))
         .count();
   }
 }

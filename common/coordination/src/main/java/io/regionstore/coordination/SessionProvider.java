@@ -23,15 +23,15 @@ final class SessionProvider {
   private static final Duration RECONNECT_DELAY_STEP = Duration.ofMillis(10);
   private static final int MAX_RECONNECT_DELAY_STEPS = 20;
 
-  /** Outlasts an election, during which the members that do answer refuse sessions. */
-  private static final Duration SILENT_MEMBER_SKIP_TIME = Duration.ofSeconds(2);
+  /** Outlasts an election, during which the members that do respond reject sessions. */
+  private static final Duration UNRESPONSIVE_MEMBER_SKIP_TIME = Duration.ofSeconds(2);
 
   private final Environment environment;
   private final List<Address> members;
   private final Duration checkInterval;
   private @Nullable ZooKeeperSession session;
   private int memberIndex;
-  private int silentMemberIndex = -1;
+  private int unresponsiveMemberIndex = -1;
   private long skipEndNanos;
   private int failedConnectCount;
   private int timeoutCount;
@@ -84,15 +84,16 @@ final class SessionProvider {
     return session;
   }
 
-  /** Skips, for a while, the last member that did not even refuse a new session. */
+  /** Skips, for a while, the last member that did not even reject a new session. */
   private void advanceMemberIndex(ZooKeeperSession failedSession) {
     long nowNanos = environment.getEventLoop().getMonotonicNanos();
     if (failedSession.hasTimedOut() && !failedSession.isEstablished()) {
-      silentMemberIndex = memberIndex;
-      skipEndNanos = nowNanos + SILENT_MEMBER_SKIP_TIME.toNanos();
+      unresponsiveMemberIndex = memberIndex;
+      skipEndNanos = nowNanos + UNRESPONSIVE_MEMBER_SKIP_TIME.toNanos();
     }
     boolean skipsNext =
-        (memberIndex + 1) % members.size() == silentMemberIndex && nowNanos - skipEndNanos < 0;
+        (memberIndex + 1) % members.size() == unresponsiveMemberIndex
+            && nowNanos - skipEndNanos < 0;
     memberIndex = (memberIndex + (skipsNext ? 2 : 1)) % members.size();
   }
 }

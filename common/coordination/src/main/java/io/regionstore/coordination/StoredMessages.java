@@ -19,7 +19,7 @@ public final class StoredMessages {
     }
   }
 
-  /** As {@link #parse}, and also refuses a format version outside 1 to {@code maxFormatVersion}. */
+  /** As {@link #parse}, and also rejects a format version outside 1 to {@code maxFormatVersion}. */
   public static <T> T parseVersioned(
       Parser<T> parser,
       byte[] bytes,

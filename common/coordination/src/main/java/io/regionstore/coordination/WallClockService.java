@@ -3,8 +3,8 @@ package io.regionstore.coordination;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.Setting;
 
 /** The call with which the active master reads the wall clock of a process. */
@@ -19,7 +19,7 @@ public final class WallClockService {
 
   public static final RpcMethod<Empty, WallClockReading> READ_WALL_CLOCK =
       RpcMethod.ofProtobuf(
-          290, "ReadWallClock", Lane.CONTROL, Empty.parser(), WallClockReading.parser());
+          290, "ReadWallClock", TrafficClass.CONTROL, Empty.parser(), WallClockReading.parser());
 
   private WallClockService() {}
 

@@ -3,7 +3,10 @@ package io.regionstore.coordination;
 import ch.qos.logback.classic.Level;
 import org.slf4j.LoggerFactory;
 
-/** Silences ZooKeeper, which logs every election step and refused connection with a stack trace. */
+/**
+ * Disables the logging of ZooKeeper, which logs every election step and refused connection with a
+ * stack trace.
+ */
 final class ZooKeeperLogging {
   private ZooKeeperLogging() {}
 

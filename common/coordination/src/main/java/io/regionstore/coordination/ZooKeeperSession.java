@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * One ZooKeeper session on one member. It ends at its first failure, because a new session starts
  * in milliseconds, whereas ZooKeeper's client sleeps for up to a second before it reconnects.
  *
- * <p>Confined to the event loop. Futures complete in the order in which the member answered.
+ * <p>Confined to the event loop. Futures complete in the order in which the member responded.
  */
 final class ZooKeeperSession {
   /** The result of a request. {@code value} may be null unless {@code code} is {@code OK}. */
@@ -52,8 +52,10 @@ final class ZooKeeperSession {
   /** Lifts the client's 1 MiB bound on a response, which a long listing exceeds. */
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
-  /** Silence is counted in checks, so a pause of this process adds at most one. */
-  private static final int MIN_SILENT_CHECKS = 10;
+  /**
+   * The time without a response is counted in checks, so a pause of this process adds at most one.
+   */
+  private static final int MIN_UNRESPONSIVE_CHECKS = 10;
 
   /** A request may take this many times as long as opening the session, which is also a write. */
   private static final int SLOW_ENSEMBLE_FACTOR = 3;
@@ -65,8 +67,8 @@ final class ZooKeeperSession {
   private final Map<Long, CompletableFuture<?>> pendingReplies = new LinkedHashMap<>();
   private long lastRequestId;
   private @Nullable Client client;
-  private int maxSilentChecks;
-  private int silentCheckCount;
+  private int maxUnresponsiveChecks;
+  private int unresponsiveCheckCount;
   private boolean isCheckScheduled;
   private boolean hasTimedOut;
   private boolean isClosed;
@@ -76,7 +78,7 @@ final class ZooKeeperSession {
     this.loop = loop;
     this.address = address;
     this.checkInterval = checkInterval;
-    this.maxSilentChecks = maxConnectChecks;
+    this.maxUnresponsiveChecks = maxConnectChecks;
   }
 
   /**
@@ -88,7 +90,7 @@ final class ZooKeeperSession {
     }
   }
 
-  /** Completes when the member has answered, and fails with {@code UNAVAILABLE} otherwise. */
+  /** Completes when the member has responded, and fails with {@code UNAVAILABLE} otherwise. */
   CompletableFuture<Void> awaitEstablished() {
     return established;
   }
@@ -121,7 +123,7 @@ final class ZooKeeperSession {
             executeOnLoop(
                 () -> handleReply(requestId, reply, new Reply<>(Code.get(resultCode), value))));
     pendingReplies.put(requestId, reply);
-    scheduleSilenceCheck();
+    scheduleResponsivenessCheck();
     return reply;
   }
 
@@ -185,9 +187,10 @@ final class ZooKeeperSession {
     switch (reply.code()) {
       case OK, NONODE, NODEEXISTS, BADVERSION, NOTEMPTY, BADARGUMENTS -> {
         if (!established.isDone()) {
-          maxSilentChecks = Math.max(MIN_SILENT_CHECKS, SLOW_ENSEMBLE_FACTOR * silentCheckCount);
+          maxUnresponsiveChecks =
+              Math.max(MIN_UNRESPONSIVE_CHECKS, SLOW_ENSEMBLE_FACTOR * unresponsiveCheckCount);
         }
-        silentCheckCount = 0;
+        unresponsiveCheckCount = 0;
         pendingReplies.remove(requestId);
         future.complete(reply);
       }
@@ -195,20 +198,23 @@ final class ZooKeeperSession {
     }
   }
 
-  private void scheduleSilenceCheck() {
+  private void scheduleResponsivenessCheck() {
     if (!isCheckScheduled && !pendingReplies.isEmpty()) {
       isCheckScheduled = true;
-      loop.schedule(checkInterval, this::checkSilence);
+      loop.schedule(checkInterval, this::checkResponsiveness);
     }
   }
 
-  private void checkSilence() {
+  private void checkResponsiveness() {
     isCheckScheduled = false;
-    if (!pendingReplies.isEmpty() && ++silentCheckCount >= maxSilentChecks) {
+    if (!pendingReplies.isEmpty() && ++unresponsiveCheckCount >= maxUnresponsiveChecks) {
       hasTimedOut = true;
-      close("no response within " + checkInterval.multipliedBy(maxSilentChecks).toMillis() + " ms");
+      close(
+          "no response within "
+              + checkInterval.multipliedBy(maxUnresponsiveChecks).toMillis()
+              + " ms");
     }
-    scheduleSilenceCheck();
+    scheduleResponsivenessCheck();
   }
 
   private StoreException createFailure(ErrorCode code, String reason) {
@@ -231,7 +237,7 @@ final class ZooKeeperSession {
       super(address.toString(), SESSION_TIMEOUT_MILLIS, watcher, config);
     }
 
-    /** Unlike {@code close()}, this awaits no answer. The session owns nothing, and expires. */
+    /** Unlike {@code close()}, this awaits no response. The session owns nothing, and expires. */
     void disconnectInBackground() {
       Thread.ofPlatform().daemon().name("zookeeper-close").start(cnxn::disconnect);
     }

@@ -31,9 +31,9 @@ import org.slf4j.LoggerFactory;
  * A {@link CoordinationStore} on a ZooKeeper ensemble.
  *
  * <p>ZooKeeper's writes, failed ones included, are ordered by a quorum. Its reads are local, and
- * {@code sync()} is answered by a leader alone, even a deposed one. So each read here follows a
+ * {@code sync()} is served by a leader alone, even a deposed one. So each read here follows a
  * <b>barrier</b>: an empty transaction that a quorum commits, and that the session's member has
- * applied before it answers. The reads of one turn of the event loop share a barrier.
+ * applied before it responds. The reads of one turn of the event loop share a barrier.
  *
  * <p>A read is retried on other members. A write is retried only if it was never sent.
  */
@@ -44,8 +44,8 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
   /** No attempt of a call starts later than this. */
   private static final Duration RETRY_WINDOW = Duration.ofSeconds(5);
 
-  /** A silent member is left after 10 intervals, or 5 while connecting. */
-  private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofMillis(100);
+  /** An unresponsive member is left after 10 intervals, or 5 while connecting. */
+  private static final Duration RESPONSIVENESS_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperStore.class);
   private static final byte[] EMPTY_VALUE = {};
@@ -73,7 +73,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
     if (members.isEmpty()) {
       throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the list of coordinators is empty");
     }
-    return new ZooKeeperStore(environment, members, SILENCE_CHECK_INTERVAL);
+    return new ZooKeeperStore(environment, members, RESPONSIVENESS_CHECK_INTERVAL);
   }
 
   @Override

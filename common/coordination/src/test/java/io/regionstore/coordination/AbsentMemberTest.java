@@ -100,13 +100,13 @@ class AbsentMemberTest extends EnsembleFixture {
     ensemble.stopMembers(1);
     declareLost("member-1");
     createRecord("/record");
-    long lostGeneration = ensemble.readGenerations(0).getKnownGenerations(1);
+    long lostDiskEpoch = ensemble.readDiskEpochs(0).getKnownDiskEpochs(1);
 
-    ensemble.runWithFailingGenerationWrites(
+    ensemble.runWithFailingDiskEpochWrites(
         0,
         () -> {
           ensemble.startMembers(1);
-          ensemble.waitUntilStored(2, record -> record.getKnownGenerations(1) > lostGeneration);
+          ensemble.waitUntilStored(2, record -> record.getKnownDiskEpochs(1) > lostDiskEpoch);
           assertNotServing(1);
         });
     ensemble.waitUntilAllServe();
@@ -167,12 +167,12 @@ class AbsentMemberTest extends EnsembleFixture {
   void waitsPastTheOptionalTimeoutForTheOnlyMemberOfItsLastQuorum() throws IOException {
     formEnsemble();
     ensemble.stopMembers(0);
-    long lastKnownGeneration = ensemble.readGenerations(0).getKnownGenerations(1);
+    long lastKnownDiskEpoch = ensemble.readDiskEpochs(0).getKnownDiskEpochs(1);
     ensemble.waitUntilStored(
         2,
         record ->
-            record.getServedGenerationsCount() > 0
-                && record.getServedGenerations(1) > lastKnownGeneration + 5);
+            record.getServedDiskEpochsCount() > 0
+                && record.getServedDiskEpochs(1) > lastKnownDiskEpoch + 5);
     saveDiskTwoAndCreateRecord();
     ensemble.restoreDisk(2);
     ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "500ms");

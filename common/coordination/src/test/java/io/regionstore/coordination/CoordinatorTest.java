@@ -61,7 +61,7 @@ class CoordinatorTest extends EnsembleFixture {
     stopAndExclude(1);
     ensemble.stopMembers(2);
     ensemble.saveDisk(2);
-    // Without member 1, member 2 serves only after member 0 has stored its new generation.
+    // Without member 1, member 2 serves only after member 0 has stored its new disk epoch.
     ensemble.startMembers(2);
     ensemble.waitUntilAllServe();
     ensemble.startMembers(1);
@@ -72,13 +72,13 @@ class CoordinatorTest extends EnsembleFixture {
   }
 
   @Test
-  void keepsARecordAcrossARollbackWithinOneGeneration() throws IOException {
+  void keepsARecordAcrossARollbackWithinOneDiskEpoch() throws IOException {
     formEnsemble();
     ensemble.stopMembers(0);
     saveDiskTwoAndCreateRecord();
     ensemble.restoreZooKeeperData(2);
 
-    // Member 1 confirms the generation of member 2, and stops before the election.
+    // Member 1 confirms the disk epoch of member 2, and stops before the election.
     // Setting a timeout releases the pins, with which these two would serve at once.
     ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
     ensemble.startMembers(1, 2);
@@ -106,11 +106,11 @@ class CoordinatorTest extends EnsembleFixture {
   }
 
   @Test
-  void treatsACorruptGenerationFileAsAnEmptyDisk() throws IOException {
+  void treatsACorruptDiskEpochFileAsAnEmptyDisk() throws IOException {
     formEnsemble();
     createRecordWithoutMemberZero();
     Files.writeString(
-        ensemble.getDirectory(2).resolve(GenerationFile.FILE_NAME), "corrupted content");
+        ensemble.getDirectory(2).resolve(DiskEpochFile.FILE_NAME), "corrupted content");
     assertMemberTwoSynchronizesBeforeVoting();
   }
 
@@ -151,7 +151,7 @@ class CoordinatorTest extends EnsembleFixture {
   }
 
   @Test
-  void refusesTheDiskOfAnotherMember() throws IOException {
+  void rejectsTheDiskOfAnotherMember() throws IOException {
     formEnsemble();
     ensemble.stopMembers(0, 1);
     ensemble.wipeDisk(1);

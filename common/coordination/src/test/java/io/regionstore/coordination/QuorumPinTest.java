@@ -2,7 +2,7 @@ package io.regionstore.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.regionstore.coordination.CoordinatorMessages.GenerationRecord;
+import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +71,7 @@ class QuorumPinTest extends EnsembleFixture {
     createRecord("/record");
     stopAndExclude(1);
     ensemble.stopMembers(0, 2);
-    // Member 0 stands for a follower that lags, and member 2 for a rolled-back leader.
+    // Member 0 represents a follower that lags, and member 2 for a rolled-back leader.
     ensemble.restoreZooKeeperData(0);
     ensemble.restoreZooKeeperData(2);
     assertMemberTwoSynchronizesBeforeVoting();
@@ -86,7 +86,7 @@ class QuorumPinTest extends EnsembleFixture {
     ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "off");
     ensemble.waitUntilAllServe();
     ensemble.stopMembers(1);
-    ensemble.waitUntilStored(2, GenerationRecord::hasPin);
+    ensemble.waitUntilStored(2, DiskEpochRecord::hasPin);
     ensemble.stopMembers(2);
     ensemble.startMembers(2);
     assertNotServing(0, 2);
@@ -122,7 +122,7 @@ class QuorumPinTest extends EnsembleFixture {
     formEnsemble();
     stopAndExclude(0);
     ensemble.stopMembers(2);
-    // With the timeout, member 0 publishes a new generation, as it would after a pause.
+    // With the timeout, member 0 publishes a new disk epoch, as it would after a pause.
     ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "100ms");
     ensemble.startMembers(0);
     ensemble.waitUntilAwaiting(1, "member-2");

@@ -3,7 +3,7 @@ package io.regionstore.coordination;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.regionstore.coordination.CoordinatorMessages.GenerationRecord;
+import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
@@ -141,16 +141,16 @@ final class TestEnsemble implements AutoCloseable {
     Files.move(directory.resolve("saved-" + index), getDirectory(index));
   }
 
-  /** Rolls the disk back without a trace in its generations. */
+  /** Rolls the disk back without a trace in its disk epochs. */
   void restoreZooKeeperData(int index) throws IOException {
-    byte[] currentGenerations = Files.readAllBytes(getGenerationPath(index));
+    byte[] currentDiskEpochs = Files.readAllBytes(getDiskEpochPath(index));
     restoreDisk(index);
-    Files.write(getGenerationPath(index), currentGenerations);
+    Files.write(getDiskEpochPath(index), currentDiskEpochs);
   }
 
-  /** Runs {@code action} while the member's ZooKeeper works, but it can store no generation. */
-  void runWithFailingGenerationWrites(int index, Runnable action) throws IOException {
-    Path temporaryPath = getDirectory(index).resolve(GenerationFile.FILE_NAME + ".tmp");
+  /** Runs {@code action} while the member's ZooKeeper works, but it can store no disk epoch. */
+  void runWithFailingDiskEpochWrites(int index, Runnable action) throws IOException {
+    Path temporaryPath = getDirectory(index).resolve(DiskEpochFile.FILE_NAME + ".tmp");
     await()
         .atMost(TIMEOUT)
         .ignoreExceptionsInstanceOf(IOException.class)
@@ -159,16 +159,16 @@ final class TestEnsemble implements AutoCloseable {
     Files.delete(temporaryPath.resolve("entry"));
   }
 
-  GenerationRecord readGenerations(int index) throws IOException {
-    return GenerationFile.readRecord(getGenerationPath(index)).orElseThrow();
+  DiskEpochRecord readDiskEpochs(int index) throws IOException {
+    return DiskEpochFile.readRecord(getDiskEpochPath(index)).orElseThrow();
   }
 
-  void waitUntilStored(int index, Predicate<GenerationRecord> condition) {
-    await().atMost(TIMEOUT).until(() -> readGenerations(index), condition);
+  void waitUntilStored(int index, Predicate<DiskEpochRecord> condition) {
+    await().atMost(TIMEOUT).until(() -> readDiskEpochs(index), condition);
   }
 
   void waitUntilQuorumIsPinned() {
-    membersByIndex.keySet().forEach(index -> waitUntilStored(index, GenerationRecord::hasPin));
+    membersByIndex.keySet().forEach(index -> waitUntilStored(index, DiskEpochRecord::hasPin));
   }
 
   void waitUntilAwaiting(int index, String... expectedNames) {
@@ -250,8 +250,8 @@ final class TestEnsemble implements AutoCloseable {
     return "member-" + index;
   }
 
-  private Path getGenerationPath(int index) {
-    return getDirectory(index).resolve(GenerationFile.FILE_NAME);
+  private Path getDiskEpochPath(int index) {
+    return getDirectory(index).resolve(DiskEpochFile.FILE_NAME);
   }
 
   private ZooKeeperStore createStore(List<Address> memberAddresses) {

@@ -120,12 +120,13 @@ class ZooKeeperStoreTest {
   }
 
   @Test
-  void leavesAMemberThatAcceptsConnectionsAndNeverAnswers() throws IOException {
-    try (var silentMember = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      var silentAddress = new Address("127.0.0.1", silentMember.getLocalPort());
+  void leavesAMemberThatAcceptsConnectionsAndNeverResponds() throws IOException {
+    try (var unresponsiveMember = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      var unresponsiveAddress = new Address("127.0.0.1", unresponsiveMember.getLocalPort());
       // The first member is chosen at random, so one of 20 stores almost surely starts at each.
       List<ZooKeeperStore> stores =
-          Stream.generate(() -> connect(List.of(silentAddress, ensemble.getAddresses().getFirst())))
+          Stream.generate(
+                  () -> connect(List.of(unresponsiveAddress, ensemble.getAddresses().getFirst())))
               .limit(20)
               .toList();
       assertResult(

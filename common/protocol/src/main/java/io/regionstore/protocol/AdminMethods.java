@@ -2,11 +2,11 @@ package io.regionstore.protocol;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 
 /**
- * The calls that clients make to the active master. A standby refuses them with {@code
+ * The calls that clients make to the active master. A standby rejects them with {@code
  * UNAVAILABLE}. Each is safe to repeat, and returns once its effect is visible on every live
  * server.
  */
@@ -48,6 +48,6 @@ public final class AdminMethods {
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
       int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
-    return RpcMethod.ofProtobuf(id, name, Lane.DATA, requestParser, responseParser);
+    return RpcMethod.ofProtobuf(id, name, TrafficClass.DATA, requestParser, responseParser);
   }
 }

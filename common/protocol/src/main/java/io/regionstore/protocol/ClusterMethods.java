@@ -2,8 +2,8 @@ package io.regionstore.protocol;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 
 /** The calls among the active master and the region servers. */
 public final class ClusterMethods {
@@ -37,6 +37,6 @@ public final class ClusterMethods {
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
       int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
-    return RpcMethod.ofProtobuf(id, name, Lane.CONTROL, requestParser, responseParser);
+    return RpcMethod.ofProtobuf(id, name, TrafficClass.CONTROL, requestParser, responseParser);
   }
 }

@@ -4,8 +4,8 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.regionstore.rpc.Codec;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import java.util.function.Supplier;
 
 /** The calls that clients make to region servers, and to the master for the metadata table. */
@@ -33,12 +33,20 @@ public final class DataMethods {
 
   public static final RpcMethod<WriteRequest, WriteResponse> WRITE =
       new RpcMethod<>(
-          3, "Write", Lane.DATA, WriteRequest.CODEC, Codec.forProtobuf(WriteResponse.parser()));
+          3,
+          "Write",
+          TrafficClass.DATA,
+          WriteRequest.CODEC,
+          Codec.forProtobuf(WriteResponse.parser()));
 
   /** {@link #WRITE} on a connection of its own, for at least {@link #LARGE_WRITE_BYTES}. */
   public static final RpcMethod<WriteRequest, WriteResponse> LARGE_WRITE =
       new RpcMethod<>(
-          WRITE.id(), WRITE.name(), Lane.LARGE_WRITE, WRITE.requestCodec(), WRITE.responseCodec());
+          WRITE.id(),
+          WRITE.name(),
+          TrafficClass.LARGE_WRITE,
+          WRITE.requestCodec(),
+          WRITE.responseCodec());
 
   public static final RpcMethod<UpdateRequest, UpdateResponse> UPDATE =
       defineMethod(
@@ -53,12 +61,12 @@ public final class DataMethods {
       defineMethod(
           6, "Scan", ScanRequest.parser(), ScanRequest::getDescriptor, ScanResponse.parser());
 
-  public static final RpcMethod<SettledOperations, Empty> SETTLE_OPERATIONS =
+  public static final RpcMethod<CompletedOperations, Empty> REPORT_COMPLETED_OPERATIONS =
       defineMethod(
           7,
           "SettleOperations",
-          SettledOperations.parser(),
-          SettledOperations::getDescriptor,
+          CompletedOperations.parser(),
+          CompletedOperations::getDescriptor,
           Empty.parser());
 
   public static final RpcMethod<MultiScanRequest, MultiScanResponse> MULTI_SCAN =
@@ -80,7 +88,7 @@ public final class DataMethods {
     return new RpcMethod<>(
         id,
         name,
-        Lane.DATA,
+        TrafficClass.DATA,
         new FieldLimitCodec<>(requestParser, requestDescriptor),
         Codec.forProtobuf(responseParser));
   }

@@ -20,7 +20,10 @@ public final class Limits {
   /** The selected cells of one row in one response. */
   public static final int MAX_ROW_READ_BYTES = 128 << 20;
 
-  /** The longest time for which a client repeats an operation. Receipts are kept longer. */
+  /**
+   * The longest time for which a client repeats an operation. Deduplication records are kept
+   * longer.
+   */
   public static final Duration MAX_RETRY_WINDOW = Duration.ofMinutes(2);
 
   /** The levels of a retention rule, of which a rule without operands has one. */

@@ -46,9 +46,9 @@ public final class MutationCursor {
         familyId = reader.readVarint();
       }
       case PackedMutations.DELETE_ROW_TAG -> type = MutationType.DELETE_ROW;
-      case PackedMutations.GENERATION_TAG -> {
-        type = MutationType.GENERATION;
-        reader.skipBytes(PackedMutations.GENERATION_BYTES - 1);
+      case PackedMutations.RETENTION_VERSION_TAG -> {
+        type = MutationType.RETENTION_VERSION;
+        reader.skipBytes(PackedMutations.RETENTION_VERSION_BYTES - 1);
       }
       default ->
           throw new StoreException(

@@ -6,5 +6,5 @@ public enum MutationType {
   DELETE_FAMILY,
   DELETE_COLUMN,
   SET_CELL,
-  GENERATION
+  RETENTION_VERSION
 }

@@ -1,23 +1,31 @@
 package io.regionstore.protocol;
 
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 
 /** The calls by which servers learn which nodes exist and run. They need no quorum. */
 public final class NodeMethods {
   /** Masters and region servers forward it, because a gateway may know no coordinator. */
   public static final RpcMethod<NodeHeartbeat, Empty> RECORD_NODE_HEARTBEAT =
       RpcMethod.ofProtobuf(
-          450, "RecordNodeHeartbeat", Lane.CONTROL, NodeHeartbeat.parser(), Empty.parser());
+          450, "RecordNodeHeartbeat", TrafficClass.CONTROL, NodeHeartbeat.parser(), Empty.parser());
 
   public static final RpcMethod<Empty, NodeHeartbeatList> LIST_NODE_HEARTBEATS =
       RpcMethod.ofProtobuf(
-          451, "ListNodeHeartbeats", Lane.CONTROL, Empty.parser(), NodeHeartbeatList.parser());
+          451,
+          "ListNodeHeartbeats",
+          TrafficClass.CONTROL,
+          Empty.parser(),
+          NodeHeartbeatList.parser());
 
   /** Served by every master. It returns the copy of the registry that the master read last. */
   public static final RpcMethod<Empty, NodeRegistryRecord> GET_CACHED_NODE_REGISTRY =
       RpcMethod.ofProtobuf(
-          452, "GetCachedNodeRegistry", Lane.CONTROL, Empty.parser(), NodeRegistryRecord.parser());
+          452,
+          "GetCachedNodeRegistry",
+          TrafficClass.CONTROL,
+          Empty.parser(),
+          NodeRegistryRecord.parser());
 
   private NodeMethods() {}
 }

@@ -9,7 +9,7 @@ package io.regionstore.protocol;
  * DELETE_FAMILY = 0x02 family
  * DELETE_COLUMN = 0x03 family qualifier start end    timestamps in [start, end)
  * SET_CELL      = 0x04 family qualifier timestamp value
- * GENERATION    = 0x05 generation:4 length:4         precedes `length` bytes of mutations
+ * RETENTION_VERSION    = 0x05 version:4 length:4         precedes `length` bytes of mutations
  * </pre>
  *
  * <p>A family is a varint id, a timestamp has 8 bytes, and a qualifier or value is a varint length
@@ -29,9 +29,9 @@ public final class PackedMutations {
   public static final int LABEL_FAMILY_ID = 0;
 
   /** Starts the header that tells under which retention rules a server applied mutations. */
-  public static final int GENERATION_TAG = 5;
+  public static final int RETENTION_VERSION_TAG = 5;
 
-  public static final int GENERATION_BYTES = 1 + 2 * Integer.BYTES;
+  public static final int RETENTION_VERSION_BYTES = 1 + 2 * Integer.BYTES;
 
   public static final int DELETE_ROW_TAG = 1;
   static final int DELETE_FAMILY_TAG = 2;
@@ -41,9 +41,9 @@ public final class PackedMutations {
   private PackedMutations() {}
 
   /** Writes a header that only logs, memtables and files have. */
-  public static void writeGeneration(ByteWriter output, int generation, int length) {
-    output.writeByte(GENERATION_TAG);
-    output.writeLong((long) generation << Integer.SIZE | length);
+  public static void writeRetentionVersion(ByteWriter output, int retentionVersion, int length) {
+    output.writeByte(RETENTION_VERSION_TAG);
+    output.writeLong((long) retentionVersion << Integer.SIZE | length);
   }
 
   public static void writeDeleteRow(ByteWriter output) {

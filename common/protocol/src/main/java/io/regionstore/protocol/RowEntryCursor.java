@@ -16,7 +16,7 @@ import java.util.Arrays;
  * it is never retried. The result is what a retry must return, and is empty for a plain write.
  */
 public final class RowEntryCursor {
-  /** The client id of an operation that needs no receipt. */
+  /** The client id of an operation that needs no deduplication record. */
   public static final long NO_CLIENT_ID = 0;
 
   private final ByteReader reader = new ByteReader();

@@ -23,7 +23,7 @@ public interface CallGuard {
     return "";
   }
 
-  /** Throws a {@code StoreException} to refuse a call before its request is decoded. */
+  /** Throws a {@code StoreException} to reject a call before its request is decoded. */
   void checkMethod(int methodId);
 
   /** Returns the part of the result of {@code handler} that the peer may see, or throws. */

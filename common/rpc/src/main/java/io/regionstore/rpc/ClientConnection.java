@@ -39,8 +39,8 @@ final class ClientConnection extends Connection {
   /** Admits one retransmitted SYN, so that a new SYN leaves every second during a partition. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A timeout after this much silence retires the connection. */
-  private static final long MAX_SILENCE_NANOS = Duration.ofMillis(500).toNanos();
+  /** A timeout after this long without a response retires the connection. */
+  private static final long MAX_UNRESPONSIVE_NANOS = Duration.ofMillis(500).toNanos();
 
   private enum State {
     /** Calls are buffered, and none has been sent. */
@@ -66,7 +66,7 @@ final class ClientConnection extends Connection {
   private long earliestDeadlineNanos;
 
   /** When the first call after the last read was made. */
-  private long silentSinceNanos = NEVER;
+  private long unresponsiveSinceNanos = NEVER;
 
   ClientConnection(
       Channel channel,
@@ -133,15 +133,18 @@ final class ClientConnection extends Connection {
     var result = new CompletableFuture<R>();
     callsById.put(callId, new PendingCall<>(method, timeout, deadlineNanos, result));
     earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
-    silentSinceNanos = Math.min(silentSinceNanos, nowNanos);
+    unresponsiveSinceNanos = Math.min(unresponsiveSinceNanos, nowNanos);
     idleSeconds = 0;
     return result;
   }
 
-  /** Fails the calls whose deadline has passed, and retires the connection if it is silent. */
+  /**
+   * Fails the calls whose deadline has passed, and retires the connection if it is unresponsive.
+   */
   void expireCalls(long nowNanos) {
     if (state == State.CONNECTING && nowNanos >= connectDeadlineNanos) {
-      failConnect(ErrorCode.UNAVAILABLE, "no answer within " + CONNECT_TIMEOUT.toMillis() + " ms");
+      failConnect(
+          ErrorCode.UNAVAILABLE, "no response within " + CONNECT_TIMEOUT.toMillis() + " ms");
       return;
     }
     earliestDeadlineNanos = state == State.CONNECTING ? connectDeadlineNanos : NEVER;
@@ -157,7 +160,7 @@ final class ClientConnection extends Connection {
     }
     if (state == State.OPEN
         && !expiredCalls.isEmpty()
-        && nowNanos - MAX_SILENCE_NANOS >= silentSinceNanos) {
+        && nowNanos - MAX_UNRESPONSIVE_NANOS >= unresponsiveSinceNanos) {
       state = State.RETIRED;
       client.removeRoute(this);
       // A reset at close keeps the kernel from retransmitting calls that have timed out.
@@ -186,7 +189,7 @@ final class ClientConnection extends Connection {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    silentSinceNanos = NEVER;
+    unresponsiveSinceNanos = NEVER;
     super.channelRead(context, message);
     if (state == State.CONNECTING && decoder.hasPreamble()) {
       markOpen();
@@ -244,7 +247,7 @@ final class ClientConnection extends Connection {
     }
     if (failure != null) {
       failConnect(
-          isRefusal(failure) ? ErrorCode.CONNECTION_REFUSED : ErrorCode.UNAVAILABLE,
+          isConnectionRefused(failure) ? ErrorCode.CONNECTION_REFUSED : ErrorCode.UNAVAILABLE,
           String.valueOf(failure.getMessage()));
     } else if (isSelfConnected) {
       enableResetOnClose();
@@ -255,10 +258,10 @@ final class ClientConnection extends Connection {
   }
 
   /**
-   * {@link ConnectException} also stands for local errors, such as a lack of ephemeral ports. The C
+   * {@link ConnectException} also represents local errors, such as a lack of ephemeral ports. The C
    * library translates the text, and only the epoll transport adds the number of ECONNREFUSED.
    */
-  static boolean isRefusal(Throwable failure) {
+  static boolean isConnectionRefused(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     return failure instanceof ConnectException
         && (message.contains("error(-111)") || message.contains("refused"));

@@ -79,7 +79,7 @@ public final class LocalPorts {
     try (var socket = new Socket()) {
       socket.connect(new InetSocketAddress(LOOPBACK, port), CONNECT_TIMEOUT_MILLIS);
       return true;
-    } catch (IOException refusal) {
+    } catch (IOException rejection) {
       return false;
     }
   }

@@ -45,7 +45,7 @@ public final class PemFile {
     }
   }
 
-  /** Returns the PKCS #8 key in {@code file}. Refuses a file that other users can access. */
+  /** Returns the PKCS #8 key in {@code file}. Rejects a file that other users can access. */
   public static PrivateKey readPrivateKey(Path file, String algorithm) {
     checkOwnerOnly(file);
     try {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The outbound connections of a process, and their timeouts. Confined to the event loop. */
 final class RpcClient {
   /** What a connection is opened for. */
-  record Route(Address address, Lane lane) {}
+  record Route(Address address, TrafficClass trafficClass) {}
 
   private final Sockets sockets;
   private final EventLoop loop;
@@ -56,7 +56,7 @@ final class RpcClient {
 
   <Q, R> CompletableFuture<R> sendCall(
       Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    var route = new Route(address, method.lane());
+    var route = new Route(address, method.trafficClass());
     ClientConnection connection = connectionsByRoute.get(route);
     if (connection == null) {
       try {
@@ -97,7 +97,7 @@ final class RpcClient {
     if (connections.size() >= maxConnectionCount) {
       evictConnection();
     }
-    Channel channel = sockets.openChannel(route.lane());
+    Channel channel = sockets.openChannel(route.trafficClass());
     var connection = new ClientConnection(channel, this, route, tls, clock.getNanos());
     connection.installHandlers(tls == null ? null : tls.createHandler(channel));
     if (route.address().shardIndex() != 0) {

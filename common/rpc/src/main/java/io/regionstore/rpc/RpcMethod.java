@@ -10,12 +10,20 @@ import com.google.protobuf.Parser;
  *     and region servers, 300-399 file service, 400-499 coordinators, 500-599 test tools
  */
 public record RpcMethod<Q, R>(
-    int id, String name, Lane lane, Codec<Q> requestCodec, Codec<R> responseCodec) {
+    int id, String name, TrafficClass trafficClass, Codec<Q> requestCodec, Codec<R> responseCodec) {
 
   /** Returns a method whose request and response are protobuf messages. */
   public static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> ofProtobuf(
-      int id, String name, Lane lane, Parser<Q> requestParser, Parser<R> responseParser) {
+      int id,
+      String name,
+      TrafficClass trafficClass,
+      Parser<Q> requestParser,
+      Parser<R> responseParser) {
     return new RpcMethod<>(
-        id, name, lane, Codec.forProtobuf(requestParser), Codec.forProtobuf(responseParser));
+        id,
+        name,
+        trafficClass,
+        Codec.forProtobuf(requestParser),
+        Codec.forProtobuf(responseParser));
   }
 }

@@ -74,10 +74,10 @@ final class Sockets {
 
   /** Returns an unconnected channel that is registered with a loop. Called on the event loop. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, so connect fails.
-  Channel openChannel(Lane lane) {
+  Channel openChannel(TrafficClass trafficClass) {
     Channel channel = usesEpoll ? new EpollSocketChannel() : new NioSocketChannel();
     configureChannel(channel);
-    selectLoop(lane).register(channel);
+    selectLoop(trafficClass).register(channel);
     return channel;
   }
 
@@ -96,8 +96,8 @@ final class Sockets {
     return stoppedLoop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  private EventLoop selectLoop(Lane lane) {
-    if (lane != Lane.BULK && lane != Lane.REPLAY) {
+  private EventLoop selectLoop(TrafficClass trafficClass) {
+    if (trafficClass != TrafficClass.BULK && trafficClass != TrafficClass.REPLAY) {
       return loop;
     }
     if (transferLoop == null) {

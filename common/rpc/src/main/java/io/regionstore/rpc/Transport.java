@@ -9,9 +9,9 @@ import java.util.function.Function;
 /**
  * Remote calls between processes. Handlers run, and futures complete, on the event loop.
  *
- * <p>Calls on one lane to one address arrive in order and at most once, but when a connection is
- * replaced, a call on the old one may arrive after a call on the new one, and after its own
- * timeout.
+ * <p>Calls on one traffic class to one address arrive in order and at most once, but when a
+ * connection is replaced, a call on the old one may arrive after a call on the new one, and after
+ * its own timeout.
  */
 public interface Transport {
   /** The largest encoded request or response. */

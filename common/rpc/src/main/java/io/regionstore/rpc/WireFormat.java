@@ -29,7 +29,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Inside TLS, the server sends its preamble when it has accepted the client's certificate, and
  * the client sends nothing before that. So a failed handshake leaves no call with an unknown
- * outcome. A TLS port answers a plaintext client with an {@code UNAUTHENTICATED} connection error.
+ * outcome. A TLS port responds to a plaintext client with an {@code UNAUTHENTICATED} connection
+ * error.
  */
 final class WireFormat {
   static final int MAGIC = 0x52475354;

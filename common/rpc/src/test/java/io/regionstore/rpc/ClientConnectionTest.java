@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class ClientConnectionTest {
   private static final RpcMethod<String, String> METHOD =
-      new RpcMethod<>(500, "Test", Lane.DATA, WireFormat.TEXT_CODEC, WireFormat.TEXT_CODEC);
+      new RpcMethod<>(500, "Test", TrafficClass.DATA, WireFormat.TEXT_CODEC, WireFormat.TEXT_CODEC);
 
   private final Sockets sockets = new Sockets("test");
 
@@ -38,8 +38,8 @@ class ClientConnectionTest {
   @Test
   void failsExpiredCallWhoseSocketIsAlreadyClosed() throws Exception {
     try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      Channel channel = callOnLoop(() -> sockets.openChannel(Lane.DATA));
-      ClientConnection connection = createConnection(channel, server, Lane.DATA);
+      Channel channel = callOnLoop(() -> sockets.openChannel(TrafficClass.DATA));
+      ClientConnection connection = createConnection(channel, server, TrafficClass.DATA);
       CompletableFuture<String> call =
           callOnLoop(
               () -> {
@@ -66,8 +66,8 @@ class ClientConnectionTest {
   @Test
   void sendsNoRequestThatFailsAsUnavailable() throws Exception {
     try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      Channel channel = callOnLoop(() -> sockets.openChannel(Lane.BULK));
-      ClientConnection connection = createConnection(channel, server, Lane.BULK);
+      Channel channel = callOnLoop(() -> sockets.openChannel(TrafficClass.BULK));
+      ClientConnection connection = createConnection(channel, server, TrafficClass.BULK);
 
       CompletableFuture<String> call =
           callOnLoop(
@@ -97,19 +97,20 @@ class ClientConnectionTest {
     "finishConnect(..) failed with error(-111): Verbindungsaufbau abgelehnt, true",
     "connect(..) failed with error(-99): Cannot assign requested address, false"
   })
-  void recognizesRefusalInEveryLocale(String message, boolean isRefusalExpected) {
-    assertThat(ClientConnection.isRefusal(new ConnectException(message)))
-        .isEqualTo(isRefusalExpected);
+  void recognizesConnectionRefusedInEveryLocale(String message, boolean expectedResult) {
+    assertThat(ClientConnection.isConnectionRefused(new ConnectException(message)))
+        .isEqualTo(expectedResult);
   }
 
-  private ClientConnection createConnection(Channel channel, ServerSocket server, Lane lane) {
+  private ClientConnection createConnection(
+      Channel channel, ServerSocket server, TrafficClass trafficClass) {
     var environment =
         new NettyEnvironment(
             sockets.getLoop(), Runnable::run, Runnable::run, Runnable::run, Runnable::run);
     return new ClientConnection(
         channel,
         new RpcClient(sockets, environment, Runnable::run, 1),
-        new RpcClient.Route(new Address("127.0.0.1", server.getLocalPort()), lane),
+        new RpcClient.Route(new Address("127.0.0.1", server.getLocalPort()), trafficClass),
         /* tls= */ null,
         /* nowNanos= */ 0);
   }

@@ -28,7 +28,7 @@ class LocalPortsTest {
   }
 
   @Test
-  void refusesMorePortsThanABlockHas() {
+  void rejectsMorePortsThanABlockHas() {
     assertThatThrownBy(() -> LocalPorts.reservePorts(64)).hasMessageContaining("portCount=64");
   }
 }

@@ -45,9 +45,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(60)
 class NettyRuntimeTest {
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(50);
-  private static final RpcMethod<BytesValue, BytesValue> ECHO = defineMethod(500, Lane.DATA);
-  private static final RpcMethod<BytesValue, BytesValue> CUSTOM = defineMethod(501, Lane.DATA);
-  private static final RpcMethod<BytesValue, BytesValue> CONTROL = defineMethod(502, Lane.CONTROL);
+  private static final RpcMethod<BytesValue, BytesValue> ECHO =
+      defineMethod(500, TrafficClass.DATA);
+  private static final RpcMethod<BytesValue, BytesValue> CUSTOM =
+      defineMethod(501, TrafficClass.DATA);
+  private static final RpcMethod<BytesValue, BytesValue> CONTROL =
+      defineMethod(502, TrafficClass.CONTROL);
   private static final BytesValue PAYLOAD = createPayload(10);
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -70,8 +73,8 @@ class NettyRuntimeTest {
 
   @ParameterizedTest
   @EnumSource(names = {"DATA", "BULK"})
-  void deliversPipelinedCallsOfAnySizeInOrder(Lane lane) {
-    RpcMethod<BytesValue, BytesValue> method = defineMethod(503, lane);
+  void deliversPipelinedCallsOfAnySizeInOrder(TrafficClass trafficClass) {
+    RpcMethod<BytesValue, BytesValue> method = defineMethod(503, trafficClass);
     var receivedRequests = new ArrayList<BytesValue>();
     server
         .getTransport()
@@ -103,7 +106,7 @@ class NettyRuntimeTest {
 
   @Test
   void reportsTheTransferLoopsFailuresOnTheEventLoop() {
-    RpcMethod<BytesValue, BytesValue> method = defineMethod(503, Lane.BULK);
+    RpcMethod<BytesValue, BytesValue> method = defineMethod(503, TrafficClass.BULK);
     var arrival = new CompletableFuture<BytesValue>();
     server
         .getTransport()
@@ -166,7 +169,8 @@ class NettyRuntimeTest {
   @Test
   void failsOnlyTheCallWhoseMessageIsMalformedOrOversized() {
     var textMethod =
-        new RpcMethod<>(ECHO.id(), "Text", Lane.DATA, WireFormat.TEXT_CODEC, WireFormat.TEXT_CODEC);
+        new RpcMethod<>(
+            ECHO.id(), "Text", TrafficClass.DATA, WireFormat.TEXT_CODEC, WireFormat.TEXT_CODEC);
     assertFailure(
         runOnClient(() -> client.getTransport().call(address, textMethod, "\7", LONG_TIMEOUT)),
         ErrorCode.INVALID_ARGUMENT,
@@ -179,7 +183,7 @@ class NettyRuntimeTest {
   }
 
   @Test
-  void reportsLossAndRefusalThenReachesARestartedServer() {
+  void reportsLossAndConnectionRefusedThenReachesARestartedServer() {
     var received = new CompletableFuture<Void>();
     server
         .getTransport()
@@ -219,14 +223,14 @@ class NettyRuntimeTest {
   }
 
   @Test
-  void reconnectsAfterATimeoutOnASilentConnection() throws IOException {
-    ServerSocket silentServer = register(bindSocket());
-    var silentAddress = new Address("127.0.0.1", silentServer.getLocalPort());
-    var firstCall = sendCall(silentAddress, ECHO, PAYLOAD, Duration.ofMillis(600));
-    register(silentServer.accept());
+  void reconnectsAfterATimeoutOnAUnresponsiveConnection() throws IOException {
+    ServerSocket unresponsiveServer = register(bindSocket());
+    var unresponsiveAddress = new Address("127.0.0.1", unresponsiveServer.getLocalPort());
+    var firstCall = sendCall(unresponsiveAddress, ECHO, PAYLOAD, Duration.ofMillis(600));
+    register(unresponsiveServer.accept());
     assertFailure(firstCall, ErrorCode.OUTCOME_UNKNOWN, "no response");
-    var secondCall = sendCall(silentAddress, ECHO);
-    sendEmptyResponse(register(silentServer.accept()));
+    var secondCall = sendCall(unresponsiveAddress, ECHO);
+    sendEmptyResponse(register(unresponsiveServer.accept()));
     assertThat(secondCall.join()).isEqualTo(BytesValue.getDefaultInstance());
   }
 
@@ -261,7 +265,7 @@ class NettyRuntimeTest {
   }
 
   @Test
-  void refusesCallsAtTheQueueBoundOfOneLaneOnly() {
+  void rejectsCallsAtTheQueueBoundOfOneTrafficClassOnly() {
     BytesValue request = createPayload((int) FrameWriter.MAX_QUEUED_BYTES);
     var calls =
         runOnClient(
@@ -339,7 +343,7 @@ class NettyRuntimeTest {
   }
 
   @Test
-  void refusesInboundConnectionsAboveTheLimit() {
+  void rejectsInboundConnectionsAboveTheLimit() {
     server.close();
     startServer(new NettyRuntime("limited", 1, 1, /* maxConnectionCount= */ 1));
     assertEchoSucceeds();
@@ -438,8 +442,9 @@ class NettyRuntimeTest {
         .isEqualTo(expectedCode);
   }
 
-  private static RpcMethod<BytesValue, BytesValue> defineMethod(int id, Lane lane) {
-    return RpcMethod.ofProtobuf(id, "Test" + id, lane, BytesValue.parser(), BytesValue.parser());
+  private static RpcMethod<BytesValue, BytesValue> defineMethod(int id, TrafficClass trafficClass) {
+    return RpcMethod.ofProtobuf(
+        id, "Test" + id, trafficClass, BytesValue.parser(), BytesValue.parser());
   }
 
   private static BytesValue createPayload(int length) {

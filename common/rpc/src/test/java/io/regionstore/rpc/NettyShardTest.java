@@ -42,9 +42,10 @@ class NettyShardTest {
     "DATA, -1, 2"
   })
   void handlesPipelinedCallsOnTheLoopOfTheAddressedShard(
-      Lane lane, int shardIndex, int expectedShardIndex) {
+      TrafficClass trafficClass, int shardIndex, int expectedShardIndex) {
     RpcMethod<BytesValue, Int32Value> method =
-        RpcMethod.ofProtobuf(500, "GetShardIndex", lane, BytesValue.parser(), Int32Value.parser());
+        RpcMethod.ofProtobuf(
+            500, "GetShardIndex", trafficClass, BytesValue.parser(), Int32Value.parser());
     IntStream.range(1, SHARD_COUNT).forEach(unused -> server.addShard());
     for (NettyShard shard : server.getShards()) {
       shard

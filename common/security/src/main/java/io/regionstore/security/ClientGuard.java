@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.ScanRequest;
-import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.SplitRegionRequest;
 import io.regionstore.protocol.TableList;
 import io.regionstore.protocol.TableRequest;
@@ -48,7 +48,10 @@ final class ClientGuard implements CallGuard {
           requireById(DataMethods.SCAN, ScanRequest::getTableId, Right.READ),
           requireById(DataMethods.MULTI_SCAN, MultiScanRequest::getTableId, Right.READ),
           requireById(DataMethods.WRITE, WriteRequest::tableId, Right.WRITE),
-          requireById(DataMethods.SETTLE_OPERATIONS, SettledOperations::getTableId, Right.WRITE),
+          requireById(
+              DataMethods.REPORT_COMPLETED_OPERATIONS,
+              CompletedOperations::getTableId,
+              Right.WRITE),
           // Its result reveals the row's content.
           requireById(DataMethods.UPDATE, UpdateRequest::getTableId, Right.READ, Right.WRITE),
           defineRule(AdminMethods.LIST_TABLES, (_, _, _) -> {}), // Filtered by invokeHandler.
@@ -104,7 +107,7 @@ final class ClientGuard implements CallGuard {
           "permission denied: methodId=%d requires a server credential, and '%s' is a client"
               .formatted(methodId, client.name()));
     }
-    // Refuses an expired certificate, or a client with no grant, before any decoding.
+    // Rejects an expired certificate, or a client with no grant, before any decoding.
     var _ = getRights(methodId);
   }
 

@@ -34,7 +34,7 @@ public final class PolicyClient implements AutoCloseable {
     return callAnySeed(PolicyMethods.CHANGE_POLICY, change);
   }
 
-  /** Turns to the next seed only after an attempt that certainly had no effect. */
+  /** Switches to the next seed only after an attempt that certainly had no effect. */
   private <Q, R> R callAnySeed(RpcMethod<Q, R> method, Q request) {
     var failureMessages = new ArrayList<String>();
     for (Address seed : seeds) {

@@ -4,8 +4,8 @@ import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.DiskTasks;
 import io.regionstore.protocol.Empty;
 import io.regionstore.rpc.Address;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.Environment;
@@ -28,7 +28,8 @@ import java.util.concurrent.CompletableFuture;
 final class PolicyCopies {
   /** Fails if the coordinator has no copy. */
   static final RpcMethod<Empty, Policy> GET_POLICY_COPY =
-      RpcMethod.ofProtobuf(453, "GetPolicyCopy", Lane.CONTROL, Empty.parser(), Policy.parser());
+      RpcMethod.ofProtobuf(
+          453, "GetPolicyCopy", TrafficClass.CONTROL, Empty.parser(), Policy.parser());
 
   private static final String FILE_NAME = "policy";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);

@@ -38,7 +38,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
  * </pre>
  *
  * <p>Because the authorities are separate, a port that trusts only the first, as ZooKeeper's do,
- * refuses every client in the handshake.
+ * rejects every client in the handshake.
  */
 public final class SecurityDirectory {
   public static final String DEFAULT_VALIDITY = "730d";

@@ -100,7 +100,7 @@ class AccessControlTest {
   }
 
   @Test
-  void refusesRetryablyBeforeFirstPolicyIsRead() {
+  void rejectsRetryablyBeforeFirstPolicyIsRead() {
     assertThat(findDenial(DataMethods.GET, createGet(1))).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 

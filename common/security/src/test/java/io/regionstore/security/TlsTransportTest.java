@@ -10,11 +10,11 @@ import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.CallGuard;
 import io.regionstore.rpc.Credential;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.PemFile;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -38,7 +38,8 @@ class TlsTransportTest {
   private static final Duration VALIDITY = Duration.ofDays(1);
   private static final String HOST = "127.0.0.1";
   private static final RpcMethod<TableRequest, TableRequest> ECHO =
-      RpcMethod.ofProtobuf(500, "Echo", Lane.DATA, TableRequest.parser(), TableRequest.parser());
+      RpcMethod.ofProtobuf(
+          500, "Echo", TrafficClass.DATA, TableRequest.parser(), TableRequest.parser());
 
   @TempDir private Path root;
   private final List<NettyRuntime> runtimes = new ArrayList<>();
@@ -66,23 +67,23 @@ class TlsTransportTest {
   }
 
   @Test
-  void tlsServerRefusesPlaintextClient() {
+  void tlsServerRejectsPlaintextClient() {
     assertRejection(null, startServer(serverCredential), "the server requires TLS");
   }
 
   @Test
-  void tlsClientRefusesPlaintextServer() {
+  void tlsClientRejectsPlaintextServer() {
     assertRejection(clientCredential, startServer(null), "the server does not use TLS");
   }
 
   @Test
-  void clientRefusesServerOfAnotherCluster() throws IOException {
+  void clientRejectsServerOfAnotherCluster() throws IOException {
     var otherServer = Credential.load(initializeDirectory("other").getServerDirectory(HOST));
     assertRejection(clientCredential, startServer(otherServer), "belongs to another cluster");
   }
 
   @Test
-  void serverRefusesClientOfAnotherCluster() throws IOException {
+  void serverRejectsClientOfAnotherCluster() throws IOException {
     Path otherClient = initializeDirectory("other").getClientDirectory("admin");
     Files.copy(
         clientCredential.getServerAuthorityFile(),
@@ -93,7 +94,7 @@ class TlsTransportTest {
   }
 
   @Test
-  void clientRefusesServerWithClientCredential() throws IOException {
+  void clientRejectsServerWithClientCredential() throws IOException {
     Path client = directory.issueClient("reader", VALIDITY);
     Files.copy(
         directory.getServerDirectory(HOST).resolve(Credential.CLIENT_CA_FILE_NAME),
@@ -142,7 +143,7 @@ class TlsTransportTest {
   }
 
   @Test
-  void refusesKeyThatOtherUsersCanRead() throws IOException {
+  void rejectsKeyThatOtherUsersCanRead() throws IOException {
     Files.setPosixFilePermissions(
         clientCredential.getIdentityFile(), PosixFilePermissions.fromString("rw-r-----"));
     assertThatThrownBy(() -> Credential.load(directory.getClientDirectory("admin")))
@@ -175,7 +176,7 @@ class TlsTransportTest {
   }
 
   @Test
-  void refusesNamesThatAreNotDirectoryNames() {
+  void rejectsNamesThatAreNotDirectoryNames() {
     assertThatThrownBy(() -> directory.issueClient("../reader", VALIDITY))
         .hasMessageContaining("invalid client name");
     assertThatThrownBy(() -> directory.issueServer(List.of("db1:7400"), VALIDITY))

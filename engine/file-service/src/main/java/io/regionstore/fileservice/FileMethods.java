@@ -15,8 +15,8 @@ import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.fileservice.wire.WriterRequest;
 import io.regionstore.rpc.Codec;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 
 /** The calls that file servers serve. */
 public final class FileMethods {
@@ -40,37 +40,41 @@ public final class FileMethods {
 
   public static final RpcMethod<NoContent, ServerStatus> PROBE =
       RpcMethod.ofProtobuf(
-          300, "ProbeFileServer", Lane.CONTROL, NoContent.parser(), ServerStatus.parser());
+          300, "ProbeFileServer", TrafficClass.CONTROL, NoContent.parser(), ServerStatus.parser());
   public static final RpcMethod<FileRequest, FenceResponse> FENCE =
       RpcMethod.ofProtobuf(
-          301, "FenceReplica", Lane.CONTROL, FileRequest.parser(), FenceResponse.parser());
+          301, "FenceReplica", TrafficClass.CONTROL, FileRequest.parser(), FenceResponse.parser());
   public static final RpcMethod<CopyRequest, NoContent> COPY =
-      defineMethod(302, "CopyReplica", Lane.CONTROL, CopyRequest.parser());
+      defineMethod(302, "CopyReplica", TrafficClass.CONTROL, CopyRequest.parser());
   public static final RpcMethod<FileRequest, NoContent> DELETE =
-      defineMethod(303, "DeleteReplica", Lane.CONTROL, FileRequest.parser());
+      defineMethod(303, "DeleteReplica", TrafficClass.CONTROL, FileRequest.parser());
 
   /** Deletes the replica if the catalog, which the server reads itself, does not list it. */
   public static final RpcMethod<FileRequest, NoContent> DELETE_IF_UNLISTED =
-      defineMethod(304, "DeleteUnlistedReplica", Lane.BULK, FileRequest.parser());
+      defineMethod(304, "DeleteUnlistedReplica", TrafficClass.BULK, FileRequest.parser());
 
   public static final RpcMethod<InventoryRequest, InventoryResponse> LIST_REPLICAS =
       RpcMethod.ofProtobuf(
-          305, "ListReplicas", Lane.BULK, InventoryRequest.parser(), InventoryResponse.parser());
+          305,
+          "ListReplicas",
+          TrafficClass.BULK,
+          InventoryRequest.parser(),
+          InventoryResponse.parser());
   public static final RpcMethod<RangeRequest, byte[]> READ_SMALL =
-      new RpcMethod<>(306, "ReadSmallRange", Lane.DATA, RangeRequest.CODEC, BYTES_CODEC);
+      new RpcMethod<>(306, "ReadSmallRange", TrafficClass.DATA, RangeRequest.CODEC, BYTES_CODEC);
   public static final RpcMethod<RangeRequest, byte[]> READ_BULK =
-      new RpcMethod<>(307, "ReadBulkRange", Lane.BULK, RangeRequest.CODEC, BYTES_CODEC);
+      new RpcMethod<>(307, "ReadBulkRange", TrafficClass.BULK, RangeRequest.CODEC, BYTES_CODEC);
 
   /** Has a connection and disk threads of its own, so that it queues behind no compaction. */
   public static final RpcMethod<RangeRequest, byte[]> READ_FOR_REPLAY =
-      new RpcMethod<>(308, "ReadLogRange", Lane.REPLAY, RangeRequest.CODEC, BYTES_CODEC);
+      new RpcMethod<>(308, "ReadLogRange", TrafficClass.REPLAY, RangeRequest.CODEC, BYTES_CODEC);
 
   public static final WriterMethods LOG_SEGMENT_WRITER =
-      defineWriterMethods(310, "LogSegment", Lane.DATA);
+      defineWriterMethods(310, "LogSegment", TrafficClass.DATA);
   public static final WriterMethods STORE_FILE_WRITER =
-      defineWriterMethods(320, "StoreFile", Lane.BULK);
+      defineWriterMethods(320, "StoreFile", TrafficClass.BULK);
 
-  /** The calls of a writer. They share a lane, so that they arrive in order. */
+  /** The calls of a writer. They share a traffic class, so that they arrive in order. */
   public record WriterMethods(
       RpcMethod<CreateRequest, NoContent> create,
       RpcMethod<AppendRequest, NoContent> append,
@@ -79,21 +83,22 @@ public final class FileMethods {
 
   private FileMethods() {}
 
-  private static WriterMethods defineWriterMethods(int firstId, String kindName, Lane lane) {
+  private static WriterMethods defineWriterMethods(
+      int firstId, String kindName, TrafficClass trafficClass) {
     return new WriterMethods(
-        defineMethod(firstId, "Create" + kindName, lane, CreateRequest.parser()),
+        defineMethod(firstId, "Create" + kindName, trafficClass, CreateRequest.parser()),
         new RpcMethod<>(
             firstId + 1,
             "Append" + kindName,
-            lane,
+            trafficClass,
             AppendRequest.CODEC,
             Codec.forProtobuf(NoContent.parser())),
-        defineMethod(firstId + 2, "Confirm" + kindName, lane, WriterRequest.parser()),
-        defineMethod(firstId + 3, "Finish" + kindName, lane, WriterRequest.parser()));
+        defineMethod(firstId + 2, "Confirm" + kindName, trafficClass, WriterRequest.parser()),
+        defineMethod(firstId + 3, "Finish" + kindName, trafficClass, WriterRequest.parser()));
   }
 
   private static <Q extends MessageLite> RpcMethod<Q, NoContent> defineMethod(
-      int id, String name, Lane lane, Parser<Q> requestParser) {
-    return RpcMethod.ofProtobuf(id, name, lane, requestParser, NoContent.parser());
+      int id, String name, TrafficClass trafficClass, Parser<Q> requestParser) {
+    return RpcMethod.ofProtobuf(id, name, trafficClass, requestParser, NoContent.parser());
   }
 }

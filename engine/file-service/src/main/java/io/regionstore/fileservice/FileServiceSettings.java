@@ -23,7 +23,7 @@ public final class FileServiceSettings {
       Setting.ofSize(
           "file-server.reserved-space",
           "512MiB",
-          "A file server refuses store files when less disk space than this is free, and log"
+          "A file server rejects store files when less disk space than this is free, and log"
               + " segments below a quarter of it.");
   public static final Setting<Long> RECYCLED_SPACE =
       Setting.ofSize(
@@ -46,7 +46,7 @@ public final class FileServiceSettings {
       Setting.ofSize(
           "file-server.max-queued-size",
           "96MiB",
-          "A file server refuses appends while more than this waits for its disk.");
+          "A file server rejects appends while more than this waits for its disk.");
   public static final Setting<Long> REPAIR_RATE =
       Setting.ofSize(
           "file-server.repair-rate",

@@ -12,7 +12,7 @@ public interface FileWriter {
   /**
    * Appends a copy of the given bytes. Appends may be pipelined, and complete in order: in a log
    * segment, once two replicas have fsynced; in a store file, once the writer and the file servers
-   * have room for more.
+   * have capacity for more.
    */
   CompletableFuture<Void> append(byte[] bytes, int offset, int length);
 

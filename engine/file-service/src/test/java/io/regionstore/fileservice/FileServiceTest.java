@@ -81,7 +81,7 @@ class FileServiceTest {
   }
 
   @Test
-  void refusesReadsOfOpenFileAndBeyondTheEnd() {
+  void rejectsReadsOfOpenFileAndBeyondTheEnd() {
     long openFileId = cluster.createLogSegment(client).getFileId();
     long fileId = cluster.writeStoreFile(client, CONTENT);
 
@@ -163,7 +163,7 @@ class FileServiceTest {
   }
 
   @Test
-  void prefersServersThatWereSlowOnceToSilentOne() {
+  void prefersServersThatWereSlowOnceToUnresponsiveOne() {
     long fileId = cluster.writeStoreFile(client, CONTENT);
     cluster.getReplicaNodes(client, fileId).getFirst().process.pause();
     Predicate<NetworkRule.Message> reads = NetworkRule.matchRequests(FileMethods.READ_SMALL);
@@ -180,7 +180,7 @@ class FileServiceTest {
   }
 
   @Test
-  void sendsBulkReadsOnceWhileTheirAnswersQueueOnSlowLink() {
+  void sendsBulkReadsOnceWhileTheirResponsesQueueOnSlowLink() {
     long fileId = cluster.writeStoreFile(client, createContent(6, RangeRequest.MAX_LENGTH));
     SimulatedNetwork network = cluster.simulation.getNetwork();
     var isBulkRead = NetworkRule.matchRequests(FileMethods.READ_BULK);
@@ -311,7 +311,7 @@ class FileServiceTest {
   }
 
   @Test
-  void refusesToCreateFileInOneFailureDomain() {
+  void doesNotCreateFileInOneFailureDomain() {
     for (Node node : cluster.nodes) {
       node.settings = node.settings.withValue(FileServiceSettings.FAILURE_DOMAIN, "rack-1");
       node.restartAfter(() -> {});
@@ -323,7 +323,7 @@ class FileServiceTest {
   }
 
   @Test
-  void refusesWritesOnFullDisksAndLosesNothing() {
+  void rejectsWritesOnFullDisksAndLosesNothing() {
     FileWriter writer = cluster.createLogSegment(client);
     cluster.append(writer, CONTENT, 0, 10_000);
     cluster.runForSeconds(1);
@@ -356,7 +356,7 @@ class FileServiceTest {
   }
 
   @Test
-  void refusesToStartOnAnotherServersDisk() {
+  void doesNotStartOnAnotherServersDisk() {
     Node node = cluster.nodes.getFirst();
     node.process.kill();
     node.disk.rollBack(cluster.nodes.getLast().disk.takeSnapshot());
@@ -366,7 +366,7 @@ class FileServiceTest {
   }
 
   @Test
-  void refusesNameOfRunningServerAndTakesThatOfDeadOne() {
+  void rejectsNameOfRunningServerAndTakesThatOfDeadOne() {
     Node node = cluster.nodes.getFirst();
     Function<String, CompletableFuture<Void>> startNamesake =
         host ->
@@ -388,7 +388,7 @@ class FileServiceTest {
   }
 
   @Test
-  void refusesToStartOnDiskOfAnotherCluster() {
+  void doesNotStartOnDiskOfAnotherCluster() {
     Node node = cluster.nodes.getFirst();
     node.process.kill();
     node.disk.rollBack(new SimulatedFileCluster(2, 1).nodes.getFirst().disk.takeSnapshot());

@@ -174,7 +174,7 @@ class RandomFaultTest {
       simulation.getNetwork().healAll();
       simulation.getCoordination().healAll();
       cluster.nodes.forEach(node -> node.process.resume());
-      // A pending power loss strikes at the latest when a server syncs its next generation.
+      // A pending power loss occurs at the latest when a server syncs its next disk epoch.
       for (int attempt = 0; attempt < 2; attempt++) {
         cluster.nodes.stream()
             .filter(node -> !node.process.isAlive())

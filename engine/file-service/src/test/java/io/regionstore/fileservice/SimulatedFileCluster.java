@@ -136,7 +136,7 @@ public final class SimulatedFileCluster {
       return readJournal().files();
     }
 
-    /** Loses all commits but keeps the generation, as a rollback within one generation does. */
+    /** Loses all commits but keeps the disk epoch, as a rollback within one disk epoch does. */
     public void deleteJournalFiles() {
       listJournalFiles().forEach(file -> journalDisk.deleteFile(file.getName()));
     }

@@ -6,7 +6,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The unanswered read barriers, in groups that share one future. A message serves the groups that
+ * The outstanding read barriers, in groups that share one future. A message serves the groups that
  * were formed before it was sent. Owned by the event loop.
  */
 final class BarrierQueue {

@@ -13,7 +13,7 @@ final class Batch {
   private int entryCount;
   private boolean isFinished;
 
-  /** Starts a batch in {@code initialBuffer}, which has room for a header at least. */
+  /** Starts a batch in {@code initialBuffer}, which has capacity for a header at least. */
   Batch(long firstLsn, long startNanos, byte[] initialBuffer) {
     this.firstLsn = firstLsn;
     this.startNanos = startNanos;

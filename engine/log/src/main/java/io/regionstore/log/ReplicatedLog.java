@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The writer of one log: sends batches and barriers to the current segment, and rolls to a spare.
  *
- * <p>Only answers from the current segment count. After a roll, everything unanswered is sent
+ * <p>Only responses from the current segment count. After a roll, everything outstanding is sent
  * again, in order. A failure of a segment, {@code FENCED} included, only causes a roll: the log
  * record alone says whether the log is fenced. All state is owned by the event loop.
  */
@@ -28,12 +28,12 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedLog.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
-  /** Checks without an answer that cause a roll. Each such roll doubles it, until an answer. */
+  /** Checks without a response that cause a roll. Each such roll doubles it, until a response. */
   private static final int MIN_STALLED_CHECK_COUNT = 2;
 
   private static final int MAX_STALLED_CHECK_COUNT = 64;
 
-  /** The bytes in flight for which one more check may pass without an answer. */
+  /** The bytes in flight for which one more check may pass without a response. */
   private static final int BYTES_PER_STALLED_CHECK = 8 << 20;
 
   private static final int MAX_APPENDS_IN_FLIGHT = 4;
@@ -46,7 +46,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   /** Barriers that no append carries may be this much more frequent, since they need no fsync. */
   private static final int BARRIERS_PER_INTERVAL = 4;
 
-  /** How long appends may stall, while barriers are answered, before the log reports a stall. */
+  /** How long appends may stall, while barriers complete, before the log reports a stall. */
   private static final Duration DISK_STALL_GRACE = Duration.ofSeconds(10);
 
   private final Environment environment;
@@ -65,12 +65,12 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private @Nullable LogFencedException closedFailure;
   private boolean isBarrierInFlight;
   private long lastAppendLatencyNanos = Long.MAX_VALUE;
-  private long lastAnswerNanos;
+  private long lastResponseNanos;
 
   /** What the size of the last batch added to the group commit interval. */
   private long lastExtraIntervalNanos;
 
-  private boolean hasAnswerSinceCheck;
+  private boolean hasResponseSinceCheck;
   private int stalledCheckCount;
   private int stalledCheckLimit = MIN_STALLED_CHECK_COUNT;
 
@@ -80,7 +80,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     this.environment = context.environment();
     this.loop = environment.getEventLoop();
     this.logId = logId;
-    this.lastAnswerNanos = loop.getMonotonicNanos();
+    this.lastResponseNanos = loop.getMonotonicNanos();
     this.segmentSizeBytes = context.settings().get(LogSettings.SEGMENT_SIZE);
     this.groupCommitIntervalNanos = interval.toNanos();
     this.encoder =
@@ -88,9 +88,9 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
             environment, context.settings().get(LogSettings.COMPRESSION), this::sendBatches);
     this.batches = new BatchQueue(loop);
     this.barriers = new BarrierQueue(loop);
-    Duration maxSilence = interval.multipliedBy(2);
-    this.appendPacer = new SendPacer(loop, maxSilence, this::sendBatches);
-    this.barrierPacer = new SendPacer(loop, maxSilence, this::sendBarrier);
+    Duration maxUnresponsiveTime = interval.multipliedBy(2);
+    this.appendPacer = new SendPacer(loop, maxUnresponsiveTime, this::sendBatches);
+    this.barrierPacer = new SendPacer(loop, maxUnresponsiveTime, this::sendBarrier);
     this.segments =
         new SegmentChain(
             environment, fileService, new LogRecordWriter(records, logId), logId, this);
@@ -170,11 +170,12 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   @Override
   public Duration getStallDuration() {
     long appendStallNanos = batches.getStallNanos();
-    long silenceNanos =
+    long unresponsiveNanos =
         Math.min(
             Math.max(appendStallNanos, barriers.getWaitNanos()),
-            loop.getMonotonicNanos() - lastAnswerNanos);
-    return Duration.ofNanos(Math.max(silenceNanos, appendStallNanos - DISK_STALL_GRACE.toNanos()));
+            loop.getMonotonicNanos() - lastResponseNanos);
+    return Duration.ofNanos(
+        Math.max(unresponsiveNanos, appendStallNanos - DISK_STALL_GRACE.toNanos()));
   }
 
   @Override
@@ -255,7 +256,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     appendPacer.recordSend(intervalNanos);
     // The next append is due first, and can carry the barriers that arrive until then.
     barrierPacer.recordSend(intervalNanos + groupCommitIntervalNanos / 2);
-    awaitAnswer(
+    awaitResponse(
         segment,
         segment.getWriter().append(encoded.array(), 0, encoded.limit()),
         () -> {
@@ -279,7 +280,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     barrierPacer.recordSend(
         groupCommitIntervalNanos / BARRIERS_PER_INTERVAL
             + (batches.getPendingBytes() > 0 ? lastExtraIntervalNanos : 0));
-    awaitAnswer(
+    awaitResponse(
         segment,
         segment.getWriter().confirmNotFenced(),
         () -> {
@@ -292,7 +293,8 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   }
 
   /** Runs {@code successHandler} if {@code call} succeeds while {@code segment} is in use. */
-  private void awaitAnswer(Segment segment, CompletableFuture<Void> call, Runnable successHandler) {
+  private void awaitResponse(
+      Segment segment, CompletableFuture<Void> call, Runnable successHandler) {
     Futures.logFailure(
         call.handle(
             (_, failure) -> {
@@ -300,15 +302,15 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
                 return false;
               }
               if (failure == null) {
-                lastAnswerNanos = loop.getMonotonicNanos();
-                hasAnswerSinceCheck = true;
+                lastResponseNanos = loop.getMonotonicNanos();
+                hasResponseSinceCheck = true;
                 successHandler.run();
               } else {
                 handleSegmentFailure(segment, Futures.unwrap(failure));
               }
               return true;
             }),
-        "handling an answer to the log");
+        "handling a response to the log");
   }
 
   private void handleSegmentFailure(Segment segment, Throwable failure) {
@@ -368,13 +370,13 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     if (barriers.isEmpty()) {
       CompletableFuture<Void> _ = awaitReadBarrier();
     }
-    hasAnswerSinceCheck = false;
+    hasResponseSinceCheck = false;
     rollIfDue();
   }
 
   private void handleStall() {
     segments.verifyRecord();
-    stalledCheckCount = hasAnswerSinceCheck ? 0 : stalledCheckCount + 1;
+    stalledCheckCount = hasResponseSinceCheck ? 0 : stalledCheckCount + 1;
     if (stalledCheckCount >= stalledCheckLimit + batches.getSentBytes() / BYTES_PER_STALLED_CHECK) {
       segments
           .selectSpare()

@@ -88,7 +88,7 @@ final class SegmentChain {
   /**
    * Makes {@code spare} the current segment, and seals its predecessor in the background.
    *
-   * @param hasAppendsInFlight whether the predecessor has unanswered appends
+   * @param hasAppendsInFlight whether the predecessor has outstanding appends
    */
   void rollTo(Segment spare, boolean hasAppendsInFlight) {
     Segment predecessor = getCurrent();

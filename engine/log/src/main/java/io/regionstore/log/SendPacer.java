@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class SendPacer {
   private final EventLoop loop;
   private final Runnable sender;
-  private final long maxSilenceNanos;
+  private final long maxUnresponsiveNanos;
   private long nextSendNanos;
 
   /** Whether an entry has arrived since the present wait began. */
@@ -24,8 +24,8 @@ final class SendPacer {
   /** Null unless the sender is scheduled for the end of an interval. */
   private EventLoop.@Nullable ScheduledTask timer;
 
-  SendPacer(EventLoop loop, Duration maxSilence, Runnable sender) {
-    this.maxSilenceNanos = maxSilence.toNanos();
+  SendPacer(EventLoop loop, Duration maxUnresponsiveTime, Runnable sender) {
+    this.maxUnresponsiveNanos = maxUnresponsiveTime.toNanos();
     this.loop = loop;
     this.sender = sender;
     this.nextSendNanos = loop.getMonotonicNanos();
@@ -34,7 +34,7 @@ final class SendPacer {
   /**
    * Schedules the sender, unless it is scheduled.
    *
-   * @param isContended whether a request arrived while the last message was unanswered
+   * @param isContended whether a request arrived while the last message was outstanding
    */
   void scheduleSend(boolean isContended) {
     if (isScheduled) {
@@ -71,7 +71,7 @@ final class SendPacer {
     hasArrival = false;
     timer =
         loop.schedule(
-            Duration.ofNanos(Math.min(getRemainingNanos(), maxSilenceNanos)),
+            Duration.ofNanos(Math.min(getRemainingNanos(), maxUnresponsiveNanos)),
             () -> {
               if (hasArrival && getRemainingNanos() > 0) {
                 continueWait();

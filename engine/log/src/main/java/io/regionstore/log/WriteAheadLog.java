@@ -39,9 +39,9 @@ public interface WriteAheadLog {
   long getPendingBytes();
 
   /**
-   * Returns how long requests have waited without any answer from the file servers. A backlog that
-   * advances is no stall, and slow disks count only after 10 s, because the same disks would delay
-   * another process's log.
+   * Returns how long requests have waited without any response from the file servers. A backlog
+   * that advances is no stall, and slow disks count only after 10 s, because the same disks would
+   * delay another process's log.
    */
   Duration getStallDuration();
 

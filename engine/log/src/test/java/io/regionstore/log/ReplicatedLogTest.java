@@ -234,7 +234,7 @@ class ReplicatedLogTest {
   }
 
   @Test
-  void refusesToReplayOrDeleteLogThatIsOpenOrAbsent() {
+  void rejectsReplayOrDeletionOfLogThatIsOpenOrAbsent() {
     LogService service = fixture.recoveryService;
     fixture.assertFailsWith(service.replayLog(LOG_ID, 0, (_, _, _, _) -> {}), ErrorCode.NOT_FOUND);
     fixture.createLog();
@@ -254,7 +254,7 @@ class ReplicatedLogTest {
   }
 
   @Test
-  void refusesToCreateLogThatWasFencedAndDeleted() {
+  void doesNotCreateLogThatWasFencedAndDeleted() {
     fixture.await(fixture.recoveryService.fenceLog(LOG_ID));
     fixture.assertFailsWith(fixture.writerService.createLog(LOG_ID), ErrorCode.FENCED);
     fixture.await(fixture.recoveryService.deleteLog(LOG_ID));

@@ -17,7 +17,7 @@ import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.SourceQuery;
 import io.regionstore.storage.read.SourceSet;
 import io.regionstore.storage.row.CellFilter;
-import io.regionstore.storage.row.ReceiptKeys;
+import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.RowSizeLimit;
 import io.regionstore.storage.row.Slice;
 import java.util.List;
@@ -53,22 +53,22 @@ final class LsmRegionStore implements RegionStore {
   }
 
   @Override
-  public byte @Nullable [] findReceipt(
+  public byte @Nullable [] findDeduplicationRecord(
       byte[] key, long clientId, long operationTimeNanos, ReadContext context) {
     var requestContext = (RequestContext) context;
     var keyBuffer = new ByteWriter(2 * Long.BYTES + key.length);
-    ReceiptKeys.writeKey(keyBuffer, operationTimeNanos, clientId, Slice.wrap(key));
-    byte[] receiptKey = keyBuffer.toByteArray();
+    DeduplicationKeys.writeKey(keyBuffer, operationTimeNanos, clientId, Slice.wrap(key));
+    byte[] deduplicationKey = keyBuffer.toByteArray();
     for (ArenaMemtable memtable : sources.memtables()) {
       byte[] result =
-          operationTimeNanos <= memtable.getReceipts().getMaxOperationTimeNanos()
-              ? memtable.getReceipts().findResult(receiptKey, requestContext)
+          operationTimeNanos <= memtable.getDeduplicationRecords().getMaxOperationTimeNanos()
+              ? memtable.getDeduplicationRecords().findResult(deduplicationKey, requestContext)
               : null;
       if (result != null) {
         return result;
       }
     }
-    return findReceiptInFiles(receiptKey, operationTimeNanos, requestContext);
+    return findDeduplicationRecordInFiles(deduplicationKey, operationTimeNanos, requestContext);
   }
 
   @Override
@@ -78,11 +78,11 @@ final class LsmRegionStore implements RegionStore {
     // lookup of its own. A duplicate is looked up again to report its LSN to the context.
     if (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID
         && mayBeInOlderSource(entry.getOperationTimeNanos())
-        && hasReceipt(entry, context)) {
+        && hasDeduplicationRecord(entry, context)) {
       return false;
     }
     return sources.memtables().getFirst().addEntry(entry, lsn, schema)
-        || !hasReceipt(entry, context);
+        || !hasDeduplicationRecord(entry, context);
   }
 
   @Override
@@ -99,7 +99,8 @@ final class LsmRegionStore implements RegionStore {
       RowEntryCursor entry, TableSchema schema, long nowMicros, ReadContext context) {
     // A duplicate changes nothing, and must succeed as its original did.
     if (entry.getMutationsLength() == 0
-        || (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID && hasReceipt(entry, context))) {
+        || (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID
+            && hasDeduplicationRecord(entry, context))) {
       return null;
     }
     return rowSizeLimit.limitRowSize(
@@ -149,36 +150,39 @@ final class LsmRegionStore implements RegionStore {
         : new SplitKeyFinder(fileSources, /* storedBytesRatio= */ 0).findGuards(fileCount);
   }
 
-  /** Returns the earliest generation in the sources that are newer than all of {@code files}. */
-  int getMinGenerationAbove(List<FileReference> files) {
+  /**
+   * Returns the earliest retention version in the sources that are newer than all of {@code files}.
+   */
+  int getMinRetentionVersionAbove(List<FileReference> files) {
     return IntStream.concat(
-            sources.memtables().stream().mapToInt(ArenaMemtable::getMinGeneration),
+            sources.memtables().stream().mapToInt(ArenaMemtable::getMinRetentionVersion),
             sources.files().stream()
                 .map(SourceSet.BoundedFile::reference)
                 .takeWhile(file -> !files.contains(file))
-                .mapToInt(FileReference::getMinGeneration))
+                .mapToInt(FileReference::getMinRetentionVersion))
         .min()
         .orElse(Integer.MAX_VALUE);
   }
 
-  private boolean hasReceipt(RowEntryCursor entry, ReadContext context) {
-    return findReceipt(entry.copyKey(), entry.getClientId(), entry.getOperationTimeNanos(), context)
+  private boolean hasDeduplicationRecord(RowEntryCursor entry, ReadContext context) {
+    return findDeduplicationRecord(
+            entry.copyKey(), entry.getClientId(), entry.getOperationTimeNanos(), context)
         != null;
   }
 
   private boolean mayBeInOlderSource(long operationTimeNanos) {
     for (int index = 1; index < sources.memtables().size(); index++) {
       if (operationTimeNanos
-          <= sources.memtables().get(index).getReceipts().getMaxOperationTimeNanos()) {
+          <= sources.memtables().get(index).getDeduplicationRecords().getMaxOperationTimeNanos()) {
         return true;
       }
     }
     return operationTimeNanos <= maxFileOperationTimeNanos;
   }
 
-  private byte @Nullable [] findReceiptInFiles(
-      byte[] receiptKey, long operationTimeNanos, RequestContext context) {
-    Slice rowKey = ReceiptKeys.getRowKey(Slice.wrap(receiptKey));
+  private byte @Nullable [] findDeduplicationRecordInFiles(
+      byte[] deduplicationKey, long operationTimeNanos, RequestContext context) {
+    Slice rowKey = DeduplicationKeys.getRowKey(Slice.wrap(deduplicationKey));
     for (SourceSet.BoundedFile file : sources.files()) {
       if (operationTimeNanos <= getMaxOperationTimeNanos(file.reference())
           && file.bounds().contains(rowKey)) {
@@ -186,7 +190,7 @@ final class LsmRegionStore implements RegionStore {
             new FileCursor(
                 sources.loader(),
                 file.storeFile(),
-                SourceQuery.forKey(SourceQuery.Target.RECEIPT, receiptKey),
+                SourceQuery.forKey(SourceQuery.Target.DEDUPLICATION_RECORD, deduplicationKey),
                 context);
         if (cursor.advance() == SourceCursor.Step.ENTRY) {
           context.clearPendingLoads();

@@ -21,9 +21,9 @@ import io.regionstore.storage.file.FileExtent;
 import io.regionstore.storage.file.FileHistory;
 import io.regionstore.storage.file.FilePrefetcher;
 import io.regionstore.storage.job.CompactionPacer;
+import io.regionstore.storage.job.DeduplicationRecordSplitter;
 import io.regionstore.storage.job.FlushJob;
 import io.regionstore.storage.job.MergeJob;
-import io.regionstore.storage.job.ReceiptSplitter;
 import io.regionstore.storage.memtable.ArenaMemtable;
 import io.regionstore.storage.memtable.ChunkPool;
 import io.regionstore.storage.policy.CompactionPolicy;
@@ -36,9 +36,9 @@ import io.regionstore.storage.read.RowReader;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.SourceSet;
 import io.regionstore.storage.row.CellFilter;
-import io.regionstore.storage.row.Generations;
 import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Retention;
+import io.regionstore.storage.row.RetentionVersions;
 import io.regionstore.storage.row.RowSizeLimit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,10 +64,10 @@ public final class LsmStorageEngine implements StorageEngine {
   private final MergeJob.Resources jobResources;
   private final CompactionPacer compactionPacer;
   private final BlockLoader loader;
-  private final ReceiptSplitter receiptSplitter;
+  private final DeduplicationRecordSplitter deduplicationRecordSplitter;
   private final RowReader rowReader;
   private final RowSizeLimit rowSizeLimit;
-  private final Duration receiptRetention;
+  private final Duration deduplicationRetention;
   private final long maxCachedOutputBytes;
 
   /** File bytes per memtable row byte in each table's last flush, by table id. */
@@ -96,7 +96,7 @@ public final class LsmStorageEngine implements StorageEngine {
             /* cachesDataBlocks= */ false,
             /* expectedOutputBytes= */ 0);
     loader = new BlockLoader(fileAccess, cache);
-    receiptSplitter = new ReceiptSplitter(jobResources);
+    deduplicationRecordSplitter = new DeduplicationRecordSplitter(jobResources);
     rowReader =
         new RowReader(
             settings.get(StorageSettings.SCAN_PAGE_SIZE),
@@ -104,7 +104,7 @@ public final class LsmStorageEngine implements StorageEngine {
             new BackgroundQueue(environment, "costly filters"));
     rowSizeLimit =
         new RowSizeLimit(environment.getEventLoop(), settings.get(StorageSettings.MAX_ROW_SIZE));
-    receiptRetention = settings.get(StorageSettings.RECEIPT_RETENTION);
+    deduplicationRetention = settings.get(StorageSettings.DEDUPLICATION_RETENTION);
     maxCachedOutputBytes = settings.get(StorageSettings.BLOCK_CACHE_SIZE) / 4;
   }
 
@@ -233,11 +233,11 @@ public final class LsmStorageEngine implements StorageEngine {
       Supplier<Stream<FileReference>> hostedFiles,
       TableSchema schema,
       long nowMicros) {
-    // A generation is resolved only by a merge that sees all of it.
+    // A retention version is resolved only by a merge that sees all of it.
     boolean keepsDeletes =
         !plan.includesOldestFile()
-            || ((LsmRegionStore) store).getMinGenerationAbove(plan.inputs())
-                < Generations.getCurrent(schema);
+            || ((LsmRegionStore) store).getMinRetentionVersionAbove(plan.inputs())
+                < RetentionVersions.getCurrent(schema);
     long minOperationTimeNanos = getMinOperationTimeNanos(nowMicros);
     Retention retention =
         new ReclaimPolicy(new Retention(schema, nowMicros), minOperationTimeNanos)
@@ -251,28 +251,31 @@ public final class LsmStorageEngine implements StorageEngine {
     }
     long discardedOperationTimeNanos =
         plan.inputs().stream()
-            .filter(file -> !policy.hasLiveReceipts(file))
+            .filter(file -> !policy.hasLiveDeduplicationRecords(file))
             .mapToLong(FileReference::getMaxOperationTimeNanos)
             .reduce(0, Math::max);
     List<CompletableFuture<FileExtent>> extents =
         files.stream().map(file -> FileExtent.locateRows(loader, file)).toList();
-    CompletableFuture<List<Supplier<SourceCursor>>> receipts =
+    CompletableFuture<List<Supplier<SourceCursor>>> deduplicationRecords =
         Futures.collectAll(extents)
             .thenCompose(
                 located ->
                     Futures.collectAll(
                         located.stream()
-                            .filter(extent -> policy.hasLiveReceipts(extent.file()))
-                            .map(extent -> receiptSplitter.loadReceipts(extent, hostedFiles))
+                            .filter(extent -> policy.hasLiveDeduplicationRecords(extent.file()))
+                            .map(
+                                extent ->
+                                    deduplicationRecordSplitter.loadDeduplicationRecords(
+                                        extent, hostedFiles))
                             .toList()));
-    return receipts.thenCompose(
-        receiptCursors -> {
+    return deduplicationRecords.thenCompose(
+        deduplicationRecordCursors -> {
           var input =
               new MergeJob.Input(
                   extents.stream()
                       .map(extent -> extent.join().streamRows(jobResources.fileAccess()))
                       .toList(),
-                  () -> receiptCursors.stream().map(Supplier::get).toList(),
+                  () -> deduplicationRecordCursors.stream().map(Supplier::get).toList(),
                   files.stream().map(KeyBounds::of).reduce(KeyBounds::span).orElse(KeyBounds.ALL),
                   CellFilter.forRewrite(schema, retention.nowMicros()),
                   keepsDeletes,
@@ -357,6 +360,6 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   private long getMinOperationTimeNanos(long nowMicros) {
-    return TimeUnit.MICROSECONDS.toNanos(nowMicros) - receiptRetention.toNanos();
+    return TimeUnit.MICROSECONDS.toNanos(nowMicros) - deduplicationRetention.toNanos();
   }
 }

@@ -1,13 +1,13 @@
 package io.regionstore.storage;
 
+import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RowEntryCursor;
-import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.TableSchema;
 
 /**
  * Recent row entries, sorted by key. One thread at a time fills a memtable; once that has stopped,
- * any number may read it. Its memory is reused when the last holder releases it.
+ * any number may read it. Its memory is reused when the last reference is released.
  */
 public interface Memtable {
   /** Applies the current entry of {@code entry}, which is durable and is no duplicate. */
@@ -19,8 +19,11 @@ public interface Memtable {
    */
   void prefetchKeys(RowEntryCursor entries, int maxCount);
 
-  /** Lets the flush leave out the receipts of {@code settled}. Only the filling thread calls it. */
-  void settleOperations(SettledOperations settled);
+  /**
+   * Lets the flush leave out the deduplication records of {@code completed}. Only the filling
+   * thread calls it.
+   */
+  void markOperationsCompleted(CompletedOperations completed);
 
   boolean isEmpty();
 
@@ -29,9 +32,9 @@ public interface Memtable {
   /** Returns the memory that this memtable occupies. */
   long getSizeBytes();
 
-  /** Adds a holder. The creator is the first. */
+  /** Adds a reference. The creator has the first. */
   void retain();
 
-  /** Removes a holder. */
+  /** Removes a reference. */
   void release();
 }

@@ -16,13 +16,17 @@ import org.jspecify.annotations.Nullable;
  * select at {@code nowMicros}.
  */
 public interface RegionStore {
-  /** Returns the result in the receipt of the given operation, or null if there is none. */
-  byte @Nullable [] findReceipt(
+  /**
+   * Returns the result in the deduplication record of the given operation, or null if there is
+   * none.
+   */
+  byte @Nullable [] findDeduplicationRecord(
       byte[] key, long clientId, long operationTimeNanos, ReadContext context);
 
   /**
-   * Adds the current entry of {@code entry}, and its receipt, to the newest memtable, unless the
-   * store has that receipt. The entry is valid, has its timestamps, and may have no mutations.
+   * Adds the current entry of {@code entry}, and its deduplication record, to the newest memtable,
+   * unless the store has that deduplication record. The entry is valid, has its timestamps, and may
+   * have no mutations.
    *
    * @return false if the entry is a duplicate
    */

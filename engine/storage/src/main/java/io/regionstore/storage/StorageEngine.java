@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 public interface StorageEngine {
   Memtable createMemtable();
 
-  /** Returns the memory of all memtables that have a holder. */
+  /** Returns the memory of all memtables that are still referenced. */
   long getMemtableBytes();
 
   void reportMetrics(MetricSink sink);
@@ -81,7 +81,7 @@ public interface StorageEngine {
    * store}.
    *
    * @param hostedFiles lists the references of the table's regions on this server, in key order.
-   *     Those to one file share the reading of its receipts
+   *     Those to one file share the reading of its deduplication records
    */
   CompletableFuture<JobOutput> compact(
       RegionStore store,

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The settings of the storage engine. */
 public final class StorageSettings {
-  private static final Duration MIN_RECEIPT_RETENTION = Duration.ofMinutes(4);
+  private static final Duration MIN_DEDUPLICATION_RETENTION = Duration.ofMinutes(4);
 
   public static final Setting<Long> BLOCK_CACHE_SIZE =
       Setting.ofSize(
@@ -50,7 +50,7 @@ public final class StorageSettings {
       new Setting<>(
           "storage.max-row-size",
           "32MiB",
-          "The size of a row's cells above which a write to the row is refused. Deletes still work. It is at most 64MiB. Add 16 bytes of heap for each byte above the default.",
+          "The size of a row's cells above which a write to the row is rejected. Deletes still work. It is at most 64MiB. Add 16 bytes of heap for each byte above the default.",
           StorageSettings::parseMaxRowSize);
 
   public static final Setting<Long> SCAN_PAGE_SIZE =
@@ -59,13 +59,13 @@ public final class StorageSettings {
           "256KiB",
           "The size at which a scan page ends. It also bounds the rows that one page examines.");
 
-  public static final Setting<Duration> RECEIPT_RETENTION =
+  public static final Setting<Duration> DEDUPLICATION_RETENTION =
       new Setting<>(
           "storage.receipt-retention",
           "300s",
-          "How long flushes and compactions keep the receipts that detect a repeated operation."
+          "How long flushes and compactions keep the deduplication records that detect a repeated operation."
               + " It is at least 240s, twice the longest retry window of a client.",
-          StorageSettings::parseReceiptRetention);
+          StorageSettings::parseDeduplicationRetention);
 
   public static final List<Setting<?>> ALL =
       List.of(
@@ -76,7 +76,7 @@ public final class StorageSettings {
           COMPACTION_RATE,
           MAX_ROW_SIZE,
           SCAN_PAGE_SIZE,
-          RECEIPT_RETENTION);
+          DEDUPLICATION_RETENTION);
 
   private StorageSettings() {}
 
@@ -89,11 +89,12 @@ public final class StorageSettings {
     return sizeBytes;
   }
 
-  private static Duration parseReceiptRetention(String text) {
+  private static Duration parseDeduplicationRetention(String text) {
     Duration retention = Units.parseDuration(text);
-    if (retention.compareTo(MIN_RECEIPT_RETENTION) < 0) {
+    if (retention.compareTo(MIN_DEDUPLICATION_RETENTION) < 0) {
       throw new IllegalArgumentException(
-          "expected at least %ds, got '%s'".formatted(MIN_RECEIPT_RETENTION.toSeconds(), text));
+          "expected at least %ds, got '%s'"
+              .formatted(MIN_DEDUPLICATION_RETENTION.toSeconds(), text));
     }
     return retention;
   }

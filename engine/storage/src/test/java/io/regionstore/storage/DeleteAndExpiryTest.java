@@ -121,9 +121,9 @@ final class DeleteAndExpiryTest {
   }
 
   @Test
-  void rejectsAReceiptRetentionBelowTwoRetryWindows() {
+  void rejectsADeduplicationRetentionBelowTwoRetryWindows() {
     var settings = new Settings(Map.of("storage.receipt-retention", "239s"));
-    assertThatThrownBy(() -> settings.get(StorageSettings.RECEIPT_RETENTION))
+    assertThatThrownBy(() -> settings.get(StorageSettings.DEDUPLICATION_RETENTION))
         .hasMessageContainingAll("storage.receipt-retention", "at least 240s");
   }
 
@@ -158,7 +158,7 @@ final class DeleteAndExpiryTest {
   }
 
   @Test
-  void keepsTheReceiptOfADeletedRowForFiveMinutes() {
+  void keepsTheDeduplicationRecordOfADeletedRowForFiveMinutes() {
     RowEntryCursor entry = createEntry("a", 7, START_MICROS * 1000, "", List.of(PLAIN_CELL));
     region.applyEntry(entry);
     region.writeRow("a", new DeleteRow());

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class EngineModelTest {
   private static final int OPERATION_COUNT = 1200;
   private static final int MAX_REGION_COUNT = 8;
-  private static final long RECEIPT_RETENTION_NANOS = Duration.ofMinutes(5).toNanos();
+  private static final long DEDUPLICATION_RETENTION_NANOS = Duration.ofMinutes(5).toNanos();
 
   private record Operation(String key, long clientId, long timeNanos, String result) {}
 
@@ -48,13 +48,13 @@ final class EngineModelTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("getSeeds")
-  void answersAsTheModelDoes(long seed) {
+  void matchesTheModel(long seed) {
     runOperations(seed, /* writesPlainRows= */ false);
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("getSeeds")
-  void answersAsTheModelDoesIfMostRowsNeedNoMerge(long seed) {
+  void matchesTheModelIfMostRowsNeedNoMerge(long seed) {
     runOperations(seed, /* writesPlainRows= */ true);
   }
 
@@ -174,7 +174,8 @@ final class EngineModelTest {
         throw failure;
       }
       assertThat(
-              TestData.packMutations(resultingCells).getLength() + PackedMutations.GENERATION_BYTES)
+              TestData.packMutations(resultingCells).getLength()
+                  + PackedMutations.RETENTION_VERSION_BYTES)
           .isGreaterThanOrEqualTo(maxRowBytes);
       return;
     }
@@ -207,14 +208,14 @@ final class EngineModelTest {
   private void checkRetry(Operation operation) {
     TestRegion region = findRegion(operation.key());
     assertThat(region.discardedOperationTimeNanos)
-        .isLessThan(fixture.nowMicros * 1000 - RECEIPT_RETENTION_NANOS);
+        .isLessThan(fixture.nowMicros * 1000 - DEDUPLICATION_RETENTION_NANOS);
     if (operation.timeNanos() > region.discardedOperationTimeNanos) {
       byte[] result =
           fixture.runRead(
               context ->
                   region
                       .openStore()
-                      .findReceipt(
+                      .findDeduplicationRecord(
                           TestData.toBytes(operation.key()),
                           operation.clientId(),
                           operation.timeNanos(),

@@ -34,7 +34,7 @@ class LargeRowTest {
   private final Random random = new Random(1);
 
   @Test
-  void refusesGrowthAcrossFilesUntilCellsAreDeleted() {
+  void rejectsGrowthAcrossFilesUntilCellsAreDeleted() {
     fillRow("row");
 
     assertThatThrownBy(() -> writeValue("row", "q4"))
@@ -151,7 +151,8 @@ class LargeRowTest {
               context ->
                   region
                       .openStore()
-                      .findReceipt(TestData.toBytes("row"), 7, operationTimeNanos, context));
+                      .findDeduplicationRecord(
+                          TestData.toBytes("row"), 7, operationTimeNanos, context));
       assertThat(result).isEqualTo(TestData.toBytes(results.get(index)));
     }
   }

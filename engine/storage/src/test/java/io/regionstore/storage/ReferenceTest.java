@@ -27,11 +27,11 @@ final class ReferenceTest {
   private final TestRegion parent = new TestRegion(fixture, KeyRange.ALL);
 
   @Test
-  void splitsFiveGenerationsDeepWithoutCompaction() {
+  void splitsToDepthFiveWithoutCompaction() {
     List<String> expectedKeys = writeRows(shuffleIndexes(4000), 20);
     parent.flushMemtables();
 
-    List<TestRegion> regions = splitForGenerations(5);
+    List<TestRegion> regions = splitToDepth(5);
     fixture.restartEngine();
 
     assertThat(regions.stream().flatMap(region -> region.scanKeys().stream()))
@@ -61,7 +61,7 @@ final class ReferenceTest {
       parent.compactFiles(parent.files.size() - 1, parent.files.size());
     }
 
-    List<TestRegion> regions = splitForGenerations(3);
+    List<TestRegion> regions = splitToDepth(3);
 
     for (TestRegion region : regions) {
       assertThat(region.files).hasSize(2).noneMatch(FileReference::getIsPartial);
@@ -101,7 +101,7 @@ final class ReferenceTest {
   }
 
   @Test
-  void readsTheReceiptsOfAFileOnceForAllItsReferences() {
+  void readsTheDeduplicationRecordsOfAFileOnceForAllItsReferences() {
     List<Integer> indexes = shuffleIndexes(4000);
     for (int index : indexes) {
       parent.applyEntry(
@@ -111,7 +111,7 @@ final class ReferenceTest {
     writeRows(indexes, 20);
     parent.flushMemtables();
     long fileBytes = parent.files.getFirst().getFileSizeBytes();
-    fixture.hostedRegions = splitForGenerations(5);
+    fixture.hostedRegions = splitToDepth(5);
     fixture.fileAccess.readBytes = 0;
 
     fixture.hostedRegions.reversed().forEach(TestRegion::drainCompactions);
@@ -131,7 +131,8 @@ final class ReferenceTest {
                       Optional.ofNullable(
                           owner
                               .openStore()
-                              .findReceipt(key, 7, getOperationTimeNanos(index), context))))
+                              .findDeduplicationRecord(
+                                  key, 7, getOperationTimeNanos(index), context))))
           .contains(TestData.toBytes(createResult(index)));
     }
   }
@@ -229,9 +230,9 @@ final class ReferenceTest {
   }
 
   /** Returns the keys in ascending order. */
-  private List<TestRegion> splitForGenerations(int generationCount) {
+  private List<TestRegion> splitToDepth(int splitDepth) {
     List<TestRegion> regions = List.of(parent);
-    for (int generation = 0; generation < generationCount; generation++) {
+    for (int depth = 0; depth < splitDepth; depth++) {
       regions =
           regions.stream()
               .flatMap(region -> region.splitAt(region.findSplitKey().orElseThrow()).stream())

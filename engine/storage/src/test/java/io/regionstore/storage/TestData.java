@@ -20,7 +20,7 @@ import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Builds keys, schemas and mutations. Each character of a string stands for one byte. */
+/** Builds keys, schemas and mutations. Each character of a string represents one byte. */
 public final class TestData {
   public static final RetentionRule KEEP_ALL = RetentionRule.getDefaultInstance();
 
@@ -119,7 +119,8 @@ public final class TestData {
       return packed;
     }
     var output = new ByteWriter(0);
-    PackedMutations.writeGeneration(output, schema.getRetiredRulesCount(), packed.getLength());
+    PackedMutations.writeRetentionVersion(
+        output, schema.getRetiredRulesCount(), packed.getLength());
     output.writeBytes(packed.getArray(), 0, packed.getLength());
     return output;
   }

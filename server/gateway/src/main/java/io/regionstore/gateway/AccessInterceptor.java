@@ -78,7 +78,7 @@ final class AccessInterceptor extends ServerTransportFilter implements ServerInt
             Context.current().withValue(CURRENT_CALLER, caller), call, headers, next)) {
       @Override
       public void onMessage(Q request) {
-        checkRequest(caller.getRights(), request); // RefusalInterceptor reports a denial.
+        checkRequest(caller.getRights(), request); // RejectionInterceptor reports a denial.
         super.onMessage(request);
       }
     };

@@ -114,7 +114,7 @@ public final class Gateway implements Service {
     return CompletableFuture.runAsync(this::bindServer, blockingExecutor);
   }
 
-  /** Refuses new calls, and gives those in progress a few seconds to finish. */
+  /** Rejects new calls, and gives those in progress a few seconds to finish. */
   @Override
   public CompletableFuture<Void> stop() {
     return CompletableFuture.runAsync(this::drainServer, blockingExecutor);

@@ -35,7 +35,7 @@ final class GatewayShard implements AutoCloseable {
     var readPermits = new ReadPermits(environment.getEventLoop(), readPermitCount);
     for (BindableService service :
         List.of(new DataService(client, readPermits), new TableAdminService(client))) {
-      for (var method : RefusalInterceptor.wrapService(service, interceptors).getMethods()) {
+      for (var method : RejectionInterceptor.wrapService(service, interceptors).getMethods()) {
         methodsByName.put(method.getMethodDescriptor().getFullMethodName(), method);
       }
     }

@@ -31,7 +31,7 @@ class ReadPermitsTest {
   }
 
   @Test
-  void refusesReadWhenQueueIsFull() {
+  void rejectsReadWhenQueueIsFull() {
     addWaiters(4 + ReadPermits.MAX_WAITER_COUNT);
     assertThatThrownBy(() -> addWaiters(1))
         .hasMessage(

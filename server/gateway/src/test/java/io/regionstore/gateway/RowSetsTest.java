@@ -59,7 +59,7 @@ class RowSetsTest {
   }
 
   @Test
-  void refusesInvertedRange() {
+  void rejectsInvertedRange() {
     var range = RowRange.newBuilder().setStartKeyClosed(KEYS.getLast()).setEndKeyOpen(KEYS.get(1));
     assertThatThrownBy(
             () -> RowSets.convertToRanges(RowSet.newBuilder().addRowRanges(range).build()))

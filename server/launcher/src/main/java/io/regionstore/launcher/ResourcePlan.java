@@ -44,7 +44,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
 
   /**
    * Generational Shenandoah compares its soft limit with the young generation alone. A low limit
-   * leaves the room for an overload untouched, and so not resident. See journal/heap-sizing.md.
+   * leaves the reserve for an overload untouched, and so not resident. See journal/heap-sizing.md.
    */
   private static final int REGION_SOFT_LIMIT_DIVISOR = 4;
 

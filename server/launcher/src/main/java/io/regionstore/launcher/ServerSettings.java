@@ -75,7 +75,7 @@ public final class ServerSettings {
   public static final Setting<String> SECURITY_MODE =
       defineChoice(
           "security.mode",
-          "`loopback` refuses to listen on any other address. `tls` requires mutual TLS on every port, and enforces the rights of clients. `none` allows every address, with"
+          "`loopback` rejects listening on any other address. `tls` requires mutual TLS on every port, and enforces the rights of clients. `none` allows every address, with"
               + " no authentication or encryption: whoever reaches a port can read and change all"
               + " data.",
           List.of(LOOPBACK_SECURITY_MODE, TLS_SECURITY_MODE, "none"));

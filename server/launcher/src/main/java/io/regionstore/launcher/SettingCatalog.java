@@ -41,7 +41,7 @@ public final class SettingCatalog {
 
       `regionstore server ROLE --config FILE` reads a UTF-8 properties file of `KEY=VALUE` lines.
       `regionstore cluster start --set KEY=VALUE` sets a key for every process of a local cluster. A
-      process reads its settings once, when it starts, and refuses an unknown key or an invalid value.
+      process reads its settings once, when it starts, and rejects an unknown key or an invalid value.
 
       Sizes are written as `512KiB`, `64MiB` or `10GiB`, and durations as `250ms`, `60s`, `10m`, `12h`
       or `100d`. A local cluster derives its default memory sizes and thread counts from the machine.

@@ -49,7 +49,7 @@ class ClusterDefinitionTest {
   }
 
   @Test
-  void refusesChangesThatWouldStrandData() {
+  void rejectsChangesThatWouldStrandData() {
     assertThatThrownBy(() -> definition.applyOptions(new ClusterOptions().setFileServerCount(3)))
         .hasMessageContaining("can only grow");
     assertThatThrownBy(() -> definition.applyOptions(new ClusterOptions().setBasePort(2000)))
@@ -62,7 +62,7 @@ class ClusterDefinitionTest {
   }
 
   @Test
-  void refusesPortsBeyondRange() {
+  void rejectsPortsBeyondRange() {
     assertThatThrownBy(
             () -> ClusterDefinition.EMPTY.applyOptions(new ClusterOptions().setBasePort(65_530)))
         .hasMessageContaining("ports range from 1 to 65535");

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class LoopPinnerTest {
   @Test
-  void refusesACpuOnWhichTheProcessMayNotRun() {
+  void rejectsACpuOnWhichTheProcessMayNotRun() {
     int cpu = SystemCalls.getAffinity().length();
     try (NettyRuntime runtime = NettyRuntime.create("test", 1, 1)) {
       assertThatThrownBy(() -> LoopPinner.start(runtime.getEnvironment().getEventLoop(), cpu))

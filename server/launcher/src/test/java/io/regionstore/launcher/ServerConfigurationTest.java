@@ -33,7 +33,7 @@ class ServerConfigurationTest {
   }
 
   @Test
-  void refusesUnknownKeyAndNamesNearestKey() {
+  void rejectsUnknownKeyAndNamesNearestKey() {
     assertThatThrownBy(() -> load(Role.MASTER, "storage.blockcache_size=1GiB"))
         .hasMessage(
             "unknown setting storage.blockcache_size=1GiB: the nearest known key is"
@@ -41,25 +41,25 @@ class ServerConfigurationTest {
   }
 
   @Test
-  void refusesInvalidValueOfAnotherRole() {
+  void rejectsInvalidValueOfAnotherRole() {
     assertThatThrownBy(() -> load(Role.MASTER, "server.disk-threads=many"))
         .hasMessageContainingAll("server.disk-threads=many", "a positive integer");
   }
 
   @Test
-  void refusesNonLoopbackAddressByDefault() {
+  void rejectsNonLoopbackAddressByDefault() {
     assertThatThrownBy(() -> load(Role.MASTER, "server.address=0.0.0.0:9"))
         .hasMessageContainingAll("not a loopback address", "security.mode=none");
   }
 
   @Test
-  void refusesWildcardAddressWithoutSecurity() {
+  void rejectsWildcardAddressWithoutSecurity() {
     assertThatThrownBy(() -> load(Role.MASTER, "server.address=0.0.0.0:9\nsecurity.mode=none"))
         .hasMessageContaining("cannot be a wildcard");
   }
 
   @Test
-  void refusesLoopbackAddressWithRemoteCoordinator() {
+  void rejectsLoopbackAddressWithRemoteCoordinator() {
     assertThatThrownBy(() -> load(Role.REGION_SERVER, REMOTE_COORDINATOR_SETTING))
         .hasMessageStartingWith(
             "invalid setting server.address=127.0.0.1:7400: 127.0.0.1 is a loopback address, but"
@@ -100,7 +100,7 @@ class ServerConfigurationTest {
   }
 
   @Test
-  void refusesCredentialWithoutTls() {
+  void rejectsCredentialWithoutTls() {
     assertThatThrownBy(() -> load(Role.MASTER, "security.credential=servers/db1"))
         .hasMessageContaining("has no effect without security.mode=tls");
   }

@@ -133,13 +133,13 @@ final class ActiveMaster {
   }
 
   /** Returns the reason why another process may be a better master, if there is one. */
-  Optional<String> findImpairment() {
+  Optional<String> findHealthCheckFailure() {
     Duration timeout = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
     if (metadataRegion.getLogStallDuration().compareTo(timeout) > 0
         && !monitor.listAssignableServers().isEmpty()) {
       return Optional.of("its log is stalled while other logs progress");
     }
-    return monitor.areAllServersSilent()
+    return monitor.areAllServersUnresponsive()
         ? Optional.of("it reaches no region server")
         : Optional.empty();
   }

@@ -16,7 +16,7 @@ import java.util.Optional;
  *
  * @param splits the running splits, and then the latest finished ones, newest first
  * @param oldestSplitAge how long this term has known of the oldest record in the split journal
- * @param fileHealth empty until a survey has finished, and after one has failed
+ * @param fileHealth empty until an inventory has finished, and after one has failed
  */
 public record ClusterSnapshot(
     long term,

@@ -34,7 +34,7 @@ final class CommitRules {
 
   /**
    * Returns the response to {@code request}, and adds its effect to {@code edit}. Throws {@code
-   * FENCED} if the committer is barred, and {@code INVALID_ARGUMENT} if it would break an
+   * FENCED} if the committer is revoked, and {@code INVALID_ARGUMENT} if it would break an
    * invariant.
    */
   static CommitResponse decideCommit(
@@ -67,7 +67,7 @@ final class CommitRules {
     Set<Long> introducedFileIds = isMatch ? listFileIds(request.getReplacementsList()) : Set.of();
     request.getAbandonedFileIdsList().stream()
         .filter(fileId -> !introducedFileIds.contains(fileId))
-        .forEach(fileId -> state.collectFileIfUnmentioned(edit, fileId));
+        .forEach(fileId -> state.collectFileIfUnreferenced(edit, fileId));
     return isMatch || isAppliedAlready()
         ? CommitResponse.newBuilder().setIsCommitted(true).build()
         : CommitResponse.newBuilder().addAllCurrentRecords(currentRecords).build();

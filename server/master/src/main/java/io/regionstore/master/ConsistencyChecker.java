@@ -29,9 +29,9 @@ import java.util.stream.Collectors;
 /**
  * Verifies the invariants on one snapshot of the metadata.
  *
- * <p>The file service is surveyed after the snapshot, by when a file may have been compacted away
- * and collected. A file is therefore reported only if it is still mentioned after the survey: a
- * lost mention never returns, so it was mentioned throughout.
+ * <p>The file service's inventory is collected after the snapshot, by when a file may have been
+ * compacted away and collected. A file is therefore reported only if it is still referenced after
+ * the inventory: a removed reference never returns, so it was referenced throughout.
  */
 final class ConsistencyChecker {
   private static final Duration MAX_SETTLING_TIME = Duration.ofSeconds(30);
@@ -68,8 +68,8 @@ final class ConsistencyChecker {
         .read(this::checkSnapshot)
         .thenCompose(
             snapshot ->
-                surveyStorage()
-                    .thenCompose(survey -> store.read(() -> createReport(snapshot, survey))));
+                collectStorageInventory()
+                    .thenCompose(inventory -> store.read(() -> createReport(snapshot, inventory))));
   }
 
   int countGarbage() {
@@ -99,7 +99,7 @@ final class ConsistencyChecker {
               describe(
                   "LIVE_FILES", region, "names logId=" + redo.getLogId() + ", which is garbage"));
         }
-        if (redo.getLogId() != region.getOwnerId() && !state.isBarred(redo.getLogId())) {
+        if (redo.getLogId() != region.getOwnerId() && !state.isRevoked(redo.getLogId())) {
           violations.add(
               describe(
                   "SINGLE_OWNER",
@@ -142,7 +142,7 @@ final class ConsistencyChecker {
         states.stream().flatMap(each -> listRegions(each).stream()).toList(), violations);
   }
 
-  private CompletableFuture<Survey> surveyStorage() {
+  private CompletableFuture<Inventory> collectStorageInventory() {
     CompletableFuture<List<FileSummary>> files = fileService.listFiles();
     // After the listing, so that the health report covers every file that was sealed in it.
     CompletableFuture<FileHealthReport> health = files.thenCompose(_ -> repairer.checkHealth());
@@ -151,14 +151,14 @@ final class ConsistencyChecker {
     return CompletableFuture.allOf(health, logIds, splits)
         .thenApply(
             _ ->
-                new Survey(
+                new Inventory(
                     files.join(), health.join(), new HashSet<>(logIds.join()), splits.join()));
   }
 
-  private CheckReport createReport(Snapshot snapshot, Survey survey) {
+  private CheckReport createReport(Snapshot snapshot, Inventory inventory) {
     var violations = new ArrayList<>(snapshot.violations());
-    addStorageViolations(snapshot.regions(), survey, violations);
-    for (SplitInTransition split : survey.splits()) {
+    addStorageViolations(snapshot.regions(), inventory, violations);
+    for (SplitInTransition split : inventory.splits()) {
       Duration age = splitResolver.getAge(split);
       if (age.compareTo(MAX_SETTLING_TIME) > 0) {
         violations.add(
@@ -168,10 +168,10 @@ final class ConsistencyChecker {
     }
     return CheckReport.newBuilder()
         .addAllViolations(violations.stream().limit(MAX_REPORTED_VIOLATIONS).toList())
-        .setSplitsInTransition(survey.splits().size())
-        .setUnderReplicatedFiles(survey.health().underReplicatedFileCount())
+        .setSplitsInTransition(inventory.splits().size())
+        .setUnderReplicatedFiles(inventory.health().underReplicatedFileCount())
         .setGarbageFiles(countGarbage())
-        .addAllPendingFiles(survey.health().underReplicatedSamples())
+        .addAllPendingFiles(inventory.health().underReplicatedSamples())
         .addAllPendingFiles(
             states.stream()
                 .flatMap(MetadataState::describeGarbage)
@@ -181,22 +181,22 @@ final class ConsistencyChecker {
   }
 
   private void addStorageViolations(
-      List<RegionRecord> regions, Survey survey, List<String> violations) {
+      List<RegionRecord> regions, Inventory inventory, List<String> violations) {
     Set<Long> existingFileIds =
-        survey.files().stream().map(FileSummary::fileId).collect(Collectors.toSet());
+        inventory.files().stream().map(FileSummary::fileId).collect(Collectors.toSet());
     var defectsByFileId = new HashMap<Long, String>();
-    for (FileHealthReport.UnavailableFile file : survey.health().unavailableFiles()) {
+    for (FileHealthReport.UnavailableFile file : inventory.health().unavailableFiles()) {
       defectsByFileId.put(
           file.fileId(), "has no intact replica; it needs one of " + file.neededServerNames());
     }
     // The segments of a live log come and go, and its writer still has their rows in memory.
     var defectsByLogId = new HashMap<Long, String>();
-    for (FileSummary file : survey.files()) {
+    for (FileSummary file : inventory.files()) {
       String defect = defectsByFileId.get(file.fileId());
       if (defect != null
           && file.kind() == FileKind.LOG_SEGMENT
           && file.isSealed()
-          && isInAnyState(state -> state.isBarred(file.creatorId()))) {
+          && isInAnyState(state -> state.isRevoked(file.creatorId()))) {
         defectsByLogId.put(
             file.creatorId(), "has the segment fileId=" + file.fileId() + ", which " + defect);
       }
@@ -206,7 +206,8 @@ final class ConsistencyChecker {
         long fileId = file.getFileId();
         String defect =
             existingFileIds.contains(fileId) ? defectsByFileId.get(fileId) : "does not exist";
-        if (defect != null && isInAnyState(state -> state.getMentions().isFileMentioned(fileId))) {
+        if (defect != null
+            && isInAnyState(state -> state.getReferenceCounts().isFileReferenced(fileId))) {
           violations.add(
               describe("LIVE_FILES", region, "names fileId=" + fileId + ", which " + defect));
         }
@@ -214,8 +215,9 @@ final class ConsistencyChecker {
       for (RedoPoint redo : region.getRedoPointsList()) {
         long logId = redo.getLogId();
         String defect =
-            survey.logIds().contains(logId) ? defectsByLogId.get(logId) : "does not exist";
-        if (defect != null && isInAnyState(state -> state.getMentions().isLogMentioned(logId))) {
+            inventory.logIds().contains(logId) ? defectsByLogId.get(logId) : "does not exist";
+        if (defect != null
+            && isInAnyState(state -> state.getReferenceCounts().isLogReferenced(logId))) {
           violations.add(
               describe("LIVE_FILES", region, "names logId=" + logId + ", which " + defect));
         }
@@ -242,7 +244,7 @@ final class ConsistencyChecker {
 
   private record Snapshot(List<RegionRecord> regions, List<String> violations) {}
 
-  private record Survey(
+  private record Inventory(
       List<FileSummary> files,
       FileHealthReport health,
       Set<Long> logIds,

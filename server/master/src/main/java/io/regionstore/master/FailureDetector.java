@@ -8,21 +8,23 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Decides from silence and log stalls which peers have failed. A wrong verdict costs time, never
- * safety.
+ * Decides from missing responses and log stalls which peers have failed. A wrong verdict costs
+ * time, never safety.
  *
  * <p>It measures time on its own clock, which advances by at most two intervals per {@link
  * #detectFailures} call, so that a pause of this process is not counted against its peers.
  */
 final class FailureDetector {
-  /** The factor on the timeout when all peers are silent, and for a peer that has not joined. */
+  /**
+   * The factor on the timeout when all peers are unresponsive, and for a peer that has not joined.
+   */
   private static final int MAX_TIMEOUT_FACTOR = 10;
 
-  /** A peer that has just survived a long silence is overloaded, and may take this much longer. */
-  private static final int SURVIVED_SILENCE_FACTOR = 3;
+  /** A peer that has just survived a long pause is overloaded, and may take this much longer. */
+  private static final int SURVIVED_PAUSE_FACTOR = 3;
 
-  /** A survived silence counts for this many timeouts. */
-  private static final int SURVIVED_SILENCE_LIFETIME_FACTOR = 10;
+  /** A survived pause counts for this many timeouts. */
+  private static final int SURVIVED_PAUSE_LIFETIME_FACTOR = 10;
 
   private final long maxStepNanos;
   private final long timeoutNanos;
@@ -51,8 +53,8 @@ final class FailureDetector {
   void recordResponse(long peerId, Duration logStall) {
     Peer peer = peersById.get(peerId);
     if (peer != null) {
-      if (peer.isJoined && getSilenceNanos(peer) >= getSurvivedSilenceNanos(peer)) {
-        peer.survivedSilenceNanos = Math.min(getSilenceNanos(peer), timeoutNanos);
+      if (peer.isJoined && getUnresponsiveNanos(peer) >= getSurvivedPauseNanos(peer)) {
+        peer.survivedPauseNanos = Math.min(getUnresponsiveNanos(peer), timeoutNanos);
         peer.survivedAtNanos = clockNanos;
       }
       peer.isJoined = true;
@@ -62,10 +64,10 @@ final class FailureDetector {
   }
 
   /**
-   * Leaves the next {@code duration} out of a peer's silence. It has an effect only once between
-   * two responses, so a dead peer is still detected.
+   * Leaves the next {@code duration} out of a peer's unresponsive time. It has an effect only once
+   * between two responses, so a dead peer is still detected.
    */
-  void excuseSilence(long peerId, Duration duration) {
+  void extendTimeout(long peerId, Duration duration) {
     Peer peer = peersById.get(peerId);
     if (peer != null && peer.lastResponseNanos >= peer.excusedAtNanos) {
       peer.excusedAtNanos = clockNanos + 1;
@@ -73,16 +75,18 @@ final class FailureDetector {
     }
   }
 
-  /** Returns whether the peer has answered recently and its log progresses. */
+  /** Returns whether the peer has responded recently and its log progresses. */
   boolean isHealthy(long peerId) {
     Peer peer = peersById.get(peerId);
     return peer != null && isHealthy(peer);
   }
 
-  /** Returns whether there are joined peers, and each has been silent for the plain timeout. */
-  boolean areAllSilent() {
+  /**
+   * Returns whether there are joined peers, and each has been unresponsive for the plain timeout.
+   */
+  boolean areAllUnresponsive() {
     return countProcesses(peer -> peer.isJoined) > 0
-        && countProcesses(peer -> peer.isJoined && getSilenceNanos(peer) <= timeoutNanos) == 0;
+        && countProcesses(peer -> peer.isJoined && getUnresponsiveNanos(peer) <= timeoutNanos) == 0;
   }
 
   /** Advances the clock, and returns the peers that have failed. Call it once per interval. */
@@ -94,17 +98,19 @@ final class FailureDetector {
     int otherSuspectCount = Math.max(0, countProcesses(this::isSuspect) - 1);
     double suspectShare = (double) otherSuspectCount / Math.max(1, otherCount);
     double timeoutFactor = 1 + (MAX_TIMEOUT_FACTOR - 1) * suspectShare * suspectShare;
-    // A stall that most logs share lies with the file service, and new owners would stall too.
+    // A stall that most logs share is caused by the file service, and new owners would stall too.
     boolean doMostLogsProgress = 2 * countProcesses(this::isHealthy) > otherCount;
     var verdicts = new ArrayList<Verdict>();
     peersById.forEach(
         (peerId, peer) -> {
           peer.isolatedStallNanos =
               peer.isLogStalled && doMostLogsProgress ? peer.isolatedStallNanos + stepNanos : 0;
-          long silenceNanos = getSilenceNanos(peer);
-          if (silenceNanos > timeoutNanos * (peer.isJoined ? timeoutFactor : MAX_TIMEOUT_FACTOR)
-              && silenceNanos > SURVIVED_SILENCE_FACTOR * getSurvivedSilenceNanos(peer)) {
-            verdicts.add(new Verdict(peerId, "silent for " + silenceNanos / 1_000_000 + " ms"));
+          long unresponsiveNanos = getUnresponsiveNanos(peer);
+          if (unresponsiveNanos
+                  > timeoutNanos * (peer.isJoined ? timeoutFactor : MAX_TIMEOUT_FACTOR)
+              && unresponsiveNanos > SURVIVED_PAUSE_FACTOR * getSurvivedPauseNanos(peer)) {
+            verdicts.add(
+                new Verdict(peerId, "unresponsive for " + unresponsiveNanos / 1_000_000 + " ms"));
           } else if (peer.isolatedStallNanos > timeoutNanos) {
             verdicts.add(new Verdict(peerId, "its log is stalled while other logs progress"));
           }
@@ -118,16 +124,16 @@ final class FailureDetector {
   }
 
   private boolean isSuspect(Peer peer) {
-    return peer.isJoined && getSilenceNanos(peer) > timeoutNanos / 2 + maxStepNanos / 2;
+    return peer.isJoined && getUnresponsiveNanos(peer) > timeoutNanos / 2 + maxStepNanos / 2;
   }
 
-  private long getSilenceNanos(Peer peer) {
+  private long getUnresponsiveNanos(Peer peer) {
     return clockNanos - Math.max(peer.lastResponseNanos, peer.excusedUntilNanos);
   }
 
-  private long getSurvivedSilenceNanos(Peer peer) {
-    return clockNanos - peer.survivedAtNanos < SURVIVED_SILENCE_LIFETIME_FACTOR * timeoutNanos
-        ? peer.survivedSilenceNanos
+  private long getSurvivedPauseNanos(Peer peer) {
+    return clockNanos - peer.survivedAtNanos < SURVIVED_PAUSE_LIFETIME_FACTOR * timeoutNanos
+        ? peer.survivedPauseNanos
         : 0;
   }
 
@@ -145,7 +151,7 @@ final class FailureDetector {
     long lastResponseNanos;
     long excusedAtNanos;
     long excusedUntilNanos;
-    long survivedSilenceNanos;
+    long survivedPauseNanos;
     long survivedAtNanos;
     boolean isJoined;
     boolean isLogStalled;

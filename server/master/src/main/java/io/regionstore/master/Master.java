@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 
 /**
  * The master role. It is a standby, or holds a term and is the active master of that term; {@link
- * MasterElection} decides which. Only the active master answers calls other than GetClusterInfo.
+ * MasterElection} decides which. Only the active master serves calls other than GetClusterInfo.
  */
 public final class Master implements Service {
   private final ProcessContext context;
@@ -43,8 +43,8 @@ public final class Master implements Service {
     Transport transport = context.transport();
     transport.serve(
         DataMethods.GET_CLUSTER_INFO, request -> completedFuture(election.getClusterInfo()));
-    transport.serve(DataMethods.WRITE, request -> refuseWrite(request.tableId()));
-    transport.serve(DataMethods.UPDATE, request -> refuseWrite(request.getTableId()));
+    transport.serve(DataMethods.WRITE, request -> rejectWrite(request.tableId()));
+    transport.serve(DataMethods.UPDATE, request -> rejectWrite(request.getTableId()));
     serveIfActive(DataMethods.LOCATE, ActiveMaster::locate);
     serveIfActive(DataMethods.GET, (master, request) -> master.metadataRegion.get(request));
     serveIfActive(DataMethods.SCAN, (master, request) -> master.metadataRegion.scan(request));
@@ -167,7 +167,7 @@ public final class Master implements Service {
             });
   }
 
-  private <R> CompletableFuture<R> refuseWrite(long tableId) {
+  private <R> CompletableFuture<R> rejectWrite(long tableId) {
     return tableId == MetadataRegion.TABLE_ID
         ? failedFuture(MetadataRegion.createReadOnlyError())
         : Futures.fail(

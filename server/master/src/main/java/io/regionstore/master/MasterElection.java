@@ -8,8 +8,8 @@ import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.MasterRecord;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
@@ -25,19 +25,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Alternates between watching the holder of the newest term and holding a term. Two masters may
+ * Alternates between watching the leader of the newest term and holding a term. Two masters may
  * both believe that they are active; fencing, not this class, keeps the older one from committing.
  *
- * <p>A standby claims the next term when its {@link HolderWatch} ends. A holder resigns when it is
- * fenced or superseded, or when it is impaired and a standby may do better. Two rules stop flapping
- * when the standby is no better: a process resigns as impaired at most once per {@link
- * #RESIGNATION_COOLDOWN}, and it doubles its timeout after each of its terms until a holder is
+ * <p>A standby claims the next term when its {@link LeaderWatch} ends. A leader resigns when it is
+ * fenced or superseded, or when it is unhealthy and a standby may do better. Two rules stop
+ * flapping when the standby is no better: a process resigns as unhealthy at most once per {@link
+ * #RESIGNATION_COOLDOWN}, and it doubles its timeout after each of its terms until a leader is
  * stable.
  */
 final class MasterElection {
   /** Succeeds while the callee holds or is claiming a term, and fails with NOT_FOUND otherwise. */
   static final RpcMethod<Empty, ClusterInfo> WATCH_MASTER =
-      RpcMethod.ofProtobuf(203, "WatchMaster", Lane.CONTROL, Empty.parser(), ClusterInfo.parser());
+      RpcMethod.ofProtobuf(
+          203, "WatchMaster", TrafficClass.CONTROL, Empty.parser(), ClusterInfo.parser());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MasterElection.class);
   private static final Duration RESIGNATION_COOLDOWN = Duration.ofSeconds(30);
@@ -55,7 +56,7 @@ final class MasterElection {
 
   private sealed interface Role {}
 
-  /** Knows the cluster only as far as the last holder has told it. */
+  /** Knows the cluster only as far as the last leader has told it. */
   private record Standby(ClusterInfo clusterInfo) implements Role {}
 
   private record Claiming() implements Role {}
@@ -90,7 +91,7 @@ final class MasterElection {
   }
 
   void start() {
-    context.transport().serve(WATCH_MASTER, request -> answerProbe());
+    context.transport().serve(WATCH_MASTER, request -> respondToProbe());
     runRound();
   }
 
@@ -129,7 +130,7 @@ final class MasterElection {
     };
   }
 
-  private CompletableFuture<ClusterInfo> answerProbe() {
+  private CompletableFuture<ClusterInfo> respondToProbe() {
     if (role instanceof Standby || role instanceof Stopped) {
       return Futures.fail(ErrorCode.NOT_FOUND, context.name() + " holds no term");
     }
@@ -137,7 +138,7 @@ final class MasterElection {
     return completedFuture(getClusterInfo());
   }
 
-  /** Waits for the newest holder to fail, tries to succeed it, and holds the term until it ends. */
+  /** Waits for the newest leader to fail, tries to succeed it, and holds the term until it ends. */
   private void runRound() {
     if (role instanceof Stopped) {
       return;
@@ -145,11 +146,11 @@ final class MasterElection {
     CompletableFuture<Void> round =
         retry(registry::read)
             .thenCompose(
-                holder ->
-                    holder.isEmpty()
+                leader ->
+                    leader.isEmpty()
                         ? claimTerm(1)
-                        : awaitFailure(holder.get())
-                            .thenCompose(_ -> claimTerm(holder.get().getTerm() + 1)));
+                        : awaitFailure(leader.get())
+                            .thenCompose(_ -> claimTerm(leader.get().getTerm() + 1)));
     Futures.logFailure(
         round.whenComplete(
             (_, failure) -> {
@@ -159,12 +160,12 @@ final class MasterElection {
         "the master election");
   }
 
-  private CompletableFuture<Void> awaitFailure(MasterRecord holder) {
-    if (holder.getAddress().equals(context.address().toString())) {
+  private CompletableFuture<Void> awaitFailure(MasterRecord leader) {
+    if (leader.getAddress().equals(context.address().toString())) {
       // An earlier term of this process, or an earlier process at its address.
       return timeoutDoublings == 0 ? Futures.completedVoid() : Futures.sleep(loop, HANDOVER_DELAY);
     }
-    return HolderWatch.awaitFailure(context, holder, new WatchListener());
+    return LeaderWatch.awaitFailure(context, leader, new WatchListener());
   }
 
   private CompletableFuture<Void> claimTerm(long termNumber) {
@@ -177,7 +178,7 @@ final class MasterElection {
             .setName(context.name())
             .setAddress(context.address().toString())
             .build();
-    // A claim whose outcome is unknown is not repeated: the holder may have recovered meanwhile. If
+    // A claim whose outcome is unknown is not repeated: the leader may have recovered meanwhile. If
     // it did succeed, the next round finds this process's own address and claims the next term.
     return registry
         .claimTerm(claim)
@@ -215,39 +216,39 @@ final class MasterElection {
         "the activation");
     term.repeatTask(
         REGISTRY_POLL_INTERVAL, "reading the master record", () -> endIfSuperseded(term));
-    term.runPeriodically(probeInterval, () -> resignIfImpaired(term));
+    term.runPeriodically(probeInterval, () -> resignIfUnhealthy(term));
     return ended;
   }
 
   /**
-   * A successor that dies before it fences this term would leave the record naming nobody alive.
+   * A successor that dies before it fences this term would leave the record naming a dead process.
    */
   private CompletableFuture<Void> endIfSuperseded(MasterTerm term) {
     return registry
         .read()
         .thenAccept(
-            holder -> {
+            leader -> {
               lastRegistryReadNanos = term.getNowNanos();
-              if (holder.isPresent() && holder.get().getTerm() > term.getNumber()) {
-                term.end(holder.get().getName() + " has claimed a later term");
+              if (leader.isPresent() && leader.get().getTerm() > term.getNumber()) {
+                term.end(leader.get().getName() + " has claimed a later term");
               }
             });
   }
 
-  private void resignIfImpaired(MasterTerm term) {
+  private void resignIfUnhealthy(MasterTerm term) {
     if (hasElapsed(lastWatchedNanos, failureTimeout)
         || !hasElapsed(lastResignationNanos, RESIGNATION_COOLDOWN)) {
       return;
     }
-    findImpairment()
+    findHealthCheckFailure()
         .ifPresent(
-            impairment -> {
+            healthCheckFailure -> {
               lastResignationNanos = term.getNowNanos();
-              term.end(impairment);
+              term.end(healthCheckFailure);
             });
   }
 
-  private Optional<String> findImpairment() {
+  private Optional<String> findHealthCheckFailure() {
     if (hasElapsed(lastRegistryReadNanos, MAX_COORDINATION_OUTAGE)) {
       return Optional.of("the coordination store is unreachable");
     }
@@ -258,7 +259,7 @@ final class MasterElection {
         && hasElapsed(activating.startNanos(), maxActivationTime)) {
       return Optional.of("the activation has not finished");
     }
-    return role instanceof Active(var master) ? master.findImpairment() : Optional.empty();
+    return role instanceof Active(var master) ? master.findHealthCheckFailure() : Optional.empty();
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {
@@ -281,9 +282,9 @@ final class MasterElection {
         attempt);
   }
 
-  private final class WatchListener implements HolderWatch.Listener {
+  private final class WatchListener implements LeaderWatch.Listener {
     @Override
-    public void handleAnswer(ClusterInfo clusterInfo, boolean isStable) {
+    public void handleResponse(ClusterInfo clusterInfo, boolean isStable) {
       changeRole(new Standby(clusterInfo));
       if (isStable) {
         timeoutDoublings = 0;
@@ -291,7 +292,7 @@ final class MasterElection {
     }
 
     @Override
-    public Duration getSilenceTimeout() {
+    public Duration getResponseTimeout() {
       return failureTimeout.multipliedBy(1L << timeoutDoublings);
     }
 

@@ -19,13 +19,13 @@ public final class MasterSettings {
       definePositiveDuration(
           "master.failure-timeout",
           "1s",
-          "How long a region server or the active master may be silent before it is replaced. It"
-              + " rises up to tenfold while many servers are silent together.");
+          "How long a region server or the active master may be unresponsive before it is replaced. It"
+              + " rises up to tenfold while many servers are unresponsive together.");
   public static final Setting<Duration> GARBAGE_DELAY =
       Setting.ofDuration(
           "master.garbage-delay",
           "5s",
-          "How long a file or log outlives its last mention, so that reads in progress can finish.");
+          "How long a file or log outlives its last reference, so that reads in progress can finish.");
   public static final Setting<Duration> SWEEP_INTERVAL =
       definePositiveDuration(
           "master.sweep-interval",

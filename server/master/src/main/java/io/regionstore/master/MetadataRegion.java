@@ -19,9 +19,9 @@ import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.PackedMutations;
-import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
@@ -157,8 +157,8 @@ final class MetadataRegion implements MetadataStorage {
             host.writeImmediately(request)
                 .thenAccept(
                     response -> {
-                      if (response.getRefusalsCount() > 0) {
-                        throw createRefusalError(response.getRefusals(0));
+                      if (response.getRejectionsCount() > 0) {
+                        throw createRejectionError(response.getRejections(0));
                       }
                     }));
   }
@@ -215,8 +215,8 @@ final class MetadataRegion implements MetadataStorage {
             host.scan(request)
                 .thenApply(
                     page -> {
-                      if (page.hasRefusal()) {
-                        throw createRefusalError(page.getRefusal());
+                      if (page.hasRejection()) {
+                        throw createRejectionError(page.getRejection());
                       }
                       return page;
                     }));
@@ -249,13 +249,16 @@ final class MetadataRegion implements MetadataStorage {
                 : response);
   }
 
-  private static StoreException createRefusalError(Refusal refusal) {
+  private static StoreException createRejectionError(Rejection rejection) {
     boolean isRetryable =
-        refusal.getReason() == Refusal.Reason.OVERLOADED
-            || refusal.getReason() == Refusal.Reason.OFFLINE;
+        rejection.getReason() == Rejection.Reason.OVERLOADED
+            || rejection.getReason() == Rejection.Reason.OFFLINE;
     return new StoreException(
         isRetryable ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL,
-        "the metadata region refused with " + refusal.getReason() + " " + refusal.getMessage());
+        "the metadata region rejected the request with "
+            + rejection.getReason()
+            + " "
+            + rejection.getMessage());
   }
 
   /** The metadata has no age limit, assigned timestamp or operation id, so it needs no time. */

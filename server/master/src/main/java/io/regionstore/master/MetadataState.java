@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * The rows of the metadata table, or of the root record, with their indexes. The cost of an edit is
  * proportional to its size. Getters return live views, which the next edit changes.
  *
- * <p>LIVE_FILES rests on {@link #applyEdit}: the edit that drops the last mention of a file, or of
- * a barred incarnation's log, also writes its garbage row.
+ * <p>LIVE_FILES depends on {@link #applyEdit}: the edit that drops the last reference to a file, or
+ * of a revoked incarnation's log, also writes its garbage row.
  */
 final class MetadataState {
   private final long minServerId;
@@ -46,7 +46,7 @@ final class MetadataState {
   private final Map<Long, Map<String, MetadataRow>> parentRowsByFileId = new HashMap<>();
   private final Set<Long> garbageFileIds = new HashSet<>();
   private final Set<Long> garbageLogIds = new HashSet<>();
-  private final MentionIndex mentions = new MentionIndex();
+  private final ReferenceCounts referenceCounts = new ReferenceCounts();
   private final Map<String, ClockVoter> clockVotersByName = new TreeMap<>();
   private long clusterTimeMicros;
   private IdCounters counters = IdCounters.getDefaultInstance();
@@ -62,42 +62,46 @@ final class MetadataState {
     addToIndexes(row);
   }
 
-  /** Applies {@code edit}, and returns its changes and those that follow from lost mentions. */
+  /**
+   * Applies {@code edit}, and returns its changes and those that follow from removed references.
+   */
   List<RowChange> applyEdit(MetadataEdit edit) {
     List<RowChange> changes = writeRows(edit);
     var derivedEdit = new MetadataEdit();
     for (RowChange change : changes) {
       MetadataRow oldRow = change.oldRow();
       for (FileReference file : oldRow.getRegion().getFilesList()) {
-        collectFileIfUnmentioned(derivedEdit, file.getFileId());
+        collectFileIfUnreferenced(derivedEdit, file.getFileId());
         collectSplitParents(derivedEdit, file.getFileId());
       }
       for (RedoPoint redo : oldRow.getRegion().getRedoPointsList()) {
-        collectLogIfUnmentioned(derivedEdit, redo.getLogId());
+        collectLogIfUnreferenced(derivedEdit, redo.getLogId());
       }
       if (oldRow.hasServer()) {
-        collectLogIfUnmentioned(derivedEdit, oldRow.getServer().getServerId());
+        collectLogIfUnreferenced(derivedEdit, oldRow.getServer().getServerId());
       }
     }
     changes.addAll(writeRows(derivedEdit));
     return changes;
   }
 
-  /** Adds a garbage row unless the file is mentioned. No later commit may introduce the file. */
-  void collectFileIfUnmentioned(MetadataEdit edit, long fileId) {
+  /** Adds a garbage row unless the file is referenced. No later commit may introduce the file. */
+  void collectFileIfUnreferenced(MetadataEdit edit, long fileId) {
     if (isFileUnknown(fileId)) {
       edit.putRow(MetadataRows.ofGarbageFile(fileId));
     }
   }
 
-  /** Adds a garbage row if the log is not mentioned and its writer is barred. */
-  void collectLogIfUnmentioned(MetadataEdit edit, long logId) {
-    if (isBarred(logId) && !mentions.isLogMentioned(logId) && !garbageLogIds.contains(logId)) {
+  /** Adds a garbage row if the log is not referenced and its writer is revoked. */
+  void collectLogIfUnreferenced(MetadataEdit edit, long logId) {
+    if (isRevoked(logId)
+        && !referenceCounts.isLogReferenced(logId)
+        && !garbageLogIds.contains(logId)) {
       edit.putRow(MetadataRows.ofGarbageLog(logId));
     }
   }
 
-  /** Returns the next unused incarnation id. It is barred unless {@code edit} adds its server. */
+  /** Returns the next unused incarnation id. It is revoked unless {@code edit} adds its server. */
   long allocateServerId(MetadataEdit edit) {
     long serverId = counters.getLastServerId() + 1;
     edit.putRow(MetadataRows.of(counters.toBuilder().setLastServerId(serverId).build()));
@@ -105,7 +109,7 @@ final class MetadataState {
   }
 
   /** Returns whether {@code serverId} was assigned and can never commit again. */
-  boolean isBarred(long serverId) {
+  boolean isRevoked(long serverId) {
     return serverId >= minServerId
         && serverId <= counters.getLastServerId()
         && !serversById.containsKey(serverId);
@@ -113,11 +117,11 @@ final class MetadataState {
 
   /** Returns whether neither a region record nor a garbage row names the file. */
   boolean isFileUnknown(long fileId) {
-    return !mentions.isFileMentioned(fileId) && !garbageFileIds.contains(fileId);
+    return !referenceCounts.isFileReferenced(fileId) && !garbageFileIds.contains(fileId);
   }
 
-  MentionIndex getMentions() {
-    return mentions;
+  ReferenceCounts getReferenceCounts() {
+    return referenceCounts;
   }
 
   IdCounters getCounters() {
@@ -229,12 +233,12 @@ final class MetadataState {
   }
 
   private void collectSplitParents(MetadataEdit edit, long fileId) {
-    if (mentions.hasPartialReference(fileId)) {
+    if (referenceCounts.hasPartialReference(fileId)) {
       return;
     }
     for (MetadataRow row : parentRowsByFileId.getOrDefault(fileId, Map.of()).values()) {
       if (row.getSplitParent().getParent().getFilesList().stream()
-          .noneMatch(file -> mentions.hasPartialReference(file.getFileId()))) {
+          .noneMatch(file -> referenceCounts.hasPartialReference(file.getFileId()))) {
         edit.removeRow(row);
       }
     }
@@ -282,7 +286,7 @@ final class MetadataState {
         regionsByOwnerId
             .computeIfAbsent(region.getOwnerId(), id -> new TreeMap<>())
             .put(region.getRegionId(), region);
-        mentions.addRegion(region);
+        referenceCounts.addRegion(region);
       }
       case SPLIT_PARENT -> {
         for (FileReference file : row.getSplitParent().getParent().getFilesList()) {
@@ -310,7 +314,7 @@ final class MetadataState {
         regionsById.remove(region.getRegionId());
         removeFromGroup(regionsByTableId, region.getTableId(), region.getStartKey());
         removeFromGroup(regionsByOwnerId, region.getOwnerId(), region.getRegionId());
-        mentions.removeRegion(region);
+        referenceCounts.removeRegion(region);
       }
       case SPLIT_PARENT -> {
         for (FileReference file : row.getSplitParent().getParent().getFilesList()) {

@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Writes garbage rows for the files and logs that barred incarnations created and never committed.
+ * Writes garbage rows for the files and logs that revoked incarnations created and never committed.
  * The listings only propose candidates. Each is judged inside a transaction, by the metadata alone,
  * so a stale or incomplete listing can delay a deletion but never cause a wrong one.
  *
- * <p>A barred incarnation can still create files, for example when it resumes after a long pause.
+ * <p>A revoked incarnation can still create files, for example when it resumes after a long pause.
  * So the sweep after its failure is not the last: sweeps repeat as often as the catalog's size
  * allows.
  */
@@ -105,14 +105,14 @@ final class OrphanSweeper {
 
   private void addGarbageRows(
       MetadataState state, MetadataEdit edit, List<Long> logIds, List<FileSummary> files) {
-    logIds.forEach(logId -> state.collectLogIfUnmentioned(edit, logId));
+    logIds.forEach(logId -> state.collectLogIfUnreferenced(edit, logId));
     for (FileSummary file : files) {
       if (edit.getRowsByKey().size() >= MAX_ROWS_PER_SWEEP) {
         requestSweep();
         return;
       }
-      if (file.kind() == FileKind.STORE_FILE && state.isBarred(file.creatorId())) {
-        state.collectFileIfUnmentioned(edit, file.fileId());
+      if (file.kind() == FileKind.STORE_FILE && state.isRevoked(file.creatorId())) {
+        state.collectFileIfUnreferenced(edit, file.fileId());
       }
     }
   }

@@ -276,7 +276,7 @@ final class Reconciler {
     int fanOut = TakeoverPlacement.chooseFanOut(servers, peakDeadOwnerCount);
     // Equal shares replay fastest. The balancer evens out the servers afterwards.
     List<Long> targetIds = placement.chooseServerIds(servers, fanOut, term.getNowNanos());
-    targetIds.forEach(monitor::excuseSilenceForReplay);
+    targetIds.forEach(monitor::extendTimeoutForReplay);
     CompletableFuture<Void> committed =
         store.update(
             edit -> {

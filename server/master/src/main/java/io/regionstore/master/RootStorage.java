@@ -64,8 +64,8 @@ final class RootStorage implements MetadataStorage {
   }
 
   /**
-   * Only this term's own region host and garbage collector read the root. The host answers nobody
-   * without a barrier on its log, and a garbage row stays valid under every later master.
+   * Only this term's own region host and garbage collector read the root. The host serves no
+   * request without a barrier on its log, and a garbage row stays valid under every later master.
    */
   @Override
   public CompletableFuture<Void> awaitReadBarrier() {

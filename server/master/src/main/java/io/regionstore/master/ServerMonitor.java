@@ -79,7 +79,7 @@ final class ServerMonitor {
     term.runInBackground(clock.awaitAvailable().thenRun(this::pushMap), "the first map update");
   }
 
-  /** Calls {@code listener} after each report. A server's first answer includes one. */
+  /** Calls {@code listener} after each report. A server's first response includes one. */
   void addReportListener(Consumer<ServerSession> listener) {
     reportListeners.add(listener);
   }
@@ -115,9 +115,9 @@ final class ServerMonitor {
     return sessionsById.get(serverId);
   }
 
-  /** Returns the servers that have answered in this term, in id order. */
+  /** Returns the servers that have responded in this term, in id order. */
   List<ServerSession> listJoinedServers() {
-    return sessionsById.values().stream().filter(session -> session.hasAnswered).toList();
+    return sessionsById.values().stream().filter(session -> session.hasResponded).toList();
   }
 
   /** Returns the joined servers, grouped by the process whose shards they are. */
@@ -148,18 +148,19 @@ final class ServerMonitor {
   }
 
   /**
-   * A replay and its clients' backlog can keep a server silent, and its death would spread them.
+   * A replay and its clients' backlog can keep a server unresponsive, and its death would spread
+   * them.
    */
-  void excuseSilenceForReplay(long serverId) {
-    detector.excuseSilence(serverId, heartbeatTimeout);
+  void extendTimeoutForReplay(long serverId) {
+    detector.extendTimeout(serverId, heartbeatTimeout);
   }
 
   long getLastJoinNanos() {
     return lastJoinNanos;
   }
 
-  boolean areAllServersSilent() {
-    return detector.areAllSilent();
+  boolean areAllServersUnresponsive() {
+    return detector.areAllUnresponsive();
   }
 
   /** Completes once every server that may be serving has the present map, or is dead. */
@@ -182,7 +183,7 @@ final class ServerMonitor {
   /** Makes the next periodic heartbeat to {@code serverId} request a report. */
   void requestReport(long serverId) {
     ServerSession session = sessionsById.get(serverId);
-    // A server that lacks a schema would only refuse its regions again.
+    // A server that lacks a schema would only reject its regions again.
     if (session != null && session.mapVersion >= publisher.getLastSchemaChangeVersion()) {
       session.nextReportNanos = term.getNowNanos();
     }
@@ -228,7 +229,7 @@ final class ServerMonitor {
   }
 
   private boolean mayBeServing(ServerSession session) {
-    return session.hasAnswered || store.getState().getOwnerIds().contains(session.getId());
+    return session.hasResponded || store.getState().getOwnerIds().contains(session.getId());
   }
 
   private void publishChanges(List<RowChange> changes) {
@@ -257,7 +258,7 @@ final class ServerMonitor {
     publisher.publishServers(
         sessionsById.values().stream().filter(this::mayBeServing).map(session -> session.record));
     for (ServerSession session : List.copyOf(sessionsById.values())) {
-      boolean isReportDue = !session.hasAnswered || nowNanos - session.nextReportNanos >= 0;
+      boolean isReportDue = !session.hasResponded || nowNanos - session.nextReportNanos >= 0;
       if (isReportDue) {
         session.nextReportNanos = nowNanos + getReportInterval().toNanos();
       }
@@ -266,7 +267,7 @@ final class ServerMonitor {
   }
 
   private boolean canSendTime(ServerSession session) {
-    return session.hasAnswered && clock.isAvailable();
+    return session.hasResponded && clock.isAvailable();
   }
 
   /** Sends one heartbeat. The future completes normally once its outcome has been processed. */
@@ -287,7 +288,7 @@ final class ServerMonitor {
     Duration timeout = heartbeatTimeout;
     if (MapPropagator.hasLargeUpdate(request)) {
       timeout = timeout.multipliedBy(2);
-      detector.excuseSilence(session.getId(), heartbeatTimeout);
+      detector.extendTimeout(session.getId(), heartbeatTimeout);
     }
     long sendNanos = term.getNowNanos();
     return term.getContext()
@@ -311,16 +312,16 @@ final class ServerMonitor {
   private void processResponse(
       ServerSession session, HeartbeatRequest request, HeartbeatResponse response, long sendNanos) {
     long nowNanos = term.getNowNanos();
-    boolean isFirstAnswer = !session.hasAnswered;
-    if (isFirstAnswer) {
-      session.hasAnswered = true;
+    boolean isFirstResponse = !session.hasResponded;
+    if (isFirstResponse) {
+      session.hasResponded = true;
       lastJoinNanos = nowNanos;
     }
     session.logStall = Duration.ofMillis(response.getLogStallMillis());
     detector.recordResponse(session.getId(), session.logStall);
     clockVoters.recordHeartbeat(session.record, response, sendNanos);
     if (response.getTimeoutExtensionMillis() > 0) {
-      detector.excuseSilence(
+      detector.extendTimeout(
           session.getId(), Duration.ofMillis(response.getTimeoutExtensionMillis()));
     }
     session.isDraining |= response.getIsDraining();
@@ -332,7 +333,7 @@ final class ServerMonitor {
     session.mapDigest = response.getMapDigest();
     // Responses can overtake each other, and a map's version never falls within a term.
     session.mapVersion = Math.max(session.mapVersion, response.getMapVersion());
-    if (propagator.wasAtBound(request) || isFirstAnswer) {
+    if (propagator.wasAtBound(request) || isFirstResponse) {
       // Either can release an update that was withheld from another server.
       List.copyOf(sessionsById.values()).forEach(this::pushMapTo);
     } else {
@@ -358,11 +359,11 @@ final class ServerMonitor {
       case CONNECTION_REFUSED, NOT_FOUND ->
           declareDead(session.getId(), String.valueOf(Futures.unwrap(failure).getMessage()));
       case FENCED -> term.end(session.record.getName() + " has seen a later term");
-      default -> {} // The detector measures the silence.
+      default -> {} // The detector measures the unresponsive time.
     }
   }
 
-  /** Bars the incarnation by removing its row. Reconciliation then recovers its regions. */
+  /** Revokes the incarnation by removing its row. Reconciliation then recovers its regions. */
   private void declareDead(long serverId, String reason) {
     ServerSession session = sessionsById.remove(serverId);
     if (session == null) {
@@ -371,7 +372,7 @@ final class ServerMonitor {
     LOGGER.info("{} with serverId={} is dead: {}", session.record.getName(), serverId, reason);
     detector.removePeer(serverId);
     term.runInBackground(
-        store.update(edit -> edit.removeRow(MetadataRows.of(session.record))), "barring a server");
+        store.update(edit -> edit.removeRow(MetadataRows.of(session.record))), "revoking a server");
     session.pendingCalls.failAll(
         new StoreException(ErrorCode.OUTCOME_UNKNOWN, session.record.getName() + " is dead"));
     propagator.completeWaiters(this::isPropagated);

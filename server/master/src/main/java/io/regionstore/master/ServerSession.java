@@ -21,8 +21,8 @@ final class ServerSession {
   final LatencyTracker latency = new LatencyTracker();
   final ServerWeight weight = new ServerWeight();
 
-  /** Whether the server has answered a heartbeat of this term. */
-  boolean hasAnswered;
+  /** Whether the server has responded to a heartbeat of this term. */
+  boolean hasResponded;
 
   boolean isDraining;
   boolean isNewProcess;

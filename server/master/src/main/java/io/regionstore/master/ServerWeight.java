@@ -50,7 +50,7 @@ final class ServerWeight {
     return isDemoted ? 1 - value : 0;
   }
 
-  /** Returns whether the server must give up the load that exceeds its weight. */
+  /** Returns whether the server must shed the load that exceeds its weight. */
   boolean isSlow() {
     return isDemoted && isOutlier;
   }

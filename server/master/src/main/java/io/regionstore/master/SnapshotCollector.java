@@ -19,11 +19,11 @@ import java.util.stream.Collectors;
 /** Keeps the history of splits, and takes snapshots for monitoring. It changes no metadata. */
 final class SnapshotCollector {
   private static final int MAX_FINISHED_SPLIT_COUNT = 2_000;
-  private static final Duration MIN_SURVEY_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration SURVEY_INTERVAL_PER_FILE = Duration.ofNanos(100_000);
+  private static final Duration MIN_INVENTORY_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration INVENTORY_INTERVAL_PER_FILE = Duration.ofNanos(100_000);
 
-  /** A snapshot has the previous survey if the next one takes longer than this. */
-  private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+  /** A snapshot has the previous inventory if the next one takes longer than this. */
+  private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(1);
 
   private record FinishedSplit(String serverName, SplitReport report, long reportNanos) {}
 
@@ -37,8 +37,8 @@ final class SnapshotCollector {
   private final FileRepairer repairer;
   private final LinkedHashMap<SplitId, FinishedSplit> finishedSplits = new LinkedHashMap<>();
   private Optional<FileHealthReport> fileHealth = Optional.empty();
-  private CompletableFuture<Void> survey = Futures.completedVoid();
-  private long nextSurveyNanos;
+  private CompletableFuture<Void> inventory = Futures.completedVoid();
+  private long nextInventoryNanos;
   private Consumer<ServerActivity> activityListener = _ -> {};
 
   SnapshotCollector(
@@ -54,7 +54,7 @@ final class SnapshotCollector {
     this.splitResolver = splitResolver;
     this.fileService = fileService;
     this.repairer = repairer;
-    nextSurveyNanos = term.getNowNanos();
+    nextInventoryNanos = term.getNowNanos();
     monitor.addReportListener(this::recordReport);
   }
 
@@ -63,14 +63,14 @@ final class SnapshotCollector {
   }
 
   CompletableFuture<ClusterSnapshot> takeSnapshot() {
-    return surveyFilesIfDue().thenApply(_ -> createSnapshot());
+    return collectInventoryIfDue().thenApply(_ -> createSnapshot());
   }
 
-  private CompletableFuture<?> surveyFilesIfDue() {
-    if (!survey.isDone() || term.getNowNanos() - nextSurveyNanos < 0) {
+  private CompletableFuture<?> collectInventoryIfDue() {
+    if (!inventory.isDone() || term.getNowNanos() - nextInventoryNanos < 0) {
       return Futures.completedVoid();
     }
-    survey =
+    inventory =
         repairer
             .checkHealth()
             .thenApply(Optional::of)
@@ -79,13 +79,13 @@ final class SnapshotCollector {
                 report -> {
                   fileHealth = report;
                   int fileCount = report.map(FileHealthReport::fileCount).orElse(0);
-                  nextSurveyNanos =
+                  nextInventoryNanos =
                       term.getNowNanos()
-                          + MIN_SURVEY_INTERVAL
-                              .plus(SURVEY_INTERVAL_PER_FILE.multipliedBy(fileCount))
+                          + MIN_INVENTORY_INTERVAL
+                              .plus(INVENTORY_INTERVAL_PER_FILE.multipliedBy(fileCount))
                               .toNanos();
                 });
-    return CompletableFuture.anyOf(survey, Futures.sleep(term.getLoop(), SURVEY_TIMEOUT));
+    return CompletableFuture.anyOf(inventory, Futures.sleep(term.getLoop(), INVENTORY_TIMEOUT));
   }
 
   private ClusterSnapshot createSnapshot() {

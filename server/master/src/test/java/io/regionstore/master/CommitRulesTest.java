@@ -28,7 +28,7 @@ class CommitRulesTest {
   }
 
   @Test
-  void refusesDelayedSplitCommitAfterRollback() {
+  void rejectsDelayedSplitCommitAfterRollback() {
     RegionRecord rolledBack = RecordTransitions.raiseEpoch(region);
     metadata.putRegion(rolledBack);
     CommitResponse response = metadata.replace(region, metadata.split(region, 5));
@@ -37,7 +37,7 @@ class CommitRulesTest {
   }
 
   @Test
-  void refusesCompactionOfBarredServer() {
+  void rejectsCompactionOfRevokedServer() {
     metadata.replace(region, flush(region, 7));
     RegionRecord flushed = metadata.getFirstRegion();
     metadata.barServer(1);
@@ -48,7 +48,7 @@ class CommitRulesTest {
   }
 
   @Test
-  void refusesCommitOfServerThatIsNotTheOwner() {
+  void rejectsCommitOfServerThatIsNotTheOwner() {
     CommitRequest request = metadata.createRequest(region, List.of(flush(region, 7)));
     assertThat(metadata.commit(request.toBuilder().setCommitterId(2).build()).getIsCommitted())
         .isFalse();
@@ -172,7 +172,7 @@ class CommitRulesTest {
   }
 
   @Test
-  void collectsAbandonedFilesUnlessMentionedAndBarsThem() {
+  void collectsAbandonedFilesUnlessReferencedAndRejectsTheirCommit() {
     metadata.replace(region, flush(region, 7));
     metadata.commit(
         CommitRequest.newBuilder()

@@ -16,14 +16,14 @@ class ConsistencyCheckerTest {
   private final MetadataFixture fixture = new MetadataFixture();
 
   @Test
-  void reportsMentionOfGarbageFile() {
+  void reportsReferenceToGarbageFile() {
     fixture.putRegion(MetadataFixture.flush(fixture.getFirstRegion(), 7));
     fixture.update(edit -> edit.putRow(MetadataRows.ofGarbageFile(7)));
     assertOnlyViolation("LIVE_FILES", "names fileId=7, which is garbage");
   }
 
   @Test
-  void reportsMentionOfGarbageLog() {
+  void reportsReferenceToGarbageLog() {
     fixture.update(edit -> edit.putRow(MetadataRows.ofGarbageLog(1)));
     assertOnlyViolation("LIVE_FILES", "names logId=1, which is garbage");
   }

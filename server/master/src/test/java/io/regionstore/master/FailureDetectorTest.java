@@ -17,7 +17,7 @@ class FailureDetectorTest {
   private int peerCount;
 
   @Test
-  void declaresSilentPeerDeadAfterTheTimeout() {
+  void declaresUnresponsivePeerDeadAfterTheTimeout() {
     addPeers(3);
     assertThat(runRounds(10, peerId -> peerId == 0, _ -> false)).isEmpty();
     assertThat(runRounds(1, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
@@ -33,16 +33,16 @@ class FailureDetectorTest {
   }
 
   @Test
-  void excusesSilenceOnlyOnceWithoutResponse() {
+  void extendsTimeoutOnlyOnceWithoutResponse() {
     addPeers(3);
-    detector.excuseSilence(0, Duration.ofSeconds(2));
+    detector.extendTimeout(0, Duration.ofSeconds(2));
     assertThat(runRounds(30, peerId -> peerId == 0, _ -> false)).isEmpty();
-    detector.excuseSilence(0, Duration.ofSeconds(2));
+    detector.extendTimeout(0, Duration.ofSeconds(2));
     assertThat(runRounds(1, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
   }
 
   @Test
-  void waitsLongerForPeerThatHasJustSurvivedALongSilence() {
+  void waitsLongerForPeerThatHasJustSurvivedALongPause() {
     addPeers(3);
     runRounds(7, peerId -> peerId == 0, _ -> false);
     runRounds(1, _ -> false, _ -> false);
@@ -51,7 +51,7 @@ class FailureDetectorTest {
   }
 
   @Test
-  void forgetsSurvivedSilenceAfterTenTimeouts() {
+  void forgetsSurvivedPauseAfterTenTimeouts() {
     addPeers(3);
     runRounds(7, peerId -> peerId == 0, _ -> false);
     runRounds(100, _ -> false, _ -> false);
@@ -66,10 +66,10 @@ class FailureDetectorTest {
   }
 
   @Test
-  void waitsTenTimesAsLongWhenAllAreSilent() {
+  void waitsTenTimesAsLongWhenAllAreUnresponsive() {
     addPeers(5);
     assertThat(runRounds(100, _ -> true, _ -> false)).isEmpty();
-    assertThat(detector.areAllSilent()).isTrue();
+    assertThat(detector.areAllUnresponsive()).isTrue();
     assertThat(runRounds(1, _ -> true, _ -> false)).hasSize(5);
   }
 
@@ -106,11 +106,12 @@ class FailureDetectorTest {
         .forEach(peerId -> detector.addPeer(peerId, "process-" + peerId, /* isJoined= */ true));
   }
 
-  private List<Long> runRounds(int roundCount, LongPredicate isSilent, LongPredicate isStalled) {
+  private List<Long> runRounds(
+      int roundCount, LongPredicate isUnresponsive, LongPredicate isStalled) {
     var failedIds = new ArrayList<Long>();
     for (int round = 0; round < roundCount; round++) {
       for (long peerId = 0; peerId < peerCount; peerId++) {
-        if (!isSilent.test(peerId)) {
+        if (!isUnresponsive.test(peerId)) {
           detector.recordResponse(peerId, Duration.ofSeconds(isStalled.test(peerId) ? 1 : 0));
         }
       }

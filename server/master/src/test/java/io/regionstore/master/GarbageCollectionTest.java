@@ -79,7 +79,7 @@ class GarbageCollectionTest {
   }
 
   @Test
-  void collectsUncommittedFileOnlyAfterItsCreatorIsBarred() {
+  void collectsUncommittedFileOnlyAfterItsCreatorIsRevoked() {
     NetworkRule lostCommits =
         simulation.getNetwork().dropMessages(NetworkRule.matchRequests(ClusterMethods.COMMIT));
     String ownerName = cluster.listRegions().getFirst().getServerName();
@@ -172,7 +172,7 @@ class GarbageCollectionTest {
       cluster.await(check);
     }
     simulation.getCoordination().healAll();
-    // A file whose creation had an unknown outcome is an orphan until its creator is barred.
+    // A file whose creation had an unknown outcome is an orphan until its creator is revoked.
     for (String name : List.of("server-0", "server-1")) {
       cluster.getProcess(name).kill();
       cluster.start(name);

@@ -39,7 +39,7 @@ class MetadataStateTest {
     assertThat(metadata.listGarbageLogIds()).containsExactly(1L);
   }
 
-  /** HBASE-6160: generations of a split are compacted, and collected, in any order. */
+  /** HBASE-6160: the regions at each split depth are compacted, and collected, in any order. */
   @Property(tries = 50, seed = "1")
   void collectsSharedFileAndLineageWithTheLastReference(@ForAll long seed) {
     var fixture = new MetadataFixture();
@@ -91,7 +91,7 @@ class MetadataStateTest {
     private final Random random;
     private final List<CommitRequest> sentRequests = new ArrayList<>();
     private final Set<Long> committedFileIds = new HashSet<>();
-    private final Set<Long> barredIds = new HashSet<>();
+    private final Set<Long> revokedIds = new HashSet<>();
     private long lastFileId;
 
     RandomHistory(long seed) {
@@ -102,7 +102,7 @@ class MetadataStateTest {
       RegionRecord region = pickElement(metadata.listRegions());
       long serverId = pickElement(List.copyOf(metadata.state.getServers())).getServerId();
       int splitKey = random.nextInt(1, 10_000);
-      if (barredIds.contains(region.getOwnerId())) {
+      if (revokedIds.contains(region.getOwnerId())) {
         metadata.putRegion(RecordTransitions.takeOver(region, serverId));
       } else if (!RecordTransitions.isOpenedByOwner(region)) {
         sendRequest(region, List.of(RecordTransitions.open(region, 0)));
@@ -117,7 +117,7 @@ class MetadataStateTest {
           }
           case 6 -> metadata.putRegion(RecordTransitions.raiseEpoch(region));
           case 7 -> {
-            barredIds.add(serverId);
+            revokedIds.add(serverId);
             metadata.barServer(serverId);
             metadata.registerServer();
           }
@@ -138,7 +138,7 @@ class MetadataStateTest {
       List<RegionRecord> regions = metadata.listRegions();
       assertThat(CommitRules.isTiling(KeyRange.ALL, regions)).isTrue();
       var expectedFileIds = new HashSet<>(committedFileIds);
-      var expectedLogIds = new HashSet<>(barredIds);
+      var expectedLogIds = new HashSet<>(revokedIds);
       for (RegionRecord region : regions) {
         expectedFileIds.removeAll(MetadataFixture.listFileIds(region));
         region.getRedoPointsList().forEach(redo -> expectedLogIds.remove(redo.getLogId()));
@@ -159,7 +159,7 @@ class MetadataStateTest {
     }
 
     private void deliverRequest(CommitRequest request) {
-      if (!barredIds.contains(request.getCommitterId())
+      if (!revokedIds.contains(request.getCommitterId())
           && metadata.commit(request).getIsCommitted()) {
         request
             .getReplacementsList()
@@ -174,7 +174,7 @@ class MetadataStateTest {
 
   /** HBASE-6160. */
   @Test
-  void collectsThreeGenerationsInEveryOrderOfCompaction() {
+  void collectsNestedSplitsInEveryOrderOfCompaction() {
     for (List<Integer> order :
         List.of(
             List.of(0, 1, 2),

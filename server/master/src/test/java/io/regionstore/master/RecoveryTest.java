@@ -68,7 +68,7 @@ class RecoveryTest {
   }
 
   @Test
-  void keepsServerThatIsSilentJustAfterItWasGivenALog() {
+  void keepsServerThatIsUnresponsiveJustAfterItWasGivenALog() {
     cluster.getProcess("server-0").kill();
     measureRecovery();
     cluster.getProcess("server-1").pause();
@@ -85,7 +85,7 @@ class RecoveryTest {
   }
 
   @Test
-  void recoversWhileEveryAnswerOfTheMasterIsSlow() {
+  void recoversWhileEveryResponseOfTheMasterIsSlow() {
     simulation
         .getNetwork()
         .delayMessages(

@@ -149,12 +149,12 @@ final class TestCluster {
     return new MasterRegistry(client.coordinationStore())
         .read()
         .thenCompose(
-            holder ->
-                holder.isEmpty()
+            leader ->
+                leader.isEmpty()
                     ? Futures.fail(ErrorCode.UNAVAILABLE, "no term has been claimed")
                     : client
                         .transport()
-                        .call(Address.parse(holder.get().getAddress()), method, request, timeout));
+                        .call(Address.parse(leader.get().getAddress()), method, request, timeout));
   }
 
   static CreateTableRequest createTableRequest(int regionCount) {
@@ -263,7 +263,7 @@ final class TestCluster {
         .thenApply(response -> response.getLocations(0).getAddress())
         .thenApply(
             address -> {
-              failIfRefused(address.isEmpty());
+              failIfRejected(address.isEmpty());
               return Address.parse(address);
             });
   }
@@ -280,7 +280,7 @@ final class TestCluster {
     return client
         .transport()
         .call(address, DataMethods.WRITE, request, DATA_TIMEOUT)
-        .thenAccept(response -> failIfRefused(response.getRefusalsCount() > 0));
+        .thenAccept(response -> failIfRejected(response.getRejectionsCount() > 0));
   }
 
   private CompletableFuture<Void> checkRow(Address address, ByteString key) {
@@ -295,15 +295,15 @@ final class TestCluster {
         .call(address, DataMethods.GET, request, DATA_TIMEOUT)
         .thenAccept(
             response -> {
-              failIfRefused(response.getRefusalsCount() > 0);
+              failIfRejected(response.getRejectionsCount() > 0);
               assertThat(response.getRows(0).endsWith(key))
                   .as("row %s exists", key.toStringUtf8())
                   .isTrue();
             });
   }
 
-  private static void failIfRefused(boolean isRefused) {
-    if (isRefused) {
+  private static void failIfRejected(boolean isRejected) {
+    if (isRejected) {
       throw new StoreException(ErrorCode.UNAVAILABLE, "the key is not served");
     }
   }

@@ -116,7 +116,7 @@ public final class ClusterMap {
         locations, location -> new KeyRange(location.getStartKey(), location.getEndKey()));
   }
 
-  /** Answers {@code request}, unless this map lacks its table. */
+  /** Responds to {@code request}, unless this map lacks its table. */
   public Optional<LocateResponse> locate(LocateRequest request, long clusterTimeMicros) {
     TableSchema schema = schemasByName.get(request.getTableName());
     if (schema == null) {

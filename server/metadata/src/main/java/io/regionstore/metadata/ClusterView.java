@@ -11,7 +11,7 @@ public interface ClusterView {
 
   /**
    * Returns the last known location of {@code key} or, if {@code isReverse}, of the keys just below
-   * it. An empty key then stands for the end of the table.
+   * it. An empty key then represents the end of the table.
    */
   @Nullable RegionLocation findLocation(long tableId, ByteString key, boolean isReverse);
 

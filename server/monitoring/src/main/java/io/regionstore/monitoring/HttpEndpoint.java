@@ -103,10 +103,10 @@ final class HttpEndpoint implements AutoCloseable {
     }
   }
 
-  /** Returns the refusal of a request, if it is not allowed. */
+  /** Returns the rejection of a request, if it is not allowed. */
   private Optional<Response> checkAccess(HttpExchange exchange, Route route) {
     if (security != null) {
-      return security.findRefusal((HttpsExchange) exchange, route.sensitivity());
+      return security.findRejection((HttpsExchange) exchange, route.sensitivity());
     }
     // A foreign name in the Host header is how a web page reaches this port by DNS rebinding.
     String host =

@@ -46,8 +46,8 @@ final class HttpSecurity {
     return server;
   }
 
-  /** Returns the refusal of a request, if it is not allowed. */
-  Optional<Response> findRefusal(HttpsExchange exchange, Sensitivity sensitivity) {
+  /** Returns the rejection of a request, if it is not allowed. */
+  Optional<Response> findRejection(HttpsExchange exchange, Sensitivity sensitivity) {
     if (sensitivity == Sensitivity.HEALTH) {
       return Optional.empty();
     }

@@ -187,7 +187,7 @@ public final class Monitoring {
     } catch (TimeoutException exception) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
-          "the event loop did not answer within %d s".formatted(timeout.toSeconds()));
+          "the event loop did not respond within %d s".formatted(timeout.toSeconds()));
     } catch (ExecutionException | InterruptedException failure) {
       throw new IllegalStateException(failure);
     }

@@ -44,7 +44,7 @@ class HttpEndpointTest {
     "GET /console.json?splitPage=-1, localhost,  400, splitPage",
     "GET /console.json?order=name, localhost,    400, order=load"
   })
-  void answersRequest(String request, String host, int expectedStatus, String expectedText)
+  void respondsToRequest(String request, String host, int expectedStatus, String expectedText)
       throws IOException {
     try (var socket = new Socket(address.host(), address.port())) {
       socket

@@ -5,7 +5,7 @@ import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.WriteRequest;
@@ -96,8 +96,8 @@ final class BatchPartition {
             .map(outcome -> outcome.exceptionally(BatchPartition::convertWriteFailure).join())
             .toList();
     return WriteResponse.newBuilder()
-        .addAllRefusals(
-            mergeRejections(responses, WriteResponse::getRefusalsList, positions.size()))
+        .addAllRejections(
+            mergeRejections(responses, WriteResponse::getRejectionsList, positions.size()))
         .setClusterTimeMicros(
             responses.stream().mapToLong(WriteResponse::getClusterTimeMicros).max().orElse(0))
         .build();
@@ -112,7 +112,7 @@ final class BatchPartition {
             ByteString::size);
     return GetResponse.newBuilder()
         .addAllRows(rows)
-        .addAllRefusals(mergeRejections(responses, GetResponse::getRefusalsList, rows.size()))
+        .addAllRejections(mergeRejections(responses, GetResponse::getRejectionsList, rows.size()))
         .addAllPresentRowIndexes(
             IntStream.range(0, parts.size())
                 .boxed()
@@ -135,8 +135,8 @@ final class BatchPartition {
             ScanResponse::getSerializedSize);
     return MultiScanResponse.newBuilder()
         .addAllPages(pages)
-        .addAllRefusals(
-            mergeRejections(responses, MultiScanResponse::getRefusalsList, pages.size()))
+        .addAllRejections(
+            mergeRejections(responses, MultiScanResponse::getRejectionsList, pages.size()))
         .build();
   }
 
@@ -146,17 +146,17 @@ final class BatchPartition {
    */
   private static WriteResponse convertWriteFailure(Throwable failure) {
     String message = String.valueOf(Futures.unwrap(failure).getMessage());
-    Refusal.Builder rejection = Refusal.newBuilder().setMessage(message);
+    Rejection.Builder rejection = Rejection.newBuilder().setMessage(message);
     switch (StoreException.getCode(failure)) {
       case UNAVAILABLE ->
           rejection
-              .setReason(Refusal.Reason.OFFLINE)
+              .setReason(Rejection.Reason.OFFLINE)
               .setRetryDelayMicros(UNAVAILABLE_RETRY_DELAY_MICROS);
-      case INVALID_ARGUMENT -> rejection.setReason(Refusal.Reason.INVALID);
+      case INVALID_ARGUMENT -> rejection.setReason(Rejection.Reason.INVALID);
       case INTERNAL -> throw new CompletionException(Futures.unwrap(failure));
       default -> throw new StoreException(ErrorCode.OUTCOME_UNKNOWN, message);
     }
-    return WriteResponse.newBuilder().addRefusals(rejection).build();
+    return WriteResponse.newBuilder().addRejections(rejection).build();
   }
 
   /**
@@ -180,11 +180,11 @@ final class BatchPartition {
   }
 
   /** Returns the rejections of the first {@code elementCount} elements of the whole request. */
-  private <R> List<Refusal> mergeRejections(
-      List<R> responses, Function<R, List<Refusal>> rejectionsGetter, int elementCount) {
-    var merged = new ArrayList<Refusal>();
+  private <R> List<Rejection> mergeRejections(
+      List<R> responses, Function<R, List<Rejection>> rejectionsGetter, int elementCount) {
+    var merged = new ArrayList<Rejection>();
     for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
-      for (Refusal rejection : rejectionsGetter.apply(responses.get(partIndex))) {
+      for (Rejection rejection : rejectionsGetter.apply(responses.get(partIndex))) {
         // A rejection without indexes applies to its whole request.
         Stream<Integer> indexes =
             rejection.getRowIndexesCount() == 0

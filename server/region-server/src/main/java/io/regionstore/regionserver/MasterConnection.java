@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls the active master, wherever it is now. Each call makes one attempt. */
 final class MasterConnection implements MetadataCommitter {
   /**
-   * Above the round trip at which heartbeats count as silence, so that a server which the master
+   * Above the round trip at which heartbeats count as missed, so that a server which the master
    * keeps alive can also commit. A call to a paused master ends sooner, with its successor's term.
    */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);

@@ -107,11 +107,11 @@ public final class RegionServer implements Service {
     transport.serve(DataMethods.LOCATE, this::locate);
     serveOnHost(DataMethods.WRITE, RegionHost::write);
     serveOnHost(DataMethods.UPDATE, RegionHost::update);
-    serveOnHost(DataMethods.SETTLE_OPERATIONS, RegionHost::settleOperations);
+    serveOnHost(DataMethods.REPORT_COMPLETED_OPERATIONS, RegionHost::markOperationsCompleted);
     serveOnHost(DataMethods.GET, RegionHost::get);
     serveOnHost(DataMethods.SCAN, RegionHost::scan);
     serveOnHost(DataMethods.MULTI_SCAN, RegionHost::scanRanges);
-    transport.serve(ClusterMethods.HEARTBEAT, this::answerHeartbeat);
+    transport.serve(ClusterMethods.HEARTBEAT, this::respondToHeartbeat);
     transport.serve(ClusterMethods.OPEN_REGIONS, request -> replyEmpty(openRegions(request)));
     transport.serve(
         ClusterMethods.RELEASE_REGION,
@@ -251,7 +251,7 @@ public final class RegionServer implements Service {
         "Rejoining the cluster");
   }
 
-  private CompletableFuture<HeartbeatResponse> answerHeartbeat(HeartbeatRequest request) {
+  private CompletableFuture<HeartbeatResponse> respondToHeartbeat(HeartbeatRequest request) {
     Joined incarnation = getIncarnation(request.getServerId());
     CompletableFuture<Void> applied = cluster.applyHeartbeat(request);
     master.observeMaster(

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.GetRequest;
@@ -15,7 +16,6 @@ import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
-import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.rpc.Address;
@@ -77,7 +77,7 @@ final class ShardRouter implements Transport {
         DataMethods.UPDATE,
         update ->
             callShard(findOwner(update.getTableId(), update.getKey()), DataMethods.UPDATE, update));
-    addRoutingHandler(DataMethods.SETTLE_OPERATIONS, this::broadcastSettledOperations);
+    addRoutingHandler(DataMethods.REPORT_COMPLETED_OPERATIONS, this::broadcastCompletedOperations);
   }
 
   @Override
@@ -128,10 +128,10 @@ final class ShardRouter implements Transport {
         BatchPartition::mergeScans);
   }
 
-  private CompletableFuture<Empty> broadcastSettledOperations(SettledOperations settled) {
+  private CompletableFuture<Empty> broadcastCompletedOperations(CompletedOperations completed) {
     for (int index = 0; index < routers.size(); index++) {
       // A lost report costs only the space of its deduplication records.
-      var _ = callShard(index, DataMethods.SETTLE_OPERATIONS, settled);
+      var _ = callShard(index, DataMethods.REPORT_COMPLETED_OPERATIONS, completed);
     }
     return completedFuture(Empty.getDefaultInstance());
   }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.GetResponse;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class BatchPartitionTest {
-  private static final Refusal OVERLOADED =
-      Refusal.newBuilder().setReason(Refusal.Reason.OVERLOADED).build();
+  private static final Rejection OVERLOADED =
+      Rejection.newBuilder().setReason(Rejection.Reason.OVERLOADED).build();
 
   /** The first part has the elements 0, 2 and 4, and the second has 1 and 3. */
   private final BatchPartition partition = new BatchPartition(new int[] {1, 0, 1, 0, 1});
@@ -28,10 +28,10 @@ class BatchPartitionTest {
   @ParameterizedTest
   @CsvSource({"UNAVAILABLE, OFFLINE", "INVALID_ARGUMENT, INVALID"})
   void rejectsOnlyTheRowsOfAShardThatExecutedNothing(
-      ErrorCode code, Refusal.Reason expectedReason) {
-    List<Refusal> rejections = mergeWithFailedSecondPart(code).getRefusalsList();
+      ErrorCode code, Rejection.Reason expectedReason) {
+    List<Rejection> rejections = mergeWithFailedSecondPart(code).getRejectionsList();
 
-    assertThat(rejections).map(Refusal::getReason).containsExactly(expectedReason);
+    assertThat(rejections).map(Rejection::getReason).containsExactly(expectedReason);
     assertThat(rejections.getFirst().getRowIndexesList()).containsExactly(1, 3);
   }
 
@@ -47,7 +47,7 @@ class BatchPartitionTest {
     GetResponse first =
         createGetResponse("a", "", "")
             .addPresentRowIndexes(1)
-            .addRefusals(OVERLOADED.toBuilder().addRowIndexes(2))
+            .addRejections(OVERLOADED.toBuilder().addRowIndexes(2))
             .build();
 
     assertThat(
@@ -58,7 +58,7 @@ class BatchPartitionTest {
 
   @Test
   void limitsARejectionOfAWholePartToItsKeys() {
-    GetResponse rejected = createGetResponse().addRefusals(OVERLOADED).build();
+    GetResponse rejected = createGetResponse().addRejections(OVERLOADED).build();
 
     assertThat(
             partition.mergeGets(
@@ -67,7 +67,7 @@ class BatchPartitionTest {
                     completedFuture(createGetResponse("b", "d").build()))))
         .isEqualTo(
             createGetResponse("", "b", "", "d", "")
-                .addRefusals(OVERLOADED.toBuilder().addAllRowIndexes(List.of(0, 2, 4)))
+                .addRejections(OVERLOADED.toBuilder().addAllRowIndexes(List.of(0, 2, 4)))
                 .build());
   }
 

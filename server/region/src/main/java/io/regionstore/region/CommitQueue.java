@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Commits a host's record transitions, one at a time, so that each starts from the result of the
- * one before. A commit whose outcome is unknown is repeated until the answer is definite.
+ * one before. A commit whose outcome is unknown is repeated until the outcome is definite.
  */
 final class CommitQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitQueue.class);
@@ -97,7 +97,7 @@ final class CommitQueue {
         .handle(
             (response, failure) -> {
               if (failure != null) {
-                // An attempt may still succeed. Only the recovery of this host settles that.
+                // An attempt may still succeed. Only the recovery of this host decides that.
                 host.log().close();
                 return loseRegions(regions, Futures.unwrap(failure).toString());
               }
@@ -147,7 +147,7 @@ final class CommitQueue {
     Optional<List<RegionRecord>> applied = findSameContent(replacements, currentRecords);
     return applied.isPresent() && haveNewerVersion(applied.get(), expected)
         ? new Committed(applied.get())
-        : loseRegions(regions, "the metadata refused the commit");
+        : loseRegions(regions, "the metadata rejected the commit");
   }
 
   /** Installs {@code currentRecords}, and marks the regions without one as lost. */

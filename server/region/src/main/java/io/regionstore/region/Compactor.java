@@ -69,18 +69,20 @@ final class Compactor {
 
   /** Rewrites every file of {@code regions}, with one large job at a time. */
   CompletableFuture<Void> compactRegions(List<Region> regions) {
-    var lanes = new ArrayList<>(Collections.nCopies(SMALL_JOBS_PER_SLOT, Futures.completedVoid()));
+    var trafficClasses =
+        new ArrayList<>(Collections.nCopies(SMALL_JOBS_PER_SLOT, Futures.completedVoid()));
     for (int index = 0; index < regions.size(); index++) {
       Region region = regions.get(index);
-      int laneIndex = isSmall(region.getRecord().getFilesList()) ? index % lanes.size() : 0;
-      lanes.set(
-          laneIndex,
-          lanes
-              .get(laneIndex)
+      int trafficClassIndex =
+          isSmall(region.getRecord().getFilesList()) ? index % trafficClasses.size() : 0;
+      trafficClasses.set(
+          trafficClassIndex,
+          trafficClasses
+              .get(trafficClassIndex)
               .thenComposeAsync(_ -> compactAllFiles(region), host.environment().getEventLoop()));
     }
     waiterCount++;
-    return Futures.awaitAll(lanes).whenComplete((_, _) -> waiterCount--);
+    return Futures.awaitAll(trafficClasses).whenComplete((_, _) -> waiterCount--);
   }
 
   /** Rewrites every file of {@code region} or, if it has split, of its descendants. */

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 final class DeletedRowScheduler {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
-  /** Pays for the fixed cost of a flush and a compaction. */
+  /** Amortizes the fixed cost of a flush and a compaction. */
   private static final long MIN_SKIPPED_ROW_COUNT = 1_000_000;
 
   private static final int SKIPPED_ROWS_PER_REWRITTEN_ROW = 4;

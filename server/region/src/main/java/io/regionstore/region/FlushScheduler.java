@@ -17,7 +17,9 @@ final class FlushScheduler {
   /** Each move leaves frozen memtables in the other regions, and every read consults them. */
   private static final int MAX_FROZEN_MEMTABLES = 6;
 
-  /** Large flushes save compaction work, which is worth a longer replay only under heavy writes. */
+  /**
+   * Large flushes save compaction work, which justifies a longer replay only under heavy writes.
+   */
   private static final Duration HEAVY_WRITE_INTERVAL = Duration.ofSeconds(4);
 
   /**
@@ -175,7 +177,7 @@ final class FlushScheduler {
         "A flush");
   }
 
-  /** Writes are refused at twice the memory threshold, and at four times the log size. */
+  /** Writes are rejected at twice the memory threshold, and at four times the log size. */
   private boolean isFlushUrgent() {
     return flusher.hasWaiter()
         || host.engine().getMemtableBytes() > memoryThresholdBytes * 3 / 2

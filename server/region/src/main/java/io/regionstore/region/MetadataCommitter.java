@@ -9,6 +9,6 @@ public interface MetadataCommitter {
   /** Makes one attempt at {@code request}. */
   CompletableFuture<CommitResponse> commit(CommitRequest request);
 
-  /** Succeeds if a commit would be answered now. */
+  /** Succeeds if a commit would get a response now. */
   CompletableFuture<Void> probe();
 }

@@ -3,7 +3,7 @@ package io.regionstore.region;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SlowRequest;
@@ -50,7 +50,7 @@ final class MultiScanHandler {
         request.getScansCount() > ReadHandler.MAX_SMALL_ROW_COUNT
             || request.getSelection().hasFilter(),
         request::getSerializedSize,
-        rejection -> MultiScanResponse.newBuilder().addRefusals(rejection).build(),
+        rejection -> MultiScanResponse.newBuilder().addRejections(rejection).build(),
         new ReadStep(request, host.log().awaitReadBarrier()));
   }
 
@@ -71,22 +71,22 @@ final class MultiScanHandler {
     public CompletableFuture<MultiScanResponse> runStep(ReadContext context) {
       MultiScanResponse response = readPages(context);
       int rejectedCount =
-          response.getRefusalsList().stream().mapToInt(Refusal::getRowIndexesCount).sum();
+          response.getRejectionsList().stream().mapToInt(Rejection::getRowIndexesCount).sum();
       return rejectedCount == response.getPagesCount()
-          ? router.refuseRequest(response, response.getRefusalsList())
+          ? router.rejectRequest(response, response.getRejectionsList())
           : readHandler.holdResponse(response, barrier, context);
     }
 
     private MultiScanResponse readPages(ReadContext context) {
       MultiScanResponse.Builder response = MultiScanResponse.newBuilder();
-      var rejections = new Refusals();
+      var rejections = new Rejections();
       var loads = new ArrayList<CompletableFuture<Void>>();
       long costBytes = 0;
       for (int index = 0; index < maxPageCount; index++) {
         try {
           ScanResponse page = readPage(index, context);
-          if (page.hasRefusal()) {
-            rejections.add(index, page.getRefusal());
+          if (page.hasRejection()) {
+            rejections.add(index, page.getRejection());
             page = ScanResponse.getDefaultInstance();
           }
           response.addPages(page);
@@ -104,7 +104,7 @@ final class MultiScanHandler {
       if (!loads.isEmpty()) {
         throw new BlockMissException(Futures.awaitAll(loads));
       }
-      return response.addAllRefusals(rejections.toList()).build();
+      return response.addAllRejections(rejections.toList()).build();
     }
 
     private ScanResponse readPage(int index, ReadContext context) {
@@ -118,7 +118,9 @@ final class MultiScanHandler {
       try {
         return readHandler.readPage(scan, context);
       } catch (StoreException failure) {
-        return ScanResponse.newBuilder().setRefusal(Refusals.createFromFailure(failure)).build();
+        return ScanResponse.newBuilder()
+            .setRejection(Rejections.createFromFailure(failure))
+            .build();
       }
     }
   }

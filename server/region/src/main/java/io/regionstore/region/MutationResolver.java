@@ -100,7 +100,7 @@ final class MutationResolver {
     }
     if (schema.getRetiredRulesCount() > 0 && entry.getMutationsLength() > 0) {
       seekEntry(output, entryOffset);
-      replaceMutations(output, prependGeneration(schema.getRetiredRulesCount()));
+      replaceMutations(output, prependRetentionVersion(schema.getRetiredRulesCount()));
     }
     if (region.getStore().mayExceedRowLimit(output.getLength() - entryOffset)) {
       wasEntryCostly = true;
@@ -135,18 +135,19 @@ final class MutationResolver {
   }
 
   /** Marks the mutations of {@link #copy} as later than the retention rules that were retired. */
-  private ByteWriter prependGeneration(int generation) {
-    var marked = new ByteWriter(PackedMutations.GENERATION_BYTES + copy.getMutationsLength());
-    PackedMutations.writeGeneration(marked, generation, copy.getMutationsLength());
+  private ByteWriter prependRetentionVersion(int retentionVersion) {
+    var marked =
+        new ByteWriter(PackedMutations.RETENTION_VERSION_BYTES + copy.getMutationsLength());
+    PackedMutations.writeRetentionVersion(marked, retentionVersion, copy.getMutationsLength());
     marked.writeBytes(copy.getArray(), copy.getMutationsOffset(), copy.getMutationsLength());
     return marked;
   }
 
   private void validateMutation(TableSchema schema) {
     MutationType type = mutations.getType();
-    if (type == MutationType.GENERATION) {
+    if (type == MutationType.RETENTION_VERSION) {
       throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT, "a request must not have a generation header");
+          ErrorCode.INVALID_ARGUMENT, "a request must not have a retention version header");
     }
     if (type != MutationType.DELETE_ROW) {
       getFamily(schema, mutations.getFamilyId());

@@ -5,7 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SlowRequest;
@@ -56,11 +56,11 @@ final class ReadHandler {
         host.statistics().startTrace(SlowRequest.Kind.GET, request.getTableId(), firstKey),
         request.getKeysCount() > MAX_SMALL_ROW_COUNT,
         request::getSerializedSize,
-        rejection -> GetResponse.newBuilder().addRefusals(rejection).build(),
+        rejection -> GetResponse.newBuilder().addRejections(rejection).build(),
         context -> {
           GetResponse response = readRows(request, context);
           return isOnlyOpening(response)
-              ? router.refuseRequest(response, response.getRefusalsList())
+              ? router.rejectRequest(response, response.getRejectionsList())
               : holdResponse(response, barrier, context);
         });
   }
@@ -72,11 +72,11 @@ final class ReadHandler {
             .startTrace(SlowRequest.Kind.SCAN, request.getTableId(), getFirstBound(request)),
         isBulkScan(request),
         request::getSerializedSize,
-        rejection -> ScanResponse.newBuilder().setRefusal(rejection).build(),
+        rejection -> ScanResponse.newBuilder().setRejection(rejection).build(),
         context -> {
           ScanResponse page = readPage(request, context);
-          return page.hasRefusal()
-              ? router.refuseRequest(page, List.of(page.getRefusal()))
+          return page.hasRejection()
+              ? router.rejectRequest(page, List.of(page.getRejection()))
               : holdResponse(page, barrier, context);
         });
   }
@@ -86,7 +86,7 @@ final class ReadHandler {
         router.getRoutes(request.getTableId(), request.getSchemaVersion());
     long nowMicros = host.cluster().getClusterTimeMicros();
     GetResponse.Builder response = GetResponse.newBuilder();
-    var refusals = new Refusals();
+    var rejections = new Rejections();
     var loads = new ArrayList<CompletableFuture<Void>>();
     int keyCount = Math.min(request.getKeysCount(), MAX_KEYS_PER_GET_RESPONSE);
     long responseBytes = 0;
@@ -95,8 +95,8 @@ final class ReadHandler {
       Region region = routes.findServingRegion(key, false);
       ByteString cells = ByteString.EMPTY;
       if (region == null || isOverloaded()) {
-        refusals.add(
-            index, region == null ? routes.createRefusal(key, false) : createOverloadRefusal());
+        rejections.add(
+            index, region == null ? routes.createRejection(key, false) : createOverloadRejection());
       } else {
         try {
           cells =
@@ -110,7 +110,7 @@ final class ReadHandler {
         } catch (BlockMissException miss) {
           loads.add(miss.awaitBlocks());
         } catch (StoreException exception) {
-          refusals.add(index, Refusals.createFromFailure(exception));
+          rejections.add(index, Rejections.createFromFailure(exception));
         }
       }
       if (request.getSelection().getIsKeysOnly() && !cells.isEmpty()) {
@@ -126,7 +126,7 @@ final class ReadHandler {
     if (!loads.isEmpty()) {
       throw new BlockMissException(Futures.awaitAll(loads));
     }
-    return response.addAllRefusals(refusals.toList()).build();
+    return response.addAllRejections(rejections.toList()).build();
   }
 
   ScanResponse readPage(ScanRequest request, ReadContext context) {
@@ -136,9 +136,11 @@ final class ReadHandler {
     byte[] firstBound = getFirstBound(request).toByteArray();
     Region region = routes.findServingRegion(firstBound, isReverse);
     if (region == null || isOverloaded()) {
-      Refusal refusal =
-          region == null ? routes.createRefusal(firstBound, isReverse) : createOverloadRefusal();
-      return ScanResponse.newBuilder().setRefusal(refusal).build();
+      Rejection rejection =
+          region == null
+              ? routes.createRejection(firstBound, isReverse)
+              : createOverloadRejection();
+      return ScanResponse.newBuilder().setRejection(rejection).build();
     }
     ScanResponse page =
         region
@@ -178,16 +180,16 @@ final class ReadHandler {
   }
 
   private static boolean isOnlyOpening(GetResponse response) {
-    return response.getRefusalsCount() == 1
-        && Refusals.isOpening(response.getRefusals(0))
-        && response.getRefusals(0).getRowIndexesCount() == response.getRowsCount();
+    return response.getRejectionsCount() == 1
+        && Rejections.isOpening(response.getRejections(0))
+        && response.getRejections(0).getRowIndexesCount() == response.getRowsCount();
   }
 
   private boolean isOverloaded() {
     return heldBytes > maxHeldBytes;
   }
 
-  private static Refusal createOverloadRefusal() {
-    return Refusals.createOverloaded(OverloadCause.PENDING_READS);
+  private static Rejection createOverloadRejection() {
+    return Rejections.createOverloaded(OverloadCause.PENDING_READS);
   }
 }

@@ -76,10 +76,13 @@ final class Region {
   private Job lastCompaction = Job.createEnded();
   private Job lastTransition = Job.createEnded();
 
-  /** When the region first refused a request since it was last online. */
-  private OptionalLong firstRefusalNanos = OptionalLong.empty();
+  /** When the region first rejected a request since it was last online. */
+  private OptionalLong firstRejectionNanos = OptionalLong.empty();
 
-  /** Creates an offline region. {@code activeMemtable} has no rows of an earlier tenure here. */
+  /**
+   * Creates an offline region. {@code activeMemtable} has no rows of an earlier ownership epoch
+   * here.
+   */
   Region(
       StorageEngine engine,
       SharedFileUsage fileUsage,
@@ -205,14 +208,14 @@ final class Region {
     changeStateIfOwned(State.OFFLINE);
   }
 
-  /** Notes a refusal, and returns the time since the first one of this offline period. */
-  Duration recordRefusal(long nowNanos) {
-    firstRefusalNanos = OptionalLong.of(firstRefusalNanos.orElse(nowNanos));
-    return Duration.ofNanos(nowNanos - firstRefusalNanos.getAsLong());
+  /** Notes a rejection, and returns the time since the first one of this offline period. */
+  Duration recordRejection(long nowNanos) {
+    firstRejectionNanos = OptionalLong.of(firstRejectionNanos.orElse(nowNanos));
+    return Duration.ofNanos(nowNanos - firstRejectionNanos.getAsLong());
   }
 
   void markOnline() {
-    firstRefusalNanos = OptionalLong.empty();
+    firstRejectionNanos = OptionalLong.empty();
     reportedState = RegionState.ONLINE;
     changeStateIfOwned(State.ONLINE);
   }
@@ -272,7 +275,7 @@ final class Region {
     return activeMemtable;
   }
 
-  /** Freezes the active memtable if it has rows of this region, and lets go of it otherwise. */
+  /** Freezes the active memtable if it has rows of this region, and releases it otherwise. */
   void replaceActiveMemtable(Memtable successor, long lastLsn) {
     if (hasActiveRows()) {
       frozenMemtables.add(

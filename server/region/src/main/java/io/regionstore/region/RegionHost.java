@@ -10,6 +10,7 @@ import io.regionstore.log.WriteAheadLog;
 import io.regionstore.metadata.ClusterView;
 import io.regionstore.metadata.SplitJournal;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.GetRequest;
@@ -24,7 +25,6 @@ import io.regionstore.protocol.ReleaseRegionRequest;
 import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
-import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.UpdateResponse;
@@ -87,8 +87,8 @@ public final class RegionHost {
             new TimestampSource(cluster),
             new RequestStatistics(process.environment().getEventLoop(), log.getLogId()));
 
-    var heldRefusals = new HeldRefusals(process.environment().getEventLoop());
-    var router = new RequestRouter(host, process.address(), heldRefusals);
+    var heldRejections = new HeldRejections(process.environment().getEventLoop());
+    var router = new RequestRouter(host, process.address(), heldRejections);
     var admission = new WriteAdmission(host);
     var applier = new RowApplier(host);
     scheduler =
@@ -116,7 +116,7 @@ public final class RegionHost {
             commitQueue,
             new LogReplayer(host, logService, flusher, jobCommitter),
             flusher,
-            heldRefusals);
+            heldRejections);
     releaser = new RegionReleaser(host, process.transport(), flusher, commitQueue);
     acceptor = new RegionAcceptor(host, opener, commitQueue);
 
@@ -151,8 +151,8 @@ public final class RegionHost {
     return Futures.invoke(() -> writeHandler.writeImmediately(request));
   }
 
-  public CompletableFuture<Empty> settleOperations(SettledOperations settled) {
-    writeHandler.settleOperations(settled);
+  public CompletableFuture<Empty> markOperationsCompleted(CompletedOperations completed) {
+    writeHandler.markOperationsCompleted(completed);
     return completedFuture(Empty.getDefaultInstance());
   }
 

@@ -31,7 +31,7 @@ final class RegionOpener {
   private final CommitQueue commitQueue;
   private final LogReplayer replayer;
   private final Flusher flusher;
-  private final HeldRefusals heldRefusals;
+  private final HeldRejections heldRejections;
 
   /** One commit at a time, so that all servers together cannot stall the master's event loop. */
   private final SerialExecutor claimExecutor;
@@ -41,12 +41,12 @@ final class RegionOpener {
       CommitQueue commitQueue,
       LogReplayer replayer,
       Flusher flusher,
-      HeldRefusals heldRefusals) {
+      HeldRejections heldRejections) {
     this.host = host;
     this.commitQueue = commitQueue;
     this.replayer = replayer;
     this.flusher = flusher;
-    this.heldRefusals = heldRefusals;
+    this.heldRejections = heldRejections;
     claimExecutor = new SerialExecutor(host.environment().getEventLoop());
   }
 
@@ -104,7 +104,7 @@ final class RegionOpener {
       host.environment().reachFailpoint(Failpoint.OPEN_REPLAYED);
       LOGGER.info("Opened {} regions", regions.size());
       regions.forEach(Region::markOnline);
-      heldRefusals.releaseAll();
+      heldRejections.releaseAll();
     }
   }
 
@@ -180,7 +180,7 @@ final class RegionOpener {
         .thenCompose(
             outcome -> {
               if (!(outcome instanceof CommitQueue.Lost)) {
-                LOGGER.warn("Leaving the cluster: {} is assigned here but was given up", region);
+                LOGGER.warn("Leaving the cluster: {} is assigned here but was released", region);
                 host.log().close();
               }
               return discardRegion(region);

@@ -48,7 +48,7 @@ final class RegionReleaser {
 
   private static final Duration PREFETCH_TIMEOUT = Duration.ofSeconds(3);
 
-  /** A target that stops answering keeps the regions offline for this long. */
+  /** A target that stops responding keeps the regions offline for this long. */
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(1);
 
   private record Target(long serverId, Address address) {}
@@ -251,7 +251,7 @@ final class RegionReleaser {
                     yield describeFailure(moves, cause);
                   }
                   case CommitQueue.Superseded _ -> describeFailure(moves, cause);
-                  // A host that still runs was not barred, so the records no longer name its log.
+                  // A host that still runs was not revoked, so the records no longer name its log.
                   case CommitQueue.Lost _ when host.isRunning() -> Futures.completedVoid();
                   case CommitQueue.Lost _ ->
                       Futures.fail(

@@ -20,7 +20,7 @@ public final class RegionSettings {
       Setting.ofSize(
           "region.memtable-memory",
           "512MiB",
-          "The heap for all memtables of a server. The largest are flushed above half of it, a replay spills to files above seven eighths, and writes are refused above it.");
+          "The heap for all memtables of a server. The largest are flushed above half of it, a replay spills to files above seven eighths, and writes are rejected above it.");
   public static final Setting<Long> FLUSH_SIZE =
       Setting.ofSize(
           "region.flush-size",
@@ -31,12 +31,12 @@ public final class RegionSettings {
           "region.log-max-size",
           "256MiB",
           "The log size above which a server flushes the tables with the oldest entries. It bounds"
-              + " the replay after a crash. Writes are refused at four times this size.");
+              + " the replay after a crash. Writes are rejected at four times this size.");
   public static final Setting<Integer> MAX_FILE_COUNT =
       Setting.ofCount(
           "region.max-file-count",
           "200",
-          "A region with more files refuses writes until compaction has caught up.");
+          "A region with more files rejects writes until compaction has caught up.");
   public static final Setting<Integer> MAX_CONCURRENT_FLUSHES =
       Setting.ofCount(
           "region.max-concurrent-flushes",

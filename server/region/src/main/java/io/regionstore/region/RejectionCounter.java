@@ -1,6 +1,6 @@
 package io.regionstore.region;
 
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.runtime.MetricSink;
 import java.util.Arrays;
 import java.util.Locale;
@@ -20,7 +20,7 @@ final class RejectionCounter {
     CAUSE_NAMES_BY_MESSAGE.values().forEach(name -> countsByName.put(name, 0L));
   }
 
-  void recordRejection(Refusal rejection) {
+  void recordRejection(Rejection rejection) {
     String name =
         CAUSE_NAMES_BY_MESSAGE.getOrDefault(rejection.getMessage(), rejection.getReason().name());
     countsByName.merge(name, 1L, Long::sum);

@@ -2,8 +2,8 @@ package io.regionstore.region;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.RangeIndex;
-import io.regionstore.protocol.Refusal;
 import io.regionstore.protocol.RegionLocation;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.rpc.Address;
 import java.util.List;
@@ -15,17 +15,17 @@ final class RequestRouter {
 
   private final HostContext host;
   private final String ownAddress;
-  private final HeldRefusals heldRefusals;
+  private final HeldRejections heldRejections;
 
-  RequestRouter(HostContext host, Address ownAddress, HeldRefusals heldRefusals) {
+  RequestRouter(HostContext host, Address ownAddress, HeldRejections heldRejections) {
     this.host = host;
     this.ownAddress = ownAddress.toString();
-    this.heldRefusals = heldRefusals;
+    this.heldRejections = heldRejections;
   }
 
-  /** Returns {@code response}, whose {@code refusals} cover the whole request. */
-  <T> CompletableFuture<T> refuseRequest(T response, List<Refusal> refusals) {
-    return heldRefusals.respond(response, refusals);
+  /** Returns {@code response}, whose {@code rejections} cover the whole request. */
+  <T> CompletableFuture<T> rejectRequest(T response, List<Rejection> rejections) {
+    return heldRejections.respond(response, rejections);
   }
 
   /** Returns the routes of a request. They are valid until the event loop runs another task. */
@@ -34,10 +34,10 @@ final class RequestRouter {
     if (schema == null || schema.getVersion() > schemaVersion) {
       return new Routes(
           tableId,
-          Refusals.create(Refusal.Reason.STALE_SCHEMA, "the table was altered or dropped"));
+          Rejections.create(Rejection.Reason.STALE_SCHEMA, "the table was altered or dropped"));
     }
     return schema.getVersion() < schemaVersion || !host.isRunning()
-        ? new Routes(tableId, Refusals.OFFLINE)
+        ? new Routes(tableId, Rejections.OFFLINE)
         : new Routes(schema);
   }
 
@@ -45,20 +45,20 @@ final class RequestRouter {
   final class Routes {
     private final long tableId;
     private final TableSchema schema;
-    private final @Nullable Refusal tableRefusal;
+    private final @Nullable Rejection tableRejection;
     private final RangeIndex<Region> ranges;
 
     private Routes(TableSchema schema) {
       this.tableId = schema.getTableId();
       this.schema = schema;
-      this.tableRefusal = null;
+      this.tableRejection = null;
       this.ranges = host.regions().getRanges(tableId);
     }
 
-    private Routes(long tableId, Refusal tableRefusal) {
+    private Routes(long tableId, Rejection tableRejection) {
       this.tableId = tableId;
       this.schema = TableSchema.getDefaultInstance();
-      this.tableRefusal = tableRefusal;
+      this.tableRejection = tableRejection;
       this.ranges = new RangeIndex<>(List.of(), Region::getRange);
     }
 
@@ -77,26 +77,26 @@ final class RequestRouter {
     }
 
     /** Explains why no region serves {@code key}. */
-    Refusal createRefusal(byte[] key, boolean isReverse) {
-      if (tableRefusal != null) {
-        return tableRefusal;
+    Rejection createRejection(byte[] key, boolean isReverse) {
+      if (tableRejection != null) {
+        return tableRejection;
       }
       Region region = findRegion(key, isReverse);
       if (region != null && region.isOpening()) {
-        return Refusals.OPENING;
+        return Rejections.OPENING;
       }
       if (region != null && region.isOwned()) {
-        return Refusals.createOffline(
-            region.recordRefusal(host.environment().getEventLoop().getMonotonicNanos()));
+        return Rejections.createOffline(
+            region.recordRejection(host.environment().getEventLoop().getMonotonicNanos()));
       }
       RegionLocation location =
           host.cluster().findLocation(tableId, ByteString.copyFrom(key), isReverse);
       if (location != null && location.getAddress().equals(ownAddress) && region == null) {
         // The region is about to open here, or the map is about to show that it has left.
-        return Refusals.OFFLINE;
+        return Rejections.OFFLINE;
       }
-      Refusal.Builder refusal = Refusal.newBuilder().setReason(Refusal.Reason.NOT_SERVING);
-      return location == null ? refusal.build() : refusal.setLocation(location).build();
+      Rejection.Builder rejection = Rejection.newBuilder().setReason(Rejection.Reason.NOT_SERVING);
+      return location == null ? rejection.build() : rejection.setLocation(location).build();
     }
 
     private @Nullable Region findRegion(byte[] key, boolean isReverse) {

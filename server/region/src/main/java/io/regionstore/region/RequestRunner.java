@@ -1,6 +1,6 @@
 package io.regionstore.region;
 
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.region.RequestTrace.Phase;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -51,7 +51,7 @@ final class RequestRunner {
       RequestTrace trace,
       boolean isBulk,
       IntSupplier sizeBytes,
-      Function<Refusal, T> createRejection,
+      Function<Rejection, T> createRejection,
       Step<T> step) {
     var execution = new ScheduledExecution<>(trace, isBulk, sizeBytes, createRejection, step);
     scheduler.startRequest(execution);
@@ -139,13 +139,13 @@ final class RequestRunner {
     private final RequestTrace trace;
     private final boolean isBulk;
     private final IntSupplier sizeBytes;
-    private final Function<Refusal, T> createRejection;
+    private final Function<Rejection, T> createRejection;
 
     ScheduledExecution(
         RequestTrace trace,
         boolean isBulk,
         IntSupplier sizeBytes,
-        Function<Refusal, T> createRejection,
+        Function<Rejection, T> createRejection,
         Step<T> step) {
       super(step);
       this.trace = trace;
@@ -197,7 +197,7 @@ final class RequestRunner {
 
     @Override
     public void reject(OverloadCause cause) {
-      result.complete(createRejection.apply(Refusals.createOverloaded(cause)));
+      result.complete(createRejection.apply(Rejections.createOverloaded(cause)));
     }
 
     @Override

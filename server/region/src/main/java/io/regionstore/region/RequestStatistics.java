@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.MultiScanResponse;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.RequestTotals;
 import io.regionstore.protocol.RowEntryCursor;
@@ -137,7 +137,7 @@ final class RequestStatistics {
   void finishTrace(RequestTrace trace, @Nullable Object response, @Nullable Throwable failure) {
     long nowNanos = loop.getMonotonicNanos();
     long durationNanos = nowNanos - trace.getStartNanos();
-    Refusal rejection = findRejection(response);
+    Rejection rejection = findRejection(response);
     String error = failure == null ? "" : StoreException.getCode(failure).name();
     if (rejection != null) {
       rejections.recordRejection(rejection);
@@ -233,14 +233,14 @@ final class RequestStatistics {
   }
 
   /** Returns the first rejection in {@code response}, or null. */
-  private static @Nullable Refusal findRejection(@Nullable Object response) {
+  private static @Nullable Rejection findRejection(@Nullable Object response) {
     return switch (response) {
-      case WriteResponse write when write.getRefusalsCount() > 0 -> write.getRefusals(0);
-      case GetResponse get when get.getRefusalsCount() > 0 -> get.getRefusals(0);
-      case ScanResponse scan when scan.hasRefusal() -> scan.getRefusal();
+      case WriteResponse write when write.getRejectionsCount() > 0 -> write.getRejections(0);
+      case GetResponse get when get.getRejectionsCount() > 0 -> get.getRejections(0);
+      case ScanResponse scan when scan.hasRejection() -> scan.getRejection();
 
-      case MultiScanResponse scan when scan.getRefusalsCount() > 0 -> scan.getRefusals(0);
-      case UpdateResponse update when update.hasRefusal() -> update.getRefusal();
+      case MultiScanResponse scan when scan.getRejectionsCount() > 0 -> scan.getRejections(0);
+      case UpdateResponse update when update.hasRejection() -> update.getRejection();
       case null, default -> null;
     };
   }

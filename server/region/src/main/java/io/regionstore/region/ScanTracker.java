@@ -31,7 +31,7 @@ final class ScanTracker {
         && nowNanos - scansByPosition.firstEntry().getValue().endNanos() > MAX_PAGE_GAP.toNanos()) {
       scansByPosition.pollFirstEntry();
     }
-    return !response.hasRefusal()
+    return !response.hasRejection()
         && (!scansByPosition.isEmpty() || isLargePage(response, rowCount));
   }
 

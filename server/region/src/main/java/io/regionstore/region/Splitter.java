@@ -84,7 +84,7 @@ final class Splitter {
                 }));
   }
 
-  /** Steps 2 to 8. The probe keeps the parent online unless the master answers. */
+  /** Steps 2 to 8. The probe keeps the parent online unless the master responds. */
   private CompletableFuture<Void> runSplit(Region parent, ByteString splitKey) {
     SplitInTransition split = describeSplit(parent, splitKey);
     return addJournalRecord(parent, split)

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.DataMethods;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.TableSchema;
@@ -67,7 +67,7 @@ final class UpdateHandler {
         trace,
         request.getSerializedSize() >= DataMethods.LARGE_WRITE_BYTES,
         request::getSerializedSize,
-        rejection -> createResponse().setRefusal(rejection).build(),
+        rejection -> createResponse().setRejection(rejection).build(),
         context -> attemptUpdate(request, key, context));
   }
 
@@ -82,25 +82,26 @@ final class UpdateHandler {
         router.getRoutes(request.getTableId(), request.getSchemaVersion());
     Region region = routes.findServingRegion(key, false);
     if (region == null) {
-      response.setRefusal(routes.createRefusal(key, false));
-      return router.refuseRequest(response.build(), List.of(response.getRefusal()));
+      response.setRejection(routes.createRejection(key, false));
+      return router.rejectRequest(response.build(), List.of(response.getRejection()));
     }
-    Refusal refusal =
+    Rejection rejection =
         heldBytes > maxHeldBytes
-            ? Refusals.createOverloaded("too many results are waiting for the log")
+            ? Rejections.createOverloaded("too many results are waiting for the log")
             : admission.checkHost();
-    if (refusal == null) {
-      refusal =
+    if (rejection == null) {
+      rejection =
           admission.checkRegion(region, request.getClientId(), request.getOperationTimeNanos());
     }
-    if (refusal != null) {
-      return completedFuture(response.setRefusal(refusal).build());
+    if (rejection != null) {
+      return completedFuture(response.setRejection(rejection).build());
     }
     try {
       byte[] result =
           region
               .getStore()
-              .findReceipt(key, request.getClientId(), request.getOperationTimeNanos(), context);
+              .findDeduplicationRecord(
+                  key, request.getClientId(), request.getOperationTimeNanos(), context);
       if (result == null) {
         if (request.getReadModifyWrite().getRulesCount() > ReadContext.LONG_STEP_MUTATION_COUNT) {
           context.announceLongStep();
@@ -114,7 +115,7 @@ final class UpdateHandler {
           .whenComplete((_, _) -> heldBytes -= resultBytes);
     } catch (StoreException exception) {
       return applier.respondAsRead(
-          response.setRefusal(Refusals.createFromFailure(exception)).build());
+          response.setRejection(Rejections.createFromFailure(exception)).build());
     }
   }
 

@@ -1,6 +1,6 @@
 package io.regionstore.region;
 
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -31,30 +31,30 @@ final class WriteAdmission {
   }
 
   /** Returns why the host takes no write now, or null. */
-  @Nullable Refusal checkHost() {
+  @Nullable Rejection checkHost() {
     if (host.log().getPendingBytes() > maxPendingLogBytes) {
-      return Refusals.createOverloaded(OverloadCause.LOG_BACKLOG);
+      return Rejections.createOverloaded(OverloadCause.LOG_BACKLOG);
     }
     if (host.engine().getMemtableBytes() > maxMemtableBytes) {
-      return Refusals.createOverloaded(OverloadCause.MEMTABLE_MEMORY);
+      return Rejections.createOverloaded(OverloadCause.MEMTABLE_MEMORY);
     }
     if (host.log().getRetainedBytes() > maxLogBytes) {
-      return Refusals.createOverloaded(OverloadCause.LOG_SIZE);
+      return Rejections.createOverloaded(OverloadCause.LOG_SIZE);
     }
     return null;
   }
 
   /** Returns why {@code region} does not take the given operation, or null. */
-  @Nullable Refusal checkRegion(Region region, long clientId, long operationTimeNanos) {
+  @Nullable Rejection checkRegion(Region region, long clientId, long operationTimeNanos) {
     long discardedTimeNanos = region.getRecord().getDiscardedOperationTimeNanos();
     if (operationTimeNanos <= discardedTimeNanos && clientId != RowEntryCursor.NO_CLIENT_ID) {
-      return Refusal.newBuilder()
-          .setReason(Refusal.Reason.STALE_OPERATION_ID)
+      return Rejection.newBuilder()
+          .setReason(Rejection.Reason.STALE_OPERATION_ID)
           .setDiscardedOperationTimeNanos(discardedTimeNanos)
           .build();
     }
     if (region.getRecord().getFilesCount() > maxFileCount) {
-      return Refusals.createOverloaded(OverloadCause.FILE_COUNT);
+      return Rejections.createOverloaded(OverloadCause.FILE_COUNT);
     }
     return null;
   }

@@ -3,11 +3,11 @@ package io.regionstore.region;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Limits;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
-import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
@@ -38,7 +38,10 @@ final class WriteHandler {
    */
   private static final int MAX_EXPANSION_BYTES = 16 << 20;
 
-  /** Bounds the requests in progress, which a retry storm on cold receipts would pile up. */
+  /**
+   * Bounds the requests in progress, which a retry storm on cold deduplication records would
+   * accumulate.
+   */
   private static final long MAX_HELD_BYTES = 128 << 20;
 
   private final HostContext host;
@@ -73,10 +76,10 @@ final class WriteHandler {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
     if (heldBytes > maxHeldBytes) {
       return completedFuture(
-          createRejection(Refusals.createOverloaded(OverloadCause.PENDING_WRITES)));
+          createRejection(Rejections.createOverloaded(OverloadCause.PENDING_WRITES)));
     }
     if (admission.isLogTooSlow(CurrentCaller.getCaller().timeoutNanos())) {
-      return completedFuture(createRejection(Refusals.createOverloaded(OverloadCause.LOG_DELAY)));
+      return completedFuture(createRejection(Rejections.createOverloaded(OverloadCause.LOG_DELAY)));
     }
     boolean needsSort = inspectEntries(request);
     RequestTrace trace =
@@ -96,10 +99,10 @@ final class WriteHandler {
     return runner.runImmediately(new Batch(request, () -> false));
   }
 
-  void settleOperations(SettledOperations settled) {
-    Memtable memtable = host.regions().findActiveMemtable(settled.getTableId());
+  void markOperationsCompleted(CompletedOperations completed) {
+    Memtable memtable = host.regions().findActiveMemtable(completed.getTableId());
     if (memtable != null) {
-      memtable.settleOperations(settled);
+      memtable.markOperationsCompleted(completed);
     }
   }
 
@@ -119,13 +122,13 @@ final class WriteHandler {
         new Batch(request, runner::isStepBudgetSpent));
   }
 
-  private WriteResponse createRejection(Refusal rejection) {
+  private WriteResponse createRejection(Rejection rejection) {
     return createResponse(List.of(rejection));
   }
 
-  private WriteResponse createResponse(List<Refusal> refusals) {
+  private WriteResponse createResponse(List<Rejection> rejections) {
     return WriteResponse.newBuilder()
-        .addAllRefusals(refusals)
+        .addAllRejections(rejections)
         .setClusterTimeMicros(host.cluster().getClusterTimeMicros())
         .build();
   }
@@ -144,21 +147,21 @@ final class WriteHandler {
     return needsSort;
   }
 
-  private @Nullable Refusal applyRow(
-      RequestRouter.Routes routes, @Nullable Refusal hostRefusal, ReadContext context) {
+  private @Nullable Rejection applyRow(
+      RequestRouter.Routes routes, @Nullable Rejection hostRejection, ReadContext context) {
     Region region =
         routes.findServingRegion(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
     if (region == null) {
-      return routes.createRefusal(entry.copyKey(), false);
+      return routes.createRejection(entry.copyKey(), false);
     }
-    Refusal refusal =
-        hostRefusal != null
-            ? hostRefusal
+    Rejection rejection =
+        hostRejection != null
+            ? hostRejection
             : admission.checkRegion(region, entry.getClientId(), entry.getOperationTimeNanos());
-    if (refusal == null) {
+    if (rejection == null) {
       applier.applyEntry(region, routes.getSchema(), entry, context);
     }
-    return refusal;
+    return rejection;
   }
 
   private ByteBuffer wrapKey() {
@@ -176,7 +179,7 @@ final class WriteHandler {
 
     // The state of the current pass.
     private final Map<ByteBuffer, CompletableFuture<Void>> loadsByKey = new HashMap<>();
-    private Refusals refusals = new Refusals();
+    private Rejections rejections = new Rejections();
     private int nextIndex;
     private int nextOffset;
 
@@ -202,12 +205,12 @@ final class WriteHandler {
         throw new BlockMissException(loads);
       }
       request.releaseEntries();
-      WriteResponse response = createResponse(refusals.toList());
-      if (refusals.hasInvalidRow()) {
+      WriteResponse response = createResponse(rejections.toList());
+      if (rejections.hasInvalidRow()) {
         return applier.respondAsRead(response);
       }
       return appliedRows.isEmpty()
-          ? router.refuseRequest(response, response.getRefusalsList())
+          ? router.rejectRequest(response, response.getRejectionsList())
           : applier.respondWhenDurable(response);
     }
 
@@ -220,18 +223,18 @@ final class WriteHandler {
 
     private void resetPass() {
       loadsByKey.clear();
-      refusals = new Refusals();
+      rejections = new Rejections();
       nextIndex = 0;
       nextOffset = 0;
     }
 
     private void applyRows(ReadContext context) {
       RequestRouter.Routes routes = router.getRoutes(request.tableId(), request.schemaVersion());
-      Refusal hostRefusal = admission.checkHost();
+      Rejection hostRejection = admission.checkHost();
       entry.reset(request.entries(), nextOffset, request.length() - nextOffset);
       lookahead.reset(request.entries(), nextOffset, request.length() - nextOffset);
       Memtable memtable =
-          hostRefusal == null ? host.regions().findActiveMemtable(request.tableId()) : null;
+          hostRejection == null ? host.regions().findActiveMemtable(request.tableId()) : null;
       for (int rowCount = 0; entry.advance() && !shouldYieldAfter(rowCount); rowCount++) {
         if (rowCount % PREFETCH_ROW_COUNT == 0 && memtable != null) {
           memtable.prefetchKeys(lookahead, PREFETCH_ROW_COUNT);
@@ -242,22 +245,22 @@ final class WriteHandler {
             || (!loadsByKey.isEmpty() && loadsByKey.containsKey(wrapKey()))) {
           continue;
         }
-        if (hostRefusal == null
+        if (hostRejection == null
             && applier.getBatchBytes() > request.length() + MAX_EXPANSION_BYTES) {
-          hostRefusal =
-              Refusals.createOverloaded("earlier rows of the request have filled its log entry");
+          hostRejection =
+              Rejections.createOverloaded("earlier rows of the request have filled its log entry");
         }
         try {
-          Refusal refusal = applyRow(routes, hostRefusal, context);
-          if (refusal == null) {
+          Rejection rejection = applyRow(routes, hostRejection, context);
+          if (rejection == null) {
             appliedRows.set(index);
           } else {
-            refusals.add(index, refusal);
+            rejections.add(index, rejection);
           }
         } catch (BlockMissException miss) {
           loadsByKey.put(wrapKey(), miss.awaitBlocks());
         } catch (StoreException exception) {
-          refusals.add(index, Refusals.createFromFailure(exception));
+          rejections.add(index, Rejections.createFromFailure(exception));
         }
       }
     }

@@ -19,7 +19,7 @@ final class CoordinatorComparison {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int SESSION_TIMEOUT_MILLIS = 20_000;
 
-  /** ZooKeeper's own records, and the disk generations, which change in an idle cluster too. */
+  /** ZooKeeper's own records, and the disk epochs, which change in an idle cluster too. */
   private static final Set<String> SKIPPED_PATHS = Set.of("/zookeeper", "/file-service/servers");
 
   private CoordinatorComparison() {}

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * loses its disk until the last one is repaired. A coordinator is repaired once it serves again.
  */
 final class DiskFaults {
-  /** Longer than a disk generation, so that the process can detect the rollback. */
+  /** Longer than a disk epoch, so that the process can detect the rollback. */
   private static final Duration ROLLBACK_DISTANCE = Duration.ofSeconds(5);
 
   private static final int MAX_CORRUPTED_FILE_COUNT = 20;

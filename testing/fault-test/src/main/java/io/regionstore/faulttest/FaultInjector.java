@@ -116,7 +116,7 @@ final class FaultInjector {
 
   /**
    * Returns every node that {@code target} can have a link to. A coordinator has links only to the
-   * other coordinators, so it keeps its sessions while it is cut off from the quorum.
+   * other coordinators, so it keeps its sessions while it is partitioned from the quorum.
    */
   static List<String> listPeers(FaultyCluster cluster, ProcessStatus target) {
     boolean isCoordinator = target.role() == Role.COORDINATOR;

@@ -14,9 +14,9 @@ enum FaultKind {
   ROLLING_RESTART(1),
   KILL_AT_FAILPOINT(8),
   PAUSE_AT_FAILPOINT(8),
-  /** One process is cut off from all others, and from the clients half of the time. */
+  /** One process is partitioned from all others, and from the clients half of the time. */
   FULL_PARTITION(4),
-  /** One process is cut off from a random half of the others. */
+  /** One process is partitioned from a random half of the others. */
   PARTIAL_PARTITION(4),
   ONE_WAY_PARTITION(4),
   SLOW_LINKS(2),
@@ -24,7 +24,7 @@ enum FaultKind {
   CLOCK_JUMP(3),
   /**
    * The active master and one region server jump 200 days ahead, and the other region servers are
-   * paused or cut off.
+   * paused or partitioned.
    */
   MINORITY_CLOCK_JUMP(2),
   SLOW_DISK(2),

@@ -212,7 +212,7 @@ final class FaultyCluster implements AutoCloseable {
     }
   }
 
-  /** Returns the output of ZooKeeper's {@code srvr} command, or nothing if it does not answer. */
+  /** Returns the output of ZooKeeper's {@code srvr} command, or nothing if it does not respond. */
   private static String queryCoordinator(ProcessStatus coordinator) {
     try (var socket = new Socket(coordinator.address().host(), coordinator.address().port())) {
       socket.setSoTimeout(SOCKET_TIMEOUT_MILLIS);

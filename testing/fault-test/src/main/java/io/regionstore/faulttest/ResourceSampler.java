@@ -108,7 +108,7 @@ final class ResourceSampler {
         : Arrays.stream(children).mapToLong(ResourceSampler::measureSizeBytes).sum();
   }
 
-  /** Returns no lines if the process does not answer in time. */
+  /** Returns no lines if the process does not respond in time. */
   private static List<String> scrapeMetrics(ProcessStatus process) throws IOException {
     URLConnection connection =
         URI.create("http://%s/metrics".formatted(process.role().getHttpAddress(process.address())))
@@ -118,7 +118,7 @@ final class ResourceSampler {
     connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
     try (InputStream input = connection.getInputStream()) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
-    } catch (IOException unanswered) {
+    } catch (IOException noResponse) {
       return List.of();
     }
   }

@@ -20,7 +20,7 @@ final class WorkloadRun {
   private static final Duration SPLIT_INTERVAL = Duration.ofMillis(100);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
 
-  /** One client has this timeout, so that faults produce refusals and unknown outcomes. */
+  /** One client has this timeout, so that faults produce rejections and unknown outcomes. */
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(700);
 
   private final ClientRuntime runtime;

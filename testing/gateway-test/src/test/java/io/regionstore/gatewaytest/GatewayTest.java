@@ -265,7 +265,7 @@ class GatewayTest {
   }
 
   @Test
-  void answersPingAndRefusesMalformedTableName() {
+  void respondsToPingAndRejectsMalformedTableName() {
     assertThat(createStub().pingAndWarm(PingAndWarmRequest.getDefaultInstance()))
         .isEqualTo(PingAndWarmResponse.getDefaultInstance());
     var request = ReadRowsRequest.newBuilder().setTableName("vehicles").build();
@@ -274,7 +274,7 @@ class GatewayTest {
   }
 
   @Test
-  void refusesFilterThatIsNestedTooDeeply() {
+  void rejectsFilterThatIsNestedTooDeeply() {
     Table table = createTable("nested");
     assertThatThrownBy(() -> readWithNestedFilter(table, 21))
         .hasMessageStartingWith("INVALID_ARGUMENT")

@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of one process to one address on one lane. */
+/** The calls of one process to one address on one traffic class. */
 final class Connection {
   private static final Duration RESET_DELAY_AFTER_LOSS = Duration.ofSeconds(10);
 

@@ -198,7 +198,7 @@ public final class SimulatedCoordination {
       process.deliverTask(
           () ->
               result.completeExceptionally(
-                  new StoreException(code, "the coordination store did not answer for " + path)));
+                  new StoreException(code, "the coordination store did not respond for " + path)));
     }
   }
 }

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.regionstore.rpc.Address;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -19,7 +19,7 @@ import java.util.function.Function;
 
 /** One process's handlers and outgoing connections. */
 final class SimulatedTransport implements Transport {
-  private record Route(Address address, Lane lane) {}
+  private record Route(Address address, TrafficClass trafficClass) {}
 
   private record Endpoint(int shardIndex, int methodId) {}
 
@@ -51,7 +51,7 @@ final class SimulatedTransport implements Transport {
     var result = new CompletableFuture<R>();
     process.emitEffect(
         () ->
-            getOpenConnection(new Route(address, method.lane()))
+            getOpenConnection(new Route(address, method.trafficClass()))
                 .startCall(method, encodedRequest, timeout, result));
     return result;
   }

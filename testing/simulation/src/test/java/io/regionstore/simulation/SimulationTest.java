@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Int32Value;
 import io.regionstore.coordination.CoordinationStore;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final RpcMethod<Int32Value, Int32Value> ECHO =
-      RpcMethod.ofProtobuf(500, "Echo", Lane.DATA, Int32Value.parser(), Int32Value.parser());
+      RpcMethod.ofProtobuf(
+          500, "Echo", TrafficClass.DATA, Int32Value.parser(), Int32Value.parser());
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RUN_TIMEOUT = Duration.ofSeconds(10);
 

@@ -34,7 +34,7 @@ final class FamilyText {
         nameAndRules[0], nameAndRules.length == 1 ? Retention.DEFAULT : parseAny(nameAndRules[1]));
   }
 
-  /** Refuses a bare name, whose default rule would discard an existing family's old versions. */
+  /** Rejects a bare name, whose default rule would discard an existing family's old versions. */
   static FamilyDefinition parseWithRule(String text) {
     if (!text.contains(":")) {
       throw new IllegalArgumentException("expected NAME:RULE, got '" + text + "'");

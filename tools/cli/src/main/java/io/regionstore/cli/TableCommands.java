@@ -77,7 +77,7 @@ final class TableCommands {
     @Option(
         names = "--millisecond-timestamps",
         description =
-            "Round assigned timestamps down to milliseconds, and refuse finer ones, as Cloud Bigtable does.")
+            "Round assigned timestamps down to milliseconds, and reject finer ones, as Cloud Bigtable does.")
     private boolean hasMillisecondTimestamps;
 
     @Override

@@ -31,8 +31,8 @@ import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.ErrorCode;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -50,7 +50,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a cluster of real processes with {@code security.mode=tls} allows and refuses. */
+/** What a cluster of real processes with {@code security.mode=tls} allows and rejects. */
 class SecureClusterTest {
   private static final String INSTANCE = "projects/project/instances/instance";
 
@@ -160,7 +160,7 @@ class SecureClusterTest {
   }
 
   @Test
-  void refusesClientWithoutCredentialOrFromAnotherCluster(@TempDir Path other) {
+  void rejectsClientWithoutCredentialOrFromAnotherCluster(@TempDir Path other) {
     CommandResult.execute("security init --directory", other.toString()).expectSuccess();
     for (String commandLine : List.of("get shared row", "table list")) {
       cluster.executeWithCredential("", commandLine).expectError(1, "the server requires TLS");
@@ -177,7 +177,7 @@ class SecureClusterTest {
       for (int methodId : List.of(201, 210, 300, 400)) {
         var method =
             RpcMethod.ofProtobuf(
-                methodId, "Internal", Lane.CONTROL, Empty.parser(), Empty.parser());
+                methodId, "Internal", TrafficClass.CONTROL, Empty.parser(), Empty.parser());
         assertThatThrownBy(
                 cluster.callAs(
                         cluster.getClientDirectory("admin"),
@@ -293,7 +293,7 @@ class SecureClusterTest {
   }
 
   @Test
-  void serverRefusesToStartWithClientCredential(@TempDir Path other) throws IOException {
+  void serverDoesNotStartWithClientCredential(@TempDir Path other) throws IOException {
     Path file =
         Files.writeString(
             other.resolve("server.properties"),
@@ -345,7 +345,10 @@ class SecureClusterTest {
         .isInstanceOfAny(SSLException.class, SocketException.class);
   }
 
-  /** Completes a handshake and reads. A port that accepts the credential waits silently. */
+  /**
+   * Completes a handshake and reads. A port that accepts the credential waits without sending
+   * anything.
+   */
   private static void readOverTls(Path credentialDirectory, int port, int timeoutMillis)
       throws IOException {
     var credential = Credential.load(credentialDirectory);

@@ -66,7 +66,7 @@ class UsageTest {
 
   @ParameterizedTest
   @ValueSource(ints = {9, 50_000})
-  void refusesRetentionRuleWithTooManyParentheses(int depth) {
+  void rejectsRetentionRuleWithTooManyParentheses(int depth) {
     String family = "f:" + "(".repeat(depth) + "max-versions=1" + ")".repeat(depth);
     CommandResult.execute("table create t --family", family).expectError(2, "nested deeper than 8");
   }
@@ -94,14 +94,14 @@ class UsageTest {
   }
 
   @Test
-  void startRefusesUnknownSetting() {
+  void startRejectsUnknownSetting() {
     CommandResult.execute(
             "cluster start --set region.flushsize=1MiB --directory", directory.toString())
         .expectError(1, "region.flushsize=1MiB", "region.flush-size");
   }
 
   @Test
-  void verifyRefusesFileThatIsNotAHistory() throws IOException {
+  void verifyRejectsFileThatIsNotAHistory() throws IOException {
     Path file = Files.writeString(directory.resolve("vans.jsonl"), "{\"type\":\"Van\"}");
     CommandResult.execute("fault-test verify", file.toString())
         .expectError(
@@ -109,7 +109,7 @@ class UsageTest {
   }
 
   @Test
-  void serverRefusesMissingConfigurationFile() {
+  void serverRejectsMissingConfigurationFile() {
     CommandResult.execute("server master --config", directory.resolve("absent").toString())
         .expectError(1, "cannot read", "absent");
   }

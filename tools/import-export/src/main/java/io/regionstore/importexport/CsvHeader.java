@@ -37,7 +37,7 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
                     || DELIMITERS.indexOf(character) >= 0);
   }
 
-  /** Lets a name that differs only in case stand for a required name that the header lacks. */
+  /** Lets a name that differs only in case represent a required name that the header lacks. */
   private CsvHeader matchNameCase(List<String> requiredNames) {
     List<String> missingNames =
         requiredNames.stream().filter(name -> !names.contains(name)).toList();

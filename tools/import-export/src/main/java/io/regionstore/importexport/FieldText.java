@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 
 /** Converts between the text of a field and bytes. */
 final class FieldText {
-  /** Stands for undecodable input. It is a lone surrogate, which no valid text contains. */
+  /** Represents undecodable input. It is a lone surrogate, which no valid text contains. */
   static final String DECODING_ERROR_MARK = String.valueOf(Character.MAX_LOW_SURROGATE);
 
   private static final int MAX_QUOTED_LENGTH = 120;

@@ -83,7 +83,7 @@ class ImporterTest {
   }
 
   @Test
-  void refusesJsonLineThatIsNestedTooDeeply() throws IOException {
+  void rejectsJsonLineThatIsNestedTooDeeply() throws IOException {
     for (int arrayCount : List.of(999, 1000, 100_000)) {
       String arrays = "[".repeat(arrayCount) + "]".repeat(arrayCount);
       readText("{\"van\":\"v\",\"time\":1,\"a\":" + arrays + "}");

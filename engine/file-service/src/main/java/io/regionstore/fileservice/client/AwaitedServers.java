@@ -22,10 +22,8 @@ final class AwaitedServers {
 
   private record Wait(Set<String> serverNames, long startNanos, long lastAttemptNanos) {}
 
-  /**
-   * When a seal first waited for a server whose last published generation is {@code generation}.
-   */
-  private record Absence(long generation, long startNanos) {}
+  /** When a seal first waited for a server whose last published disk epoch is {@code diskEpoch}. */
+  private record Absence(long diskEpoch, long startNanos) {}
 
   private final EventLoop loop;
   private final Map<String, Absence> absencesByServerName = new HashMap<>();
@@ -61,14 +59,14 @@ final class AwaitedServers {
   }
 
   /**
-   * Returns the time since the first call with this {@code serverName} and {@code generation}. All
+   * Returns the time since the first call with this {@code serverName} and {@code diskEpoch}. All
    * files share it, so that the timeouts of successive seals do not add up.
    */
-  Duration measureAbsence(String serverName, long generation) {
+  Duration measureAbsence(String serverName, long diskEpoch) {
     long nowNanos = loop.getMonotonicNanos();
     Absence absence = absencesByServerName.get(serverName);
-    if (absence == null || absence.generation() != generation) {
-      absence = new Absence(generation, nowNanos);
+    if (absence == null || absence.diskEpoch() != diskEpoch) {
+      absence = new Absence(diskEpoch, nowNanos);
       absencesByServerName.put(serverName, absence);
     }
     return Duration.ofNanos(nowNanos - absence.startNanos());

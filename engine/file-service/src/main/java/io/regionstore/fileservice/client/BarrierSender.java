@@ -11,8 +11,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the replicas that receive a writer's barriers. A barrier needs two answers, so frequent
- * barriers go to the two replicas that answered first last time, and to the third only after a
+ * Chooses the replicas that receive a writer's barriers. A barrier needs two responses, so frequent
+ * barriers go to the two replicas that responded first last time, and to the third only after a
  * delay. Owned by the event loop.
  */
 final class BarrierSender {
@@ -32,7 +32,7 @@ final class BarrierSender {
     this.nextBroadcastNanos = loop.getMonotonicNanos();
   }
 
-  /** Completes once two of {@code replicas} have answered a call that is made from now on. */
+  /** Completes once two of {@code replicas} have responded to a call that is made from now on. */
   CompletableFuture<Void> sendBarrier(List<ReplicaStream> replicas, String description) {
     long nowNanos = loop.getMonotonicNanos();
     if (nowNanos - nextBroadcastNanos >= 0 || replicas.size() <= FileRecords.WRITE_QUORUM) {

@@ -10,7 +10,7 @@ import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.catalog.Versioned;
-import io.regionstore.fileservice.client.SealDecision.Answer;
+import io.regionstore.fileservice.client.SealDecision.Response;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
@@ -89,10 +89,10 @@ final class FileRecovery {
             });
   }
 
-  /** One round of fences, and the steps that follow if its answers suffice. */
+  /** One round of fences, and the steps that follow if its responses suffice. */
   private final class Attempt {
     private final Versioned<FileRecord> file;
-    private final List<Answer> answers = new ArrayList<>();
+    private final List<Response> responses = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
     private final Set<String> lostServerNames = new TreeSet<>();
     private final CompletableFuture<Long> decidedLength = new CompletableFuture<>();
@@ -129,7 +129,7 @@ final class FileRecovery {
           directory.getServer(name).call(FileMethods.FENCE, request, FENCE_TIMEOUT),
           (response, failure) -> {
             if (response != null && response.getStatus().getServerName().equals(name)) {
-              answers.add(new Answer(location, response.getStatus(), response.getReplica()));
+              responses.add(new Response(location, response.getStatus(), response.getReplica()));
             } else {
               failures.add(
                   failure != null
@@ -141,13 +141,13 @@ final class FileRecovery {
     }
 
     private SealDecision createDecision() {
-      return new SealDecision(file.value().getReplicasList(), answers, lostServerNames);
+      return new SealDecision(file.value().getReplicasList(), responses, lostServerNames);
     }
 
     private void decideLength() {
       SealDecision decision = createDecision();
       decision.decideLength().ifPresent(decidedLength::complete);
-      boolean isRoundOver = answers.size() + failures.size() == file.value().getReplicasCount();
+      boolean isRoundOver = responses.size() + failures.size() == file.value().getReplicasCount();
       if (isRoundOver && !decidedLength.isDone()) {
         // A server counts as lost only if it has failed in this round as well.
         Futures.forward(
@@ -172,10 +172,10 @@ final class FileRecovery {
 
     /** The timeout starts only once another replica has responded. */
     private boolean hasTimedOut(String serverName, ServerRecord server) {
-      if (lostReplicaTimeout.isEmpty() || answers.isEmpty()) {
+      if (lostReplicaTimeout.isEmpty() || responses.isEmpty()) {
         return false;
       }
-      Duration absence = awaitedServers.measureAbsence(serverName, server.getGeneration());
+      Duration absence = awaitedServers.measureAbsence(serverName, server.getDiskEpoch());
       return absence.compareTo(lostReplicaTimeout.get()) >= 0;
     }
 
@@ -188,9 +188,9 @@ final class FileRecovery {
       }
       awaitedServers.recordWait(fileId, decision.findAbsentServerNames());
       List<String> unreliableNames =
-          answers.stream()
-              .filter(answer -> !answer.isIntact() || !answer.isCurrent())
-              .map(answer -> answer.location().getServerName())
+          responses.stream()
+              .filter(response -> !response.isIntact() || !response.isCurrent())
+              .map(response -> response.location().getServerName())
               .toList();
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
@@ -202,9 +202,9 @@ final class FileRecovery {
     private CompletableFuture<FileRecord> copyPrefix(long length) {
       FileRecord.Builder sealedFile = file.value().toBuilder().setSealedLength(length);
       List<RemoteServer> holders =
-          answers.stream()
-              .filter(answer -> answer.isIntact() && answer.replica().getLength() >= length)
-              .map(answer -> directory.getServer(answer.location().getServerName()))
+          responses.stream()
+              .filter(response -> response.isIntact() && response.replica().getLength() >= length)
+              .map(response -> directory.getServer(response.location().getServerName()))
               .toList();
       if (length == 0 || holders.size() >= FileRecords.WRITE_QUORUM) {
         return completedFuture(sealedFile.build());

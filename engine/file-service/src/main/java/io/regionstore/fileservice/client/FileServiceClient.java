@@ -83,7 +83,7 @@ public final class FileServiceClient implements FileService {
     List.copyOf(openWriters.values()).forEach(FileWriter::abandon);
   }
 
-  /** Returns how many file servers answered their last probe. */
+  /** Returns how many file servers responded to their last probe. */
   public int getLiveFileServerCount() {
     return (int) directory.getServers().stream().filter(RemoteServer::isResponsive).count();
   }
@@ -108,7 +108,8 @@ public final class FileServiceClient implements FileService {
         .thenCompose(_ -> retryBriefly(() -> tryCreateFile(kind, creatorId, expectedLength)))
         .whenComplete(
             (_, failure) -> {
-              // A log retries without end, so its process would otherwise wait in silence.
+              // A log retries without end, so its process would otherwise wait without reporting an
+              // error.
               if (failure != null) {
                 LOGGER.warn("cannot create a file: {}", Futures.unwrap(failure).getMessage());
               }
@@ -129,7 +130,7 @@ public final class FileServiceClient implements FileService {
   @Override
   public CompletableFuture<Long> fenceAndSeal(long fileId) {
     fenceOwnWriter(fileId);
-    // The writer knows what it has acknowledged, so its own process needs no replica's answer.
+    // The writer knows what it has acknowledged, so its own process needs no replica's response.
     Long finalLength = finalLengthsByFileId.get(fileId);
     if (finalLength != null) {
       return sealRecord(fileId, finalLength);

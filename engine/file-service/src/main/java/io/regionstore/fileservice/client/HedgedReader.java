@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads ranges from a file's replicas. It moves to the next replica at once after a failure, and
- * also when an answer takes several times as long as usual.
+ * also when a response takes several times as long as usual.
  *
  * <p>A bulk read also waits for its own transfer, and for those ahead of it on the connection. A
  * hedge cannot shorten either if the network is the limit, and adds a copy to the network's load.
@@ -38,7 +38,8 @@ final class HedgedReader {
       new ReadClass(FileMethods.READ_BULK, Duration.ofMillis(50), HEDGE_LATENCY_FACTOR);
 
   /**
-   * Their usual latency is the wait behind each other, which says nothing about a silent server.
+   * Their usual latency is the wait behind each other, which says nothing about an unresponsive
+   * server.
    */
   private final ReadClass replayReads =
       new ReadClass(FileMethods.READ_FOR_REPLAY, Duration.ofMillis(150), /* latencyFactor= */ 0);
@@ -65,10 +66,10 @@ final class HedgedReader {
     return read.result;
   }
 
-  /** One slow answer gives a live server a penalty too, so silence must weigh more. */
+  /** One slow response gives a live server a penalty too, so a missing response must weigh more. */
   private int rankServer(RemoteServer server) {
     return (server.isResponsive() ? 0 : 8)
-        + (server.isSilentSinceReadFailure() ? 4 : 0)
+        + (server.isUnresponsiveSinceReadFailure() ? 4 : 0)
         + (server.hasReadPenalty() ? 2 : 0)
         + (server.isLocal() ? 0 : 1);
   }
@@ -130,7 +131,7 @@ final class HedgedReader {
               return;
             }
             if (!range.isSmall()) {
-              server.reportBulkAnswer();
+              server.reportBulkResponse();
             }
             if (!result.isDone()) {
               hedgeTimer.cancel();
@@ -141,13 +142,13 @@ final class HedgedReader {
     }
 
     private void scheduleHedge(RemoteServer server) {
-      long bulkAnswerCount = server.getBulkAnswerCount();
+      long bulkResponseCount = server.getBulkResponseCount();
       long transferNanos = range.isSmall() ? 0 : range.length() * TRANSFER_NANOS_PER_BYTE;
       hedgeTimer =
           loop.schedule(
               readClass.getHedgeDelay().plusNanos(transferNanos),
               () -> {
-                if (!range.isSmall() && server.getBulkAnswerCount() > bulkAnswerCount) {
+                if (!range.isSmall() && server.getBulkResponseCount() > bulkResponseCount) {
                   scheduleHedge(server);
                 } else {
                   server.reportReadFailure();

@@ -34,15 +34,15 @@ public final class RemoteServer {
   private @Nullable CompletableFuture<ServerRecord> recordLoad;
   private @Nullable Address address;
 
-  /** The answer to the last probe, or null if there was none. */
+  /** The response to the last probe, or null if there was none. */
   private @Nullable ServerStatus status;
 
   private @Nullable CompletableFuture<Void> probe;
   private long lastResponsiveNanos;
   private long writePenaltyEndNanos;
   private long readPenaltyEndNanos;
-  private boolean isSilentSinceReadFailure;
-  private long bulkAnswerCount;
+  private boolean isUnresponsiveSinceReadFailure;
+  private long bulkResponseCount;
   private boolean isDeclaredLost;
 
   public RemoteServer(ProcessContext context, Catalog catalog, String name) {
@@ -80,7 +80,7 @@ public final class RemoteServer {
         .or(() -> Optional.ofNullable(published).map(ServerRecord::getFailureDomain));
   }
 
-  /** Returns the server's status, or nothing if it did not answer its last probe. */
+  /** Returns the server's status, or nothing if it did not respond to its last probe. */
   public Optional<ServerStatus> getStatus() {
     return Optional.ofNullable(status);
   }
@@ -99,7 +99,9 @@ public final class RemoteServer {
     return isDeclaredLost;
   }
 
-  /** Returns whether the server has answered no probe for {@code duration}, or is declared lost. */
+  /**
+   * Returns whether the server has responded to no probe for {@code duration}, or is declared lost.
+   */
   public boolean isUnresponsiveFor(Duration duration) {
     return status == null
         && (isDeclaredLost || loop.getMonotonicNanos() - lastResponsiveNanos >= duration.toNanos());
@@ -114,8 +116,8 @@ public final class RemoteServer {
   }
 
   /** Returns whether no call has succeeded since the last {@link #reportReadFailure}. */
-  boolean isSilentSinceReadFailure() {
-    return isSilentSinceReadFailure;
+  boolean isUnresponsiveSinceReadFailure() {
+    return isUnresponsiveSinceReadFailure;
   }
 
   /** Makes new files avoid the server for a while, unless it has restarted since. */
@@ -129,16 +131,16 @@ public final class RemoteServer {
   /** Makes reads prefer other servers for a while. */
   void reportReadFailure() {
     readPenaltyEndNanos = loop.getMonotonicNanos() + READ_PENALTY.toNanos();
-    isSilentSinceReadFailure = true;
+    isUnresponsiveSinceReadFailure = true;
   }
 
-  void reportBulkAnswer() {
-    bulkAnswerCount++;
+  void reportBulkResponse() {
+    bulkResponseCount++;
   }
 
-  /** Returns the number of bulk reads that the server has answered. */
-  long getBulkAnswerCount() {
-    return bulkAnswerCount;
+  /** Returns the number of bulk reads to which the server has responded. */
+  long getBulkResponseCount() {
+    return bulkResponseCount;
   }
 
   /** Calls the server. The message of a failure begins with the server's name. */
@@ -151,7 +153,7 @@ public final class RemoteServer {
         .call(address, method, request, timeout)
         .thenApply(
             response -> {
-              isSilentSinceReadFailure = false;
+              isUnresponsiveSinceReadFailure = false;
               return response;
             })
         .exceptionallyCompose(

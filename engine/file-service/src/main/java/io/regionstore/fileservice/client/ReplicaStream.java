@@ -8,9 +8,9 @@ import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** A writer's calls to one replica, and how far that replica has answered. */
+/** A writer's calls to one replica, and how far that replica has responded. */
 final class ReplicaStream {
-  /** A replica that has answered nothing for this long makes its file worth replacing. */
+  /** A replica that has not responded for this long justifies replacing its file. */
   private static final Duration STALL_THRESHOLD = Duration.ofMillis(500);
 
   private final EventLoop loop;
@@ -61,7 +61,7 @@ final class ReplicaStream {
             });
   }
 
-  /** Returns whether the replica answers, and its server would be chosen for a new file. */
+  /** Returns whether the replica responds, and its server would be chosen for a new file. */
   boolean isHealthy(FileKind kind) {
     ServerStatus status = server.getStatus().orElse(ServerStatus.getDefaultInstance());
     return status.getIncarnation() == incarnation

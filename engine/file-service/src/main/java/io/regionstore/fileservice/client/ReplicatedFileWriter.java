@@ -126,7 +126,7 @@ final class ReplicatedFileWriter implements FileWriter {
           CreateRequest.newBuilder()
               .setFileId(fileId)
               .setIncarnation(replica.getIncarnation())
-              .setGeneration(statuses.next().getGeneration())
+              .setDiskEpoch(statuses.next().getDiskEpoch())
               .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
               .setExpectedLength(expectedLength)
               .build();
@@ -145,13 +145,13 @@ final class ReplicatedFileWriter implements FileWriter {
   public CompletableFuture<Void> append(byte[] bytes, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, bytes.length);
     if (!isOpen()) {
-      return refuseCall();
+      return rejectCall();
     }
     appendedLength += length;
     CompletableFuture<Void> result =
         kind == FileKind.LOG_SEGMENT
             ? awaitDurableLength(appendedLength, Futures.completedVoid())
-            : awaitRoom(appendedLength, length);
+            : awaitCapacity(appendedLength, length);
     unsentChunks.addBytes(
         bytes, offset, length, kind == FileKind.STORE_FILE && length > FileMethods.CHUNK_BYTES / 2);
     sendChunks();
@@ -161,7 +161,7 @@ final class ReplicatedFileWriter implements FileWriter {
   @Override
   public CompletableFuture<Void> confirmNotFenced() {
     if (!isOpen()) {
-      return refuseCall();
+      return rejectCall();
     }
     dropLaggingReplica();
     return barrierSender
@@ -246,7 +246,7 @@ final class ReplicatedFileWriter implements FileWriter {
     return closeReason == null && sealResult == null;
   }
 
-  private CompletableFuture<Void> refuseCall() {
+  private CompletableFuture<Void> rejectCall() {
     return closeReason != null
         ? failedFuture(closeReason)
         : Futures.fail(ErrorCode.UNAVAILABLE, "fileId=%d is being sealed".formatted(fileId));
@@ -255,17 +255,17 @@ final class ReplicatedFileWriter implements FileWriter {
   /**
    * Completes when a store file may take the append after the one that ends at {@code endOffset}.
    */
-  private CompletableFuture<Void> awaitRoom(long endOffset, int length) {
+  private CompletableFuture<Void> awaitCapacity(long endOffset, int length) {
     if (endOffset <= MAX_UNPACED_FILE_BYTES) {
       return awaitDurableLength(0, Futures.completedVoid());
     }
     List<StoreFilePacer> pacers =
         replicas.stream().map(replica -> replica.getServer().getStoreFilePacer()).toList();
     // If all disks are slow, all pacers are suspended. Full windows would overflow the servers.
-    boolean hasQuorumRoom =
-        pacers.stream().filter(StoreFilePacer::hasRoom).count() >= FileRecords.WRITE_QUORUM;
+    boolean hasQuorumCapacity =
+        pacers.stream().filter(StoreFilePacer::hasCapacity).count() >= FileRecords.WRITE_QUORUM;
     return awaitDurableLength(
-        endOffset - (hasQuorumRoom ? WINDOW_BYTES : FileMethods.CHUNK_BYTES),
+        endOffset - (hasQuorumCapacity ? WINDOW_BYTES : FileMethods.CHUNK_BYTES),
         Futures.awaitAll(pacers.stream().map(pacer -> pacer.awaitPermit(length)).toList()));
   }
 
@@ -348,7 +348,7 @@ final class ReplicatedFileWriter implements FileWriter {
     // Recovery does not fence a sealed file, so no barrier may be sent once a seal has begun.
     return isOpen()
         ? callReplica(replica, methods.barrier(), createWriterRequest(replica))
-        : refuseCall();
+        : rejectCall();
   }
 
   private <Q> CompletableFuture<NoContent> callReplica(

@@ -19,13 +19,13 @@ import java.util.stream.Stream;
  * one replica can have acknowledged more.
  *
  * @param replicas the replicas in the file's record
- * @param answers the responses of those that have been fenced
+ * @param responses the responses of those that have been fenced
  * @param lostServerNames the absent servers whose disks count as lost
  */
 record SealDecision(
-    List<ReplicaLocation> replicas, List<Answer> answers, Set<String> lostServerNames) {
-  /** A replica's answer to a fence. */
-  record Answer(ReplicaLocation location, ServerStatus server, ReplicaSummary replica) {
+    List<ReplicaLocation> replicas, List<Response> responses, Set<String> lostServerNames) {
+  /** A replica's response to a fence. */
+  record Response(ReplicaLocation location, ServerStatus server, ReplicaSummary replica) {
     boolean isIntact() {
       return !replica.getIsDamaged();
     }
@@ -58,9 +58,9 @@ record SealDecision(
       return length;
     }
     // Several replicas are damaged. Each knows its length, and their good pages may cover it.
-    if (answers.size() == replicas.size()
-        && answers.stream().filter(it -> !it.isCurrent()).count() < FileRecords.WRITE_QUORUM) {
-      return findLongest(answers.stream());
+    if (responses.size() == replicas.size()
+        && responses.stream().filter(it -> !it.isCurrent()).count() < FileRecords.WRITE_QUORUM) {
+      return findLongest(responses.stream());
     }
     return OptionalLong.empty();
   }
@@ -90,26 +90,26 @@ record SealDecision(
     if (replica.hasFinalLength() && replica.getFinalLength() <= length) {
       return Evidence.COVERED;
     }
-    return answers.stream()
-        .filter(answer -> answer.location().equals(replica))
+    return responses.stream()
+        .filter(response -> response.location().equals(replica))
         .findFirst()
         .map(SealDecision::classifyResponse)
         .orElse(
             lostServerNames.contains(replica.getServerName()) ? Evidence.LOST : Evidence.ABSENT);
   }
 
-  private static Evidence classifyResponse(Answer answer) {
-    if (!answer.isIntact() || !answer.isCurrent()) {
+  private static Evidence classifyResponse(Response response) {
+    if (!response.isIntact() || !response.isCurrent()) {
       return Evidence.LOST;
     }
-    return answer.hasRestarted() ? Evidence.RESTARTED : Evidence.COVERED;
+    return response.hasRestarted() ? Evidence.RESTARTED : Evidence.COVERED;
   }
 
   private OptionalLong findLongestIntact() {
-    return findLongest(answers.stream().filter(Answer::isIntact));
+    return findLongest(responses.stream().filter(Response::isIntact));
   }
 
-  private static OptionalLong findLongest(Stream<Answer> answers) {
-    return answers.mapToLong(answer -> answer.replica().getLength()).max();
+  private static OptionalLong findLongest(Stream<Response> responses) {
+    return responses.mapToLong(response -> response.replica().getLength()).max();
   }
 }

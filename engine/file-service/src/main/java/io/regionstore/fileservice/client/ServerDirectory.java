@@ -73,7 +73,7 @@ public final class ServerDirectory {
     isStopped = true;
   }
 
-  /** Completes once a full replica set has answered, or the first round of probes has ended. */
+  /** Completes once a full replica set has responded, or the first round of probes has ended. */
   CompletableFuture<Void> awaitDiscovery() {
     return discovery;
   }

@@ -12,10 +12,10 @@ import java.util.concurrent.CompletableFuture;
  * Slows one client's flushes and compactions to the rate of one file server, so that overload costs
  * no file its third replica. Owned by the event loop.
  *
- * <p>The backlog is the bytes of all store file appends that the server has not answered, those of
- * sealed files included. A server that syncs less than the minimum rate while writers wait may have
- * failed, so they ignore it for {@link #SUSPENSION}. If the other replicas are much faster, it then
- * lags until its replicas are dropped.
+ * <p>The backlog is the bytes of all store file appends that the server has not acknowledged, those
+ * of sealed files included. A server that syncs less than the minimum rate while writers wait may
+ * have failed, so they ignore it for {@link #SUSPENSION}. If the other replicas are much faster, it
+ * then lags until its replicas are dropped.
  */
 final class StoreFilePacer {
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
@@ -29,8 +29,10 @@ final class StoreFilePacer {
     SUSPENDED
   }
 
-  /** A permit that is granted when the server has answered {@code answeredBytes} in total. */
-  private record Waiter(long answeredBytes, CompletableFuture<Void> permit) {}
+  /**
+   * A permit that is granted when the server has acknowledged {@code acknowledgedBytes} in total.
+   */
+  private record Waiter(long acknowledgedBytes, CompletableFuture<Void> permit) {}
 
   private final EventLoop loop;
   private final long minBytesPerInterval;
@@ -40,7 +42,7 @@ final class StoreFilePacer {
 
   private State state = State.IDLE;
   private long sentBytes;
-  private long answeredBytes;
+  private long acknowledgedBytes;
   private long syncedBytes;
   private long lastRequiredBytes;
 
@@ -49,8 +51,8 @@ final class StoreFilePacer {
     this.minBytesPerInterval = minBytesPerSecond * INTERVAL.toSeconds();
   }
 
-  boolean hasRoom() {
-    return sentBytes - answeredBytes <= MAX_BACKLOG_BYTES;
+  boolean hasCapacity() {
+    return sentBytes - acknowledgedBytes <= MAX_BACKLOG_BYTES;
   }
 
   /** Counts {@code length} bytes as backlog until {@code call} ends. */
@@ -59,15 +61,15 @@ final class StoreFilePacer {
     AsyncLoops.observe(
         call,
         (_, failure) -> {
-          answeredBytes += length;
+          acknowledgedBytes += length;
           syncedBytes += failure == null ? length : 0;
-          grantPermitsThrough(answeredBytes);
+          grantPermitsThrough(acknowledgedBytes);
         });
   }
 
   /** Completes when a writer that has appended {@code length} bytes may continue. Never fails. */
   CompletableFuture<Void> awaitPermit(int length) {
-    if (state == State.SUSPENDED || hasRoom()) {
+    if (state == State.SUSPENDED || hasCapacity()) {
       return Futures.completedVoid();
     }
     // A suspension can leave a large backlog. Writers get half of the server's rate while it
@@ -75,7 +77,7 @@ final class StoreFilePacer {
     lastRequiredBytes =
         Math.min(
             sentBytes - MAX_BACKLOG_BYTES,
-            Math.max(lastRequiredBytes, answeredBytes) + 2L * length);
+            Math.max(lastRequiredBytes, acknowledgedBytes) + 2L * length);
     var waiter = new Waiter(lastRequiredBytes, new CompletableFuture<>());
     waiters.add(waiter);
     if (state == State.IDLE) {
@@ -104,7 +106,7 @@ final class StoreFilePacer {
   }
 
   private void grantPermitsThrough(long bytes) {
-    while (!waiters.isEmpty() && waiters.element().answeredBytes() <= bytes) {
+    while (!waiters.isEmpty() && waiters.element().acknowledgedBytes() <= bytes) {
       CompletableFuture<Void> permit = waiters.remove().permit();
       // A call can fail at once, while its writer is still sending the chunk to other replicas.
       loop.execute(() -> permit.complete(null));

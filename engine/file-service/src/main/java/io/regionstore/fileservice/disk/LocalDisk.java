@@ -169,7 +169,8 @@ public final class LocalDisk implements Disk, Closeable {
 
   private static OpenOption[] selectWriteOptions(Path path, FileStore fileStore) {
     try {
-      // The JDK exports this option, but naming its class causes a warning that cannot be silenced.
+      // The JDK exports this option, but naming its class causes a warning that cannot be
+      // suppressed.
       var direct =
           (OpenOption)
               Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);

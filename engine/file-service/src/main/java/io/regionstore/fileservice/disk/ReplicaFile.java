@@ -63,7 +63,7 @@ public final class ReplicaFile {
     }
   }
 
-  /** Closes the file and refuses every later access. */
+  /** Closes the file and rejects every later access. */
   void retire() throws IOException {
     synchronized (this) {
       isRetired = true;

@@ -104,7 +104,7 @@ public record ReplicaPages(Disk disk, DiskFile file, long fileId) {
   }
 
   /**
-   * Skips one page, which stands for all bytes before {@code endOffset}, and syncs an empty page
+   * Skips one page, which represents all bytes before {@code endOffset}, and syncs an empty page
    * that records that length.
    */
   public Extent commitHole(Extent extent, long endOffset) throws IOException {
@@ -185,7 +185,7 @@ public record ReplicaPages(Disk disk, DiskFile file, long fileId) {
   /**
    * Finds the valid prefix. An invalid page is a torn tail, unless a later page proves that it had
    * been synced. Corruption within the last commit is therefore taken for a torn tail, which is why
-   * a restarted replica alone does not vouch for a length.
+   * a restarted replica alone does not confirm a length.
    */
   private Extent scanExtent() throws IOException {
     var extent = new AtomicReference<>(Extent.EMPTY);

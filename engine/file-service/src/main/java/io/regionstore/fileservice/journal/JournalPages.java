@@ -40,7 +40,7 @@ record JournalPages(ReplicaPages pages, long fileSequence) {
   /** Reading this many unneeded pages takes less time than another request. */
   private static final int MAX_READ_GAP_PAGE_COUNT = 4;
 
-  /** Bytes to store at {@code offset} of {@code fileId}. No bytes stand for a deletion. */
+  /** Bytes to store at {@code offset} of {@code fileId}. No bytes represent a deletion. */
   record Append(long fileId, long offset, ByteBuffer bytes) {}
 
   /** The content of a commit, which follows {@code start}. */

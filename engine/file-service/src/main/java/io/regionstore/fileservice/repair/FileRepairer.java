@@ -44,8 +44,8 @@ import java.util.stream.Stream;
  * has not closed in time, so every file that the health report counts is repaired, whether or not
  * its writer exists.
  *
- * <p>Surveys do not wait for repairs. Each replaces the waiting tasks of the {@link RepairQueue},
- * and one starts early if a server of the last one has failed.
+ * <p>Inventories do not wait for repairs. Each replaces the waiting tasks of the {@link
+ * RepairQueue}, and one starts early if a server of the last one has failed.
  *
  * <p>Several repairers may run at once. A server is listed before it receives a copy, and is
  * unlisted only by a compare-and-set on the version at which three others confirmed theirs.
@@ -54,7 +54,7 @@ public final class FileRepairer {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_INVENTORY_INTERVAL = Duration.ofSeconds(5);
 
-  /** Keeps the share of time spent on surveys constant as the catalog grows. */
+  /** Keeps the share of time spent on inventories constant as the catalog grows. */
   private static final Duration INVENTORY_INTERVAL_PER_FILE = Duration.ofNanos(100_000);
 
   /** Three categories of tasks copy files, and may share one target's repair rate. */
@@ -73,7 +73,7 @@ public final class FileRepairer {
   private final Duration repairDelay;
   private final long repairBytesPerSecond;
 
-  /** When each open file that the last survey found degraded was first found so. */
+  /** When each open file that the last inventory found degraded was first found so. */
   private final Map<Long, Long> degradedSinceNanosByFileId = new HashMap<>();
 
   /** The targets that failed in each file's last attempt. The next attempt draws targets anew. */
@@ -110,10 +110,14 @@ public final class FileRepairer {
     queue.replaceTasks(List.of());
   }
 
-  /** Surveys the catalog and the file servers now. Fails if the catalog cannot be read. */
+  /**
+   * Collects an inventory of the catalog and the file servers now. Fails if the catalog cannot be
+   * read.
+   */
   public CompletableFuture<FileHealthReport> checkHealth() {
-    return ReplicaSurvey.collect(environment, client)
-        .thenCompose(survey -> Futures.computeInBackground(environment, survey::createReport));
+    return ReplicaInventory.collect(environment, client)
+        .thenCompose(
+            inventory -> Futures.computeInBackground(environment, inventory::createReport));
   }
 
   private CompletableFuture<?> refreshTasksIfDue() {
@@ -125,7 +129,7 @@ public final class FileRepairer {
       return Futures.completedVoid();
     }
     inventoriedServerNames = Set.of();
-    return ReplicaSurvey.collect(environment, client)
+    return ReplicaInventory.collect(environment, client)
         .thenCompose(this::refreshTasks)
         .whenComplete(
             (_, _) ->
@@ -136,13 +140,13 @@ public final class FileRepairer {
                             .toNanos());
   }
 
-  private CompletableFuture<Void> refreshTasks(ReplicaSurvey survey) {
-    fileCount = survey.getFileCount();
-    inventoriedServerNames = survey.getServerNames();
-    failedTargetsByFileId.keySet().removeIf(fileId -> !survey.containsFile(fileId));
-    return Futures.computeInBackground(environment, () -> createReplicaTasks(survey))
+  private CompletableFuture<Void> refreshTasks(ReplicaInventory inventory) {
+    fileCount = inventory.getFileCount();
+    inventoriedServerNames = inventory.getServerNames();
+    failedTargetsByFileId.keySet().removeIf(fileId -> !inventory.containsFile(fileId));
+    return Futures.computeInBackground(environment, () -> createReplicaTasks(inventory))
         .thenAcceptBoth(
-            Futures.computeInBackground(environment, survey::findDegradedOpenFileIds),
+            Futures.computeInBackground(environment, inventory::findDegradedOpenFileIds),
             (tasks, openFileIds) -> {
               for (long fileId : selectOverdueFileIds(openFileIds)) {
                 tasks.add(new Task(fileId, Category.SEAL, () -> sealFile(fileId)));
@@ -151,10 +155,10 @@ public final class FileRepairer {
             });
   }
 
-  /** Returns a mutable list of the copies and removals that {@code survey} calls for. */
-  private List<Task> createReplicaTasks(ReplicaSurvey survey) {
+  /** Returns a mutable list of the copies and removals that {@code inventory} requires. */
+  private List<Task> createReplicaTasks(ReplicaInventory inventory) {
     var tasks = new ArrayList<Task>();
-    for (ReplicaSurvey.DegradedFile degraded : survey.findFilesToRepair()) {
+    for (ReplicaInventory.DegradedFile degraded : inventory.findFilesToRepair()) {
       Category category =
           switch (degraded.copyCount()) {
             case 0 -> Category.NO_INTACT_COPY;
@@ -162,9 +166,9 @@ public final class FileRepairer {
             default -> Category.REDUNDANT_COPY;
           };
       long fileId = degraded.fileId();
-      tasks.add(new Task(fileId, category, () -> repairFile(survey, fileId, degraded.file())));
+      tasks.add(new Task(fileId, category, () -> repairFile(inventory, fileId, degraded.file())));
     }
-    for (ReplicaSurvey.UnlistedReplica replica : survey.findUnlistedReplicas()) {
+    for (ReplicaInventory.UnlistedReplica replica : inventory.findUnlistedReplicas()) {
       tasks.add(new Task(replica, Category.REMOVAL, () -> removeUnlistedReplica(replica)));
     }
     return tasks;
@@ -204,7 +208,7 @@ public final class FileRepairer {
     return isClosed ? Futures.completedVoid() : client.fenceAndSeal(fileId);
   }
 
-  private CompletableFuture<?> removeUnlistedReplica(ReplicaSurvey.UnlistedReplica replica) {
+  private CompletableFuture<?> removeUnlistedReplica(ReplicaInventory.UnlistedReplica replica) {
     RemoteServer server = directory.getServer(replica.serverName());
     FileRequest request = FileRequest.newBuilder().setFileId(replica.fileId()).build();
     return isClosed || !server.isResponsive()
@@ -213,8 +217,8 @@ public final class FileRepairer {
   }
 
   private CompletableFuture<Void> repairFile(
-      ReplicaSurvey survey, long fileId, FileRecord surveyedFile) {
-    if (isClosed || !new Plan(survey, fileId, surveyedFile).hasWork()) {
+      ReplicaInventory inventory, long fileId, FileRecord inventoriedFile) {
+    if (isClosed || !new Plan(inventory, fileId, inventoriedFile).hasWork()) {
       return Futures.completedVoid();
     }
     return catalog
@@ -223,7 +227,8 @@ public final class FileRepairer {
             file ->
                 file.isEmpty()
                     ? Futures.completedVoid()
-                    : new Plan(survey, fileId, file.get().value()).execute(file.get().version()));
+                    : new Plan(inventory, fileId, file.get().value())
+                        .execute(file.get().version()));
   }
 
   /** The replica set that one file should have. */
@@ -237,11 +242,11 @@ public final class FileRepairer {
 
     private final List<ReplicaLocation> newLocations;
 
-    Plan(ReplicaSurvey survey, long fileId, FileRecord file) {
+    Plan(ReplicaInventory inventory, long fileId, FileRecord file) {
       this.fileId = fileId;
       this.file = file;
       this.holders =
-          survey.findHolders(fileId, file).stream()
+          inventory.findHolders(fileId, file).stream()
               .map(holder -> directory.getServer(holder.getServerName()))
               .toList();
       var usedDomains = new HashSet<Optional<String>>();
@@ -270,7 +275,8 @@ public final class FileRepairer {
       newLocations.stream()
           .filter(location -> !FileRecords.getServerNames(file).contains(location.getServerName()))
           .forEach(extended::addReplicas);
-      // If this repair fails halfway, the next survey must see the servers that it may have added.
+      // If this repair fails halfway, the next inventory must see the servers that it may have
+      // added.
       client.getCache().putFile(fileId, extended.build());
       return replaceRecord(new Versioned<>(file, version), extended.build())
           .thenCompose(

@@ -72,7 +72,7 @@ final class FileReplica extends Replica {
     return name;
   }
 
-  /** Returns whether the disk file is worth keeping for another file of its kind. */
+  /** Returns whether the disk file should be reused for another file of its kind. */
   boolean isRecyclable() {
     return extent != null && !extent.isDamaged();
   }

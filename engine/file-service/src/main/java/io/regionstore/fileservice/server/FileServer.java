@@ -37,7 +37,7 @@ public final class FileServer implements Service {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileServer.class);
 
   /** A rollback of the disk by less than this may go undetected. */
-  private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration DISK_EPOCH_INTERVAL = Duration.ofSeconds(2);
 
   private static final Duration SPACE_MEASUREMENT_INTERVAL = Duration.ofMillis(500);
   private static final Duration JOURNAL_CLEANING_INTERVAL = Duration.ofMillis(500);
@@ -167,7 +167,7 @@ public final class FileServer implements Service {
         "freeing journal files",
         JOURNAL_CLEANING_INTERVAL,
         () -> cleaner.freeFiles(() -> !isStopped && !hasDiskFailed()));
-    startTask("publishing the disk generation", GENERATION_INTERVAL, this::advanceGeneration);
+    startTask("publishing the disk epoch", DISK_EPOCH_INTERVAL, this::advanceDiskEpoch);
   }
 
   private void startTask(
@@ -180,13 +180,13 @@ public final class FileServer implements Service {
         action);
   }
 
-  private CompletableFuture<Void> advanceGeneration() {
+  private CompletableFuture<Void> advanceDiskEpoch() {
     if (hasDiskFailed()) {
-      // A new generation would make a disk that has recovered with old content pass as current.
+      // A new disk epoch would make a disk that has recovered with old content pass as current.
       return Futures.completedVoid();
     }
     return registration
-        .advanceGeneration()
+        .advanceDiskEpoch()
         .exceptionallyCompose(
             failure -> {
               if (StoreException.getCode(failure) != ErrorCode.FENCED) {

@@ -34,7 +34,7 @@ public final class IdentityFile {
     this.name = name;
   }
 
-  /** Returns the valid identity with the highest generation. */
+  /** Returns the valid identity with the highest disk epoch. */
   Optional<DiskIdentity> read() throws IOException {
     if (!disk.listFiles().contains(name)) {
       return Optional.empty();
@@ -54,7 +54,7 @@ public final class IdentityFile {
         DiskIdentity identity =
             DiskIdentity.parseFrom(
                 buffer.slice(position + Page.HEADER_BYTES, page.payloadLength()));
-        if (newest == null || identity.getGeneration() > newest.getGeneration()) {
+        if (newest == null || identity.getDiskEpoch() > newest.getDiskEpoch()) {
           newest = identity;
           nextPageIndex = (index + 1) % PAGE_COUNT;
         }

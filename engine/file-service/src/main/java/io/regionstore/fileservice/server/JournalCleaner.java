@@ -46,7 +46,7 @@ final class JournalCleaner {
     this.toleratedGarbageBytes = settings.get(FileServiceSettings.RECYCLED_SPACE) / 2;
   }
 
-  /** Frees files for as long as that is worth its writes. Calls must not overlap. */
+  /** Frees files for as long as the freed space justifies the writes. Calls must not overlap. */
   CompletableFuture<Void> freeFiles(BooleanSupplier isActive) {
     if (space.isJournalDiskLow()) {
       journal.getFiles().deleteRecycledFiles();

@@ -21,10 +21,10 @@ import org.slf4j.LoggerFactory;
 /**
  * One incarnation of a file server, as published in the coordination store.
  *
- * <p>A generation is synced to the disk and then published, so a disk whose id differs from the
- * published one, or whose generation is lower, has lost writes. Such a disk takes a new id, and its
- * first incarnation is recorded: it vouches for no file that was created earlier. The journal has
- * an identity of its own, and the server counts as current only if both are.
+ * <p>A disk epoch is synced to the disk and then published, so a disk whose id differs from the
+ * published one, or whose disk epoch is lower, has lost writes. Such a disk takes a new id, and its
+ * first incarnation is recorded: it confirms no file that was created earlier. The journal has an
+ * identity of its own, and the server counts as current only if both are.
  */
 final class Registration {
   private static final Logger LOGGER = LoggerFactory.getLogger(Registration.class);
@@ -58,7 +58,7 @@ final class Registration {
   /**
    * Publishes a new incarnation. Waits for as long as the coordination store is unavailable.
    *
-   * @param hasLostWrites whether the disk counts as old whatever its generation is
+   * @param hasLostWrites whether the disk counts as old whatever its disk epoch is
    */
   CompletableFuture<Void> register(boolean hasLostWrites) {
     long proposedClusterId = context.environment().getRandom().nextLong();
@@ -77,12 +77,12 @@ final class Registration {
                         checkNameIsUnused(stored)
                             .thenCompose(
                                 _ ->
-                                    publishGeneration(
+                                    publishDiskEpoch(
                                         stored, createIncarnation(stored, hasLostWrites)))));
   }
 
-  /** Publishes the next generation. Fails with {@code FENCED} if another process has this name. */
-  CompletableFuture<Void> advanceGeneration() {
+  /** Publishes the next disk epoch. Fails with {@code FENCED} if another process has this name. */
+  CompletableFuture<Void> advanceDiskEpoch() {
     return catalog
         .readServer(context.name())
         .thenCompose(
@@ -93,7 +93,7 @@ final class Registration {
                     ErrorCode.FENCED,
                     "another process has registered as file server " + context.name());
               }
-              return publishGeneration(stored, published.toBuilder());
+              return publishDiskEpoch(stored, published.toBuilder());
             });
   }
 
@@ -110,7 +110,7 @@ final class Registration {
     StoreException.checkArgument(
         !identity.getHasJournal()
             || identity.getJournalDirectory().equals(getJournalDirectory())
-            || journalIdentity.getGeneration() >= identity.getGeneration(),
+            || journalIdentity.getDiskEpoch() >= identity.getDiskEpoch(),
         "%s was '%s', and '%s' lacks that journal: move its files journal-* there, or restore the setting"
             .formatted(
                 FileServiceSettings.JOURNAL_DIRECTORY.key(),
@@ -147,7 +147,7 @@ final class Registration {
   }
 
   /**
-   * Fails if the published server answers at another address. A copied configuration would
+   * Fails if the published server responds at another address. A copied configuration would
    * otherwise stop that server, and declare its disk lost.
    */
   private CompletableFuture<Void> checkNameIsUnused(Optional<Versioned<ServerRecord>> stored) {
@@ -184,11 +184,11 @@ final class Registration {
     if (!isCurrent) {
       if (stored.isPresent()) {
         LOGGER.warn(
-            "the disk of {} is empty or old: generation={}, journal generation={}, published generation={}, lost journal commits={}",
+            "the disk of {} is empty or old: disk epoch={}, journal epoch={}, published epoch={}, lost journal commits={}",
             context.name(),
-            identity.getGeneration(),
-            journalIdentity.getGeneration(),
-            previous.getGeneration(),
+            identity.getDiskEpoch(),
+            journalIdentity.getDiskEpoch(),
+            previous.getDiskEpoch(),
             hasLostWrites);
       }
       // With a new id, the disk is still behind if the process dies before it has published.
@@ -200,18 +200,18 @@ final class Registration {
 
   private static boolean isCurrent(DiskIdentity stored, ServerRecord record) {
     return stored.getDiskId() == record.getDiskId()
-        && stored.getGeneration() >= record.getGeneration();
+        && stored.getDiskEpoch() >= record.getDiskEpoch();
   }
 
-  private CompletableFuture<Void> publishGeneration(
+  private CompletableFuture<Void> publishDiskEpoch(
       Optional<Versioned<ServerRecord>> stored, ServerRecord.Builder next) {
-    long storedGeneration = Math.max(identity.getGeneration(), journalIdentity.getGeneration());
-    long generation = Math.max(storedGeneration, next.getGeneration()) + 1;
-    ServerRecord server = next.setGeneration(generation).clearIsDeclaredLost().build();
+    long storedDiskEpoch = Math.max(identity.getDiskEpoch(), journalIdentity.getDiskEpoch());
+    long diskEpoch = Math.max(storedDiskEpoch, next.getDiskEpoch()) + 1;
+    ServerRecord server = next.setDiskEpoch(diskEpoch).clearIsDeclaredLost().build();
     DiskIdentity nextIdentity =
         identity.toBuilder()
             .setDiskId(server.getDiskId())
-            .setGeneration(generation)
+            .setDiskEpoch(diskEpoch)
             .setHasJournal(true)
             .setJournalDirectory(getJournalDirectory())
             .build();

@@ -139,7 +139,7 @@ final class ReplicaCopier {
           .thenCompose(bytes -> replica.appendCopy(priority, range.offset(), bytes));
     }
 
-    /** Reads from the source that answered last, and then from each of the others. */
+    /** Reads from the source that responded last, and then from each of the others. */
     private CompletableFuture<byte[]> readChunk(RangeRequest range, List<String> failures) {
       int sourceCount = request.getSourceAddressesCount();
       if (failures.size() == sourceCount) {

@@ -98,7 +98,7 @@ final class ReplicaService {
             copier.deleteIfUnlisted(request.getFileId(), () -> deleteReplica(request.getFileId())));
   }
 
-  /** Refuses all later calls. */
+  /** Rejects all later calls. */
   void stop() {
     isStopped = true;
   }
@@ -107,7 +107,7 @@ final class ReplicaService {
     checkDisk();
     long fileId = request.getFileId();
     checkIncarnation(request.getIncarnation());
-    tombstones.checkCreatable(fileId, request.getGeneration());
+    tombstones.checkCreatable(fileId, request.getDiskEpoch());
     if (fileId <= 0 || store.findReplica(fileId) != null) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, "fileId=%d is in use or is not positive".formatted(fileId));
@@ -121,7 +121,7 @@ final class ReplicaService {
     replica.checkWritable();
     checkDisk();
     int length = request.bytes().readableBytes();
-    // Store files get half of the queue, so that they cannot cause the refusal of a log's append.
+    // Store files get half of the queue, so that they cannot cause the rejection of a log's append.
     if (queuedBytes > (replica.isLogSegment() ? maxQueuedBytes : maxQueuedBytes / 2)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "the disk is overloaded: queuedBytes=" + queuedBytes);
@@ -197,7 +197,7 @@ final class ReplicaService {
 
   /** Fences {@code fileId}, even if it is unknown, and returns its replica. */
   private @Nullable Replica fenceFile(long fileId) {
-    tombstones.addFile(fileId, registration.getPublishedRecord().getGeneration());
+    tombstones.addFile(fileId, registration.getPublishedRecord().getDiskEpoch());
     Replica replica = store.findReplica(fileId);
     if (replica != null) {
       replica.fence();
@@ -239,7 +239,7 @@ final class ReplicaService {
         .setFailureDomain(published.getFailureDomain())
         .setIncarnation(published.getIncarnation())
         .setFirstCurrentIncarnation(published.getFirstCurrentIncarnation())
-        .setGeneration(published.getGeneration())
+        .setDiskEpoch(published.getDiskEpoch())
         .setAcceptsLogSegments(acceptsReplicas && store.getSpace().hasSpace(true))
         .setAcceptsStoreFiles(acceptsReplicas && store.getSpace().hasSpace(false))
         .setIsDecommissioning(isDecommissioning)

@@ -45,7 +45,7 @@ class FileRecoveryTest extends OpenSegmentFixture {
   }
 
   @Test
-  void waitsForThirdReplicaAfterRollbackWithinOneGeneration() {
+  void waitsForThirdReplicaAfterRollbackWithinOneDiskEpoch() {
     first.process.kill();
     first.deleteJournalFiles();
     first.start();
@@ -54,14 +54,14 @@ class FileRecoveryTest extends OpenSegmentFixture {
   }
 
   @Test
-  void neverLetsEmptyDiskVouch() {
+  void neverLetsEmptyDiskConfirmLength() {
     first.restartAfter(first.disk::wipe);
 
     assertNeedsSecond();
   }
 
   @Test
-  void neverLetsOldDiskVouchEvenAfterAnotherRestart() {
+  void neverLetsOldDiskConfirmLengthEvenAfterAnotherRestart() {
     first.restartAfter(() -> first.disk.rollBack(oldDiskOfFirst));
     cluster.runForSeconds(10);
     first.restartAfter(() -> {});
@@ -70,7 +70,7 @@ class FileRecoveryTest extends OpenSegmentFixture {
   }
 
   @Test
-  void neverLetsOldDiskVouchWhoseFirstRegistrationFailed() {
+  void neverLetsOldDiskConfirmLengthAfterFailedRegistration() {
     first.process.kill();
     first.disk.rollBack(oldDiskOfFirst);
     SimulatedCoordination coordination = cluster.simulation.getCoordination();
@@ -96,7 +96,7 @@ class FileRecoveryTest extends OpenSegmentFixture {
   }
 
   @Test
-  void refusesToSealWhenTwoDisksAreLost() {
+  void doesNotSealWhenTwoDisksAreLost() {
     first.restartAfter(first.disk::wipe);
     second.restartAfter(second.disk::wipe);
 

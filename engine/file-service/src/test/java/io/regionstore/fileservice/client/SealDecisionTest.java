@@ -2,7 +2,7 @@ package io.regionstore.fileservice.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.regionstore.fileservice.client.SealDecision.Answer;
+import io.regionstore.fileservice.client.SealDecision.Response;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ReplicaSummary;
 import io.regionstore.fileservice.wire.ServerStatus;
@@ -90,7 +90,7 @@ class SealDecisionTest {
 
   private static OptionalLong decideLength(List<ReplicaState> state) {
     var locations = new ArrayList<ReplicaLocation>();
-    var answers = new ArrayList<Answer>();
+    var responses = new ArrayList<Response>();
     var lostServerNames = new HashSet<String>();
     for (ReplicaState replica : state) {
       var location = ReplicaLocation.newBuilder().setServerName("server-" + locations.size());
@@ -101,17 +101,17 @@ class SealDecisionTest {
       }
       locations.add(location.build());
       if (replica.condition().isResponsive()) {
-        answers.add(createResponse(location.build(), replica));
+        responses.add(createResponse(location.build(), replica));
       } else if (replica.condition() == Condition.DECLARED_LOST) {
         lostServerNames.add(location.getServerName());
       }
     }
-    return new SealDecision(locations, answers, lostServerNames).decideLength();
+    return new SealDecision(locations, responses, lostServerNames).decideLength();
   }
 
-  private static Answer createResponse(ReplicaLocation location, ReplicaState replica) {
+  private static Response createResponse(ReplicaLocation location, ReplicaState replica) {
     Condition condition = replica.condition();
-    return new Answer(
+    return new Response(
         location,
         ServerStatus.newBuilder()
             .setIncarnation(condition == Condition.RUNNING ? 0 : 1)

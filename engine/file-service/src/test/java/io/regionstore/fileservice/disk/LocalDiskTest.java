@@ -20,7 +20,7 @@ class LocalDiskTest {
   @TempDir Path directory;
 
   @Test
-  void refusesDirectoryThatIsInUse() throws IOException {
+  void rejectsDirectoryThatIsInUse() throws IOException {
     try (LocalDisk _ = LocalDisk.open(directory)) {
       assertThatThrownBy(() -> LocalDisk.open(directory)).hasMessageContaining("in use");
     }
@@ -28,7 +28,7 @@ class LocalDiskTest {
   }
 
   @Test
-  void refusesPathThatIsNotDirectory() throws IOException {
+  void rejectsPathThatIsNotDirectory() throws IOException {
     Path file = Files.createFile(directory.resolve("file"));
 
     assertThatThrownBy(() -> LocalDisk.open(file)).hasMessageContaining("cannot open");

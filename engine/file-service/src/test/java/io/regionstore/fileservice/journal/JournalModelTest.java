@@ -214,7 +214,7 @@ class JournalModelTest {
                 CreateRequest.newBuilder()
                     .setFileId(fileId)
                     .setIncarnation(creationStatus.getIncarnation())
-                    .setGeneration(creationStatus.getGeneration())
+                    .setDiskEpoch(creationStatus.getDiskEpoch())
                     .setIsLogSegment(true)
                     .build()));
       }

@@ -240,7 +240,7 @@ class FileRepairerTest {
   }
 
   @Test
-  void keepsReplicaThatStaleSurveyCallsUnlisted() {
+  void keepsReplicaThatStaleInventoryCallsUnlisted() {
     FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
 
     cluster.await(cluster.call(client, target, FileMethods.DELETE_IF_UNLISTED, request));

@@ -35,44 +35,44 @@ class FencingTest {
   private final Node node = cluster.nodes.getFirst();
 
   @Test
-  void refusesWriterOfUnknownFile() {
-    assertWriterRefused(1, ErrorCode.NOT_FOUND);
+  void rejectsWriterOfUnknownFile() {
+    assertWriterRejected(1, ErrorCode.NOT_FOUND);
   }
 
   @Test
-  void refusesWriterOfFencedFile() {
+  void rejectsWriterOfFencedFile() {
     cluster.await(createReplica(1));
     cluster.await(cluster.call(client, node, FileMethods.FENCE, FILE));
 
-    assertWriterRefused(1, ErrorCode.FENCED);
+    assertWriterRejected(1, ErrorCode.FENCED);
   }
 
   @Test
-  void refusesWriterOfFinishedFile() {
+  void rejectsWriterOfFinishedFile() {
     cluster.await(createReplica(1));
     cluster.await(cluster.call(client, node, WRITER.finish(), createWriterRequest(1)));
 
-    assertWriterRefused(1, ErrorCode.FENCED);
+    assertWriterRejected(1, ErrorCode.FENCED);
   }
 
   @Test
-  void refusesWriterAndLateCreateOfDeletedFile() {
+  void rejectsWriterAndLateCreateOfDeletedFile() {
     cluster.await(createReplica(1));
     cluster.await(cluster.call(client, node, FileMethods.DELETE, FILE));
 
-    assertWriterRefused(1, ErrorCode.FENCED);
+    assertWriterRejected(1, ErrorCode.FENCED);
     assertThat(cluster.awaitFailure(createReplica(1)).getCode()).isEqualTo(ErrorCode.FENCED);
   }
 
   @Test
-  void refusesLateCreateOfFileThatWasFencedWhileUnknown() {
+  void rejectsLateCreateOfFileThatWasFencedWhileUnknown() {
     cluster.await(cluster.call(client, node, FileMethods.FENCE, FILE));
 
     assertThat(cluster.awaitFailure(createReplica(1)).getCode()).isEqualTo(ErrorCode.FENCED);
   }
 
   @Test
-  void refusesLateCreateAfterItsTombstoneHasExpired() {
+  void rejectsLateCreateAfterItsTombstoneHasExpired() {
     cluster.await(cluster.call(client, node, FileMethods.FENCE, FILE));
     cluster.runForSeconds(700);
     cluster.await(
@@ -89,8 +89,8 @@ class FencingTest {
     node.restartAfter(node.disk::losePower);
     cluster.runForSeconds(1);
 
-    assertWriterRefused(1, ErrorCode.UNAVAILABLE);
-    assertWriterRefused(2, ErrorCode.FENCED);
+    assertWriterRejected(1, ErrorCode.UNAVAILABLE);
+    assertWriterRejected(2, ErrorCode.FENCED);
   }
 
   @Test
@@ -101,9 +101,9 @@ class FencingTest {
     cluster.runForSeconds(1);
 
     assertThat(cluster.awaitFailure(createReplica(1))).hasMessageContaining("restarted");
-    assertWriterRefused(1, ErrorCode.UNAVAILABLE);
+    assertWriterRejected(1, ErrorCode.UNAVAILABLE);
     // An empty segment has no record on the disk.
-    assertWriterRefused(2, ErrorCode.NOT_FOUND);
+    assertWriterRejected(2, ErrorCode.NOT_FOUND);
   }
 
   @Test
@@ -131,7 +131,7 @@ class FencingTest {
     cluster.runForSeconds(1);
 
     assertThat(cluster.awaitFailure(createReplica(1))).hasMessageContaining("restarted");
-    assertWriterRefused(1, ErrorCode.UNAVAILABLE);
+    assertWriterRejected(1, ErrorCode.UNAVAILABLE);
   }
 
   @Test
@@ -148,7 +148,7 @@ class FencingTest {
   }
 
   @Test
-  void refusesAppendThatLeavesGap() {
+  void rejectsAppendThatLeavesGap() {
     cluster.await(createReplica(1));
 
     assertThat(cluster.awaitFailure(appendContent(1, 5))).hasMessageContaining("offset=5");
@@ -181,7 +181,7 @@ class FencingTest {
   }
 
   @Test
-  void refusesBarrierOfSealedFileWhoseReplicasMissedTheSeal() {
+  void rejectsBarrierOfSealedFileWhoseReplicasMissedTheSeal() {
     FileWriter writer = cluster.createLogSegment(client);
     cluster.simulation.getNetwork().dropMessages(NetworkRule.matchRequests(WRITER.finish()));
     cluster.await(writer.seal());
@@ -194,7 +194,7 @@ class FencingTest {
         CreateRequest.newBuilder()
             .setFileId(FILE_ID)
             .setIncarnation(incarnation)
-            .setGeneration(1)
+            .setDiskEpoch(1)
             .setIsLogSegment(true)
             .build();
     return cluster.call(client, node, WRITER.create(), request);
@@ -212,7 +212,7 @@ class FencingTest {
     return WriterRequest.newBuilder().setFileId(FILE_ID).setIncarnation(incarnation).build();
   }
 
-  private void assertWriterRefused(long incarnation, ErrorCode expectedCode) {
+  private void assertWriterRejected(long incarnation, ErrorCode expectedCode) {
     assertThat(cluster.awaitFailure(appendContent(incarnation, 0)).getCode())
         .isEqualTo(expectedCode);
     CompletableFuture<NoContent> barrier =

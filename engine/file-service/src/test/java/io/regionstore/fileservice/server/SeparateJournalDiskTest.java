@@ -40,7 +40,7 @@ class SeparateJournalDiskTest extends OpenSegmentFixture {
   }
 
   @Test
-  void refusesChangedSettingUntilTheJournalHasMoved() {
+  void rejectsChangedSettingUntilTheJournalHasMoved() {
     SimulatedDisk journalDisk = first.journalDisk;
     first.restartWithSetting(FileServiceSettings.JOURNAL_DIRECTORY, "journal");
     first.process.kill();
@@ -61,7 +61,7 @@ class SeparateJournalDiskTest extends OpenSegmentFixture {
   }
 
   @Test
-  void refusesToStartWhileDataDirectoryHasJournal() {
+  void doesNotStartWhileDataDirectoryHasJournal() {
     second.process.kill();
     second.journalDisk = new SimulatedDisk(cluster.simulation.getRandom());
 
@@ -70,7 +70,7 @@ class SeparateJournalDiskTest extends OpenSegmentFixture {
   }
 
   @Test
-  void refusesToStartOnAnotherServersJournal() {
+  void doesNotStartOnAnotherServersJournal() {
     first.process.kill();
     first.journalDisk.rollBack(second.disk.takeSnapshot());
 

@@ -31,7 +31,7 @@ class ServerRecordVersionTest {
   }
 
   @Test
-  void refusesToStartWithNewerVersion() {
+  void doesNotStartWithNewerVersion() {
     int newerVersion = readRecord().value().getFormatVersion() + 1;
     killAndSetFormatVersion(newerVersion);
 

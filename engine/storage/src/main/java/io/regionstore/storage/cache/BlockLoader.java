@@ -65,7 +65,8 @@ public final class BlockLoader {
   }
 
   /**
-   * Returns the contents of one row's or receipt's values, or throws {@link BlockMissException}.
+   * Returns the contents of one row's or deduplication record's values, or throws {@link
+   * BlockMissException}.
    */
   public List<ExternalValue.Content> getExternalValues(
       List<ExternalValue> values, RequestContext context) {

@@ -90,7 +90,7 @@ public final class DecodedBlockCache {
     return block.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
   }
 
-  /** A cached block. A holder of the entry needs no lookup, and does not prevent eviction. */
+  /** A cached block. A reference to the entry needs no lookup, and does not prevent eviction. */
   public static final class Entry {
     private final long fileId;
     private final long offset;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory of a {@link CompressedBlockCache}: slabs that are allocated on first use, and then
  * reused in turn. The base slabs are on the heap. Further ones are native memory, so that the heap
- * needs no room for them. Confined to the event loop.
+ * needs no space for them. Confined to the event loop.
  */
 final class SlabRing {
   private static final int MAX_SLAB_BYTES = ChunkPool.LARGE_CHUNK_BYTES;

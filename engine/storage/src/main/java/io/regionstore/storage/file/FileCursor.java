@@ -169,12 +169,12 @@ public final class FileCursor extends SourceCursor {
               hasSeriesFilter && query.seriesRowCount() == 0
                   ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE)
                   : Step.ENTRY;
-          case ROW_RANGE, RECEIPT -> Step.ENTRY;
+          case ROW_RANGE, DEDUPLICATION_RECORD -> Step.ENTRY;
         };
     if (step == Step.ENTRY) {
       sectionIndex =
-          query.target() == SourceQuery.Target.RECEIPT
-              ? summary.receiptIndex()
+          query.target() == SourceQuery.Target.DEDUPLICATION_RECORD
+              ? summary.deduplicationRecordIndex()
               : summary.rowIndex();
       partitionIndex = findBoundaryChild(sectionIndex, query.isReverse());
       rowsPerBlock = summary.rowsPerBlock();

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startOffset the start of the first block that may hold one of the rows
  * @param endOffset the end of the last such block
- * @param sizeEstimateBytes the share of the whole file, receipts included, that the rows account
- *     for
+ * @param sizeEstimateBytes the share of the whole file, deduplication records included, that the
+ *     rows account for
  */
 public record FileExtent(
     FileReference file,
@@ -37,7 +37,7 @@ public record FileExtent(
       BlockLoader loader, FileReference file, RequestContext context) {
     FileSummary summary = loader.findSummary(file, context);
     context.throwIfBlocked();
-    long rowsEnd = requireNonNull(summary).receiptsOffset();
+    long rowsEnd = requireNonNull(summary).deduplicationOffset();
     if (!file.getIsPartial()) {
       return new FileExtent(file, summary, file.getStartOffset(), rowsEnd, file.getFileSizeBytes());
     }
@@ -66,17 +66,17 @@ public record FileExtent(
         fileAccess, file.getFileId(), startOffset, endOffset, KeyBounds.of(file));
   }
 
-  /** Returns the stored size of all receipts of the file. */
-  public long getReceiptBytes() {
-    return summary.summaryOffset() - summary.receiptsOffset();
+  /** Returns the stored size of all deduplication records of the file. */
+  public long getDeduplicationRecordBytes() {
+    return summary.summaryOffset() - summary.deduplicationOffset();
   }
 
-  /** Returns all receipts of the file, whatever their row keys. */
-  public SourceCursor streamReceipts(FileAccess fileAccess) {
+  /** Returns all deduplication records of the file, whatever their row keys. */
+  public SourceCursor streamDeduplicationRecords(FileAccess fileAccess) {
     return new StreamingCursor(
         fileAccess,
         file.getFileId(),
-        summary.receiptsOffset(),
+        summary.deduplicationOffset(),
         summary.summaryOffset(),
         KeyBounds.ALL);
   }

@@ -8,9 +8,9 @@ import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.SeriesBounds;
 import io.regionstore.storage.row.Bytes;
-import io.regionstore.storage.row.Generations;
-import io.regionstore.storage.row.ReceiptKeys;
+import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.Retention;
+import io.regionstore.storage.row.RetentionVersions;
 import io.regionstore.storage.row.Slice;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +31,7 @@ public final class FileStatistics {
   private final Extremes suffixes = new Extremes();
   private final MutationCursor mutation = new MutationCursor();
   private final Slice suffix = new Slice();
-  private int minGeneration = Integer.MAX_VALUE;
+  private int minRetentionVersion = Integer.MAX_VALUE;
   private int maxRowBytes;
   private long rowCount;
   private long tombstoneCount;
@@ -48,7 +48,7 @@ public final class FileStatistics {
     minKeyHash =
         Math.min(minKeyHash, BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength()));
     maxRowBytes = Math.max(maxRowBytes, delta.getLength());
-    minGeneration = Math.min(minGeneration, Generations.getEarliest(delta));
+    minRetentionVersion = Math.min(minRetentionVersion, RetentionVersions.getEarliest(delta));
     if (seriesPrefixLength > 0 && key.getLength() >= seriesPrefixLength) {
       suffix.set(
           key.getArray(),
@@ -72,20 +72,20 @@ public final class FileStatistics {
     mutation.reset(Bytes.EMPTY, 0, 0);
   }
 
-  /** Adds a receipt. Receipts arrive by ascending operation time. */
-  void addReceipt(Slice receiptKey) {
-    rowKeys.addValue(ReceiptKeys.getRowKey(receiptKey));
-    reference.setMaxOperationTimeNanos(ReceiptKeys.getOperationTimeNanos(receiptKey));
+  /** Adds a deduplication record. Deduplication records arrive by ascending operation time. */
+  void addDeduplicationRecord(Slice deduplicationKey) {
+    rowKeys.addValue(DeduplicationKeys.getRowKey(deduplicationKey));
+    reference.setMaxOperationTimeNanos(DeduplicationKeys.getOperationTimeNanos(deduplicationKey));
   }
 
   boolean isEmpty() {
     return rowKeys.isEmpty();
   }
 
-  /** Returns a reference with the narrowest bounds that hold every row and receipt. */
+  /** Returns a reference with the narrowest bounds that hold every row and deduplication record. */
   FileReference buildReference(long startOffset, long fileSizeBytes) {
     reference
-        .setMinGeneration(minGeneration)
+        .setMinRetentionVersion(minRetentionVersion)
         .setMaxRowBytes(maxRowBytes)
         .setRowCount(rowCount)
         .setTombstoneCount(tombstoneCount)

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The root of a store file, from which all its blocks are found.
  *
  * <pre>
- * summary = receiptsOffset:8 summaryOffset:8 seriesPrefixLength rowsPerBlock rowIndex receiptIndex
+ * summary = deduplicationOffset:8 summaryOffset:8 seriesPrefixLength rowsPerBlock rowIndex deduplicationRecordIndex
  *           seriesIndex?
  * footer  = summaryBlockLength:4 formatVersion:4 magic:8
  * </pre>
@@ -21,17 +21,17 @@ import org.jspecify.annotations.Nullable;
  * <p>The two numbers are varints. The first two indexes are each a varint length and the content of
  * a {@link SortedBlock} with one entry per partition.
  *
- * @param receiptsOffset where the row section ends and the receipt section starts
+ * @param deduplicationOffset where the row section ends and the deduplication record section starts
  * @param seriesPrefixLength the length of the keys in the series filters, or 0 if there are none
  * @param rowsPerBlock the mean, at least 1, from which a scan derives how far to read ahead
  */
 public record FileSummary(
-    long receiptsOffset,
+    long deduplicationOffset,
     long summaryOffset,
     int seriesPrefixLength,
     int rowsPerBlock,
     SortedBlock rowIndex,
-    SortedBlock receiptIndex,
+    SortedBlock deduplicationRecordIndex,
     @Nullable SeriesIndex seriesIndex)
     implements Cacheable {
   static final int FOOTER_BYTES = 16;
@@ -64,12 +64,12 @@ public record FileSummary(
 
   byte[] encode() {
     var output = new ByteWriter(64);
-    output.writeLong(receiptsOffset);
+    output.writeLong(deduplicationOffset);
     output.writeLong(summaryOffset);
     output.writeVarint(seriesPrefixLength);
     output.writeVarint(rowsPerBlock);
     output.writeField(rowIndex.getContent());
-    output.writeField(receiptIndex.getContent());
+    output.writeField(deduplicationRecordIndex.getContent());
     if (seriesIndex != null) {
       seriesIndex.encode(output);
     }
@@ -108,7 +108,7 @@ public record FileSummary(
   @Override
   public long getSizeBytes() {
     return rowIndex.getSizeBytes()
-        + receiptIndex.getSizeBytes()
+        + deduplicationRecordIndex.getSizeBytes()
         + (seriesIndex == null ? 0 : seriesIndex.slots().length);
   }
 

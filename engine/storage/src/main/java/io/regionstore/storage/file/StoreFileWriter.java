@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.protocol.FileReference;
 import io.regionstore.storage.row.Canonicalizer;
-import io.regionstore.storage.row.Generations;
-import io.regionstore.storage.row.ReceiptKeys;
+import io.regionstore.storage.row.DeduplicationKeys;
+import io.regionstore.storage.row.RetentionVersions;
 import io.regionstore.storage.row.Slice;
 import java.util.List;
 import java.util.Optional;
@@ -15,16 +15,16 @@ import org.jspecify.annotations.Nullable;
  * Encodes one store file, in format version 2. It does no I/O.
  *
  * <pre>
- * file             = rowPartition* receiptPartition* summaryBlock footer
+ * file             = rowPartition* deduplicationRecordPartition* summaryBlock footer
  * rowPartition     = dataBlock+ indexBlock keyFilterBlock seriesFilterBlock?
- * receiptPartition = dataBlock+ indexBlock
+ * deduplicationRecordPartition = dataBlock+ indexBlock
  * dataBlock        = (skipBlock valueBlock)? entriesBlock
  * </pre>
  *
- * <p>A row entry maps a row key to its {@link Canonicalizer delta}, and a receipt entry maps a
- * {@link ReceiptKeys receipt key} to the result. See {@link BlockCodec}, {@link SortedBlock},
- * {@link ExternalValue}, {@link BloomFilter} and {@link FileSummary} for the parts. Fixed-width
- * integers are big-endian.
+ * <p>A row entry maps a row key to its {@link Canonicalizer delta}, and a deduplication record
+ * entry maps a {@link DeduplicationKeys deduplication key} to the result. See {@link BlockCodec},
+ * {@link SortedBlock}, {@link ExternalValue}, {@link BloomFilter} and {@link FileSummary} for the
+ * parts. Fixed-width integers are big-endian.
  */
 public final class StoreFileWriter {
   private final int seriesPrefixLength;
@@ -35,9 +35,9 @@ public final class StoreFileWriter {
   private final SeriesIndex.Builder seriesIndex;
   private final FileStatistics statistics;
   private final SectionWriter rows;
-  private final SectionWriter receipts;
+  private final SectionWriter deduplicationRecords;
   private @Nullable SortedBlock rowIndex;
-  private long receiptsOffset;
+  private long deduplicationOffset;
 
   /** Writes at the end of {@code buffer}. Stored offsets count from the physical file's start. */
   public StoreFileWriter(FileBuffer buffer, int blockBytes, int seriesPrefixLength) {
@@ -51,7 +51,7 @@ public final class StoreFileWriter {
             buffer,
             blockBytes,
             seriesPrefixLength > 0 ? List.of(keyFilter, seriesFilter) : List.of(keyFilter));
-    receipts = new SectionWriter(buffer, blockBytes, List.of());
+    deduplicationRecords = new SectionWriter(buffer, blockBytes, List.of());
   }
 
   public void addRow(Slice key, Slice delta) {
@@ -62,24 +62,24 @@ public final class StoreFileWriter {
     }
     statistics.addRow(key, delta);
     if (rows.isExternal(delta)) {
-      rows.addExternalEntry(key, delta, Generations.hasRowDelete(delta));
+      rows.addExternalEntry(key, delta, RetentionVersions.hasRowDelete(delta));
     } else {
       rows.addEntry(key, delta);
     }
   }
 
-  /** Ends the row section. Receipts follow. */
+  /** Ends the row section. Deduplication records follow. */
   public void finishRows() {
     rowIndex = rows.finishSection();
-    receiptsOffset = buffer.getFileSizeBytes();
+    deduplicationOffset = buffer.getFileSizeBytes();
   }
 
-  public void addReceipt(Slice receiptKey, Slice result) {
-    statistics.addReceipt(receiptKey);
-    if (receipts.isExternal(result)) {
-      receipts.addExternalEntry(receiptKey, result, /* hasRowDelete= */ false);
+  public void addDeduplicationRecord(Slice deduplicationKey, Slice result) {
+    statistics.addDeduplicationRecord(deduplicationKey);
+    if (deduplicationRecords.isExternal(result)) {
+      deduplicationRecords.addExternalEntry(deduplicationKey, result, /* hasRowDelete= */ false);
     } else {
-      receipts.addEntry(receiptKey, result);
+      deduplicationRecords.addEntry(deduplicationKey, result);
     }
   }
 
@@ -87,16 +87,16 @@ public final class StoreFileWriter {
     if (statistics.isEmpty()) {
       return;
     }
-    SortedBlock receiptIndex = receipts.finishSection();
+    SortedBlock deduplicationRecordIndex = deduplicationRecords.finishSection();
     buffer.writeSummaryAndFooter(
         startOffset,
         new FileSummary(
-            receiptsOffset,
+            deduplicationOffset,
             buffer.getFileSizeBytes(),
             seriesPrefixLength,
             rows.getEntriesPerBlock(),
             requireNonNull(rowIndex),
-            receiptIndex,
+            deduplicationRecordIndex,
             seriesIndex.buildIndex()));
   }
 

@@ -11,7 +11,7 @@ import io.regionstore.storage.FlushInput;
 import io.regionstore.storage.Memtable;
 import io.regionstore.storage.file.FileHistory;
 import io.regionstore.storage.memtable.ArenaMemtable;
-import io.regionstore.storage.read.ReceiptList;
+import io.regionstore.storage.read.DeduplicationRecordList;
 import io.regionstore.storage.read.SourceQuery;
 import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.KeyBounds;
@@ -57,12 +57,12 @@ public final class FlushJob {
   /** Returns the output of each input. */
   public CompletableFuture<List<JobOutput>> runJob() {
     return resources
-        .runInBackground(this::partitionReceipts)
+        .runInBackground(this::partitionDeduplicationRecords)
         .thenCompose(
-            receipts -> {
+            deduplicationRecords -> {
               List<MergeJob> merges =
                   IntStream.range(0, inputs.size())
-                      .mapToObj(index -> createMerge(index, receipts))
+                      .mapToObj(index -> createMerge(index, deduplicationRecords))
                       .toList();
               return merges.size() == 1
                   ? merges.getFirst().runJob(/* guards= */ List.of()).thenApply(List::of)
@@ -70,28 +70,33 @@ public final class FlushJob {
             });
   }
 
-  /** Receipts are sorted by time, so one pass over each memtable finds those of every region. */
-  private Map<MemtableRange, ReceiptList> partitionReceipts() {
+  /**
+   * Deduplication records are sorted by time, so one pass over each memtable finds those of every
+   * region.
+   */
+  private Map<MemtableRange, DeduplicationRecordList> partitionDeduplicationRecords() {
     var rangesByMemtable = new LinkedHashMap<Memtable, List<KeyRange>>();
     for (FlushInput input : inputs) {
       for (Memtable memtable : input.memtables()) {
         rangesByMemtable.computeIfAbsent(memtable, _ -> new ArrayList<>()).add(input.range());
       }
     }
-    var receipts = new HashMap<MemtableRange, ReceiptList>();
+    var deduplicationRecords = new HashMap<MemtableRange, DeduplicationRecordList>();
     rangesByMemtable.forEach(
         (memtable, ranges) -> {
-          List<ReceiptList> lists =
-              ReceiptList.partition(
-                  ((ArenaMemtable) memtable).getReceipts().openUnsettled(), ranges);
+          List<DeduplicationRecordList> lists =
+              DeduplicationRecordList.partition(
+                  ((ArenaMemtable) memtable).getDeduplicationRecords().openUncompleted(), ranges);
           for (int index = 0; index < ranges.size(); index++) {
-            receipts.put(new MemtableRange(memtable, ranges.get(index)), lists.get(index));
+            deduplicationRecords.put(
+                new MemtableRange(memtable, ranges.get(index)), lists.get(index));
           }
         });
-    return receipts;
+    return deduplicationRecords;
   }
 
-  private MergeJob createMerge(int index, Map<MemtableRange, ReceiptList> receipts) {
+  private MergeJob createMerge(
+      int index, Map<MemtableRange, DeduplicationRecordList> deduplicationRecords) {
     KeyRange range = inputs.get(index).range();
     List<Memtable> newestFirst = inputs.get(index).memtables().reversed();
     var input =
@@ -106,7 +111,8 @@ public final class FlushJob {
                 newestFirst.stream()
                     .map(
                         memtable ->
-                            requireNonNull(receipts.get(new MemtableRange(memtable, range)))
+                            requireNonNull(
+                                    deduplicationRecords.get(new MemtableRange(memtable, range)))
                                 .openCursor())
                     .toList(),
             bounds.get(index),

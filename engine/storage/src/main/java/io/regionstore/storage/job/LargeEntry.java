@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * A row or receipt that a flush or compaction copies in a step of its own, within the server's
- * budget for large values.
+ * A row or deduplication record that a flush or compaction copies in a step of its own, within the
+ * server's budget for large values.
  *
  * @param writer writes the entry, given the contents of the external values, in the background
  */

@@ -22,9 +22,9 @@ import io.regionstore.storage.read.StoredValues;
 import io.regionstore.storage.read.ValueCapture;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.CellFilter;
+import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.KeyBounds;
-import io.regionstore.storage.row.ReceiptKeys;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -87,13 +87,13 @@ public final class MergeJob {
   /**
    * What one job merges. Cursors are listed newest first.
    *
-   * @param receipts opens the cursors again for each output file
-   * @param bounds the keys whose receipts belong to the output
-   * @param minOperationTimeNanos older receipts are discarded
+   * @param deduplicationRecords opens the cursors again for each output file
+   * @param bounds the keys whose deduplication records belong to the output
+   * @param minOperationTimeNanos older deduplication records are discarded
    */
   public record Input(
       List<SourceCursor> rows,
-      Supplier<List<SourceCursor>> receipts,
+      Supplier<List<SourceCursor>> deduplicationRecords,
       KeyBounds bounds,
       CellFilter filter,
       boolean keepsDeletes,
@@ -106,7 +106,7 @@ public final class MergeJob {
   private final DeltaMerger merger = new DeltaMerger();
   private ByteWriter deltaBuffer = new ByteWriter(0);
   private final Slice value = new Slice();
-  private final ValueCapture receiptResult = new ValueCapture();
+  private final ValueCapture recordedResult = new ValueCapture();
   private final int maxInlineBytes;
   private final List<PhysicalFile> createdFiles = new ArrayList<>();
   private final List<FileReference> finishedFiles = new ArrayList<>();
@@ -118,7 +118,10 @@ public final class MergeJob {
   /** Whether {@link #rows} is at a row that has been left for the next file. */
   private boolean hasPendingRow;
 
-  /** {@code discardedOperationTimeNanos} covers the receipts that were left out of the input. */
+  /**
+   * {@code discardedOperationTimeNanos} covers the deduplication records that were left out of the
+   * input.
+   */
   public MergeJob(Resources resources, Input input, long discardedOperationTimeNanos) {
     this.resources = resources;
     this.input = input;
@@ -187,7 +190,10 @@ public final class MergeJob {
     return guard;
   }
 
-  /** One store file of the output. Nothing is written unless it gets a row or a receipt. */
+  /**
+   * One store file of the output. Nothing is written unless it gets a row or a deduplication
+   * record.
+   */
   private final class OutputFile {
     private final PhysicalFile file;
     private final StoreFileWriter writer;
@@ -214,8 +220,10 @@ public final class MergeJob {
       return runSteps(rows, this::copyRows)
           .thenCompose(
               _ -> {
-                var receipts = new MergingCursor(input.receipts().get(), /* isReverse= */ false);
-                return runSteps(receipts, () -> copyReceipts(receipts));
+                var deduplicationRecords =
+                    new MergingCursor(input.deduplicationRecords().get(), /* isReverse= */ false);
+                return runSteps(
+                    deduplicationRecords, () -> copyDeduplicationRecords(deduplicationRecords));
               })
           .thenCompose(_ -> file.appendPendingBytes(MIN_APPEND_BYTES))
           .thenApply(_ -> writer.buildReference().map(this::completeReference));
@@ -306,7 +314,7 @@ public final class MergeJob {
       deltaBuffer.truncate(0);
       if (values.getSizeBytes() > MAX_UNRESERVED_ROW_BYTES) {
         deltaBuffer.reserve(
-            Math.toIntExact(values.getSizeBytes()) + PackedMutations.GENERATION_BYTES);
+            Math.toIntExact(values.getSizeBytes()) + PackedMutations.RETENTION_VERSION_BYTES);
       }
       writeRow(mergeRow());
       merger.releaseDeltas();
@@ -338,11 +346,11 @@ public final class MergeJob {
       }
     }
 
-    private boolean copyReceipts(SourceCursor receipts) {
+    private boolean copyDeduplicationRecords(SourceCursor deduplicationRecords) {
       for (long cost = 0;
           cost < STEP_INPUT_BYTES && largeEntry == null;
-          cost += ENTRY_COST_BYTES + receiptResult.value.getLength()) {
-        Step step = receipts.advance();
+          cost += ENTRY_COST_BYTES + recordedResult.value.getLength()) {
+        Step step = deduplicationRecords.advance();
         if (step == Step.BLOCKED) {
           return false;
         }
@@ -351,34 +359,34 @@ public final class MergeJob {
           return true;
         }
 
-        if (bounds.contains(ReceiptKeys.getRowKey(receipts.key))) {
-          copyReceipt(receipts);
+        if (bounds.contains(DeduplicationKeys.getRowKey(deduplicationRecords.key))) {
+          copyDeduplicationRecord(deduplicationRecords);
         }
       }
       return false;
     }
 
-    private void copyReceipt(SourceCursor receipts) {
-      Slice receiptKey = receipts.key;
-      long operationTimeNanos = ReceiptKeys.getOperationTimeNanos(receiptKey);
+    private void copyDeduplicationRecord(SourceCursor deduplicationRecords) {
+      Slice deduplicationKey = deduplicationRecords.key;
+      long operationTimeNanos = DeduplicationKeys.getOperationTimeNanos(deduplicationKey);
       if (operationTimeNanos < input.minOperationTimeNanos()) {
         discardedOperationTimeNanos = Math.max(discardedOperationTimeNanos, operationTimeNanos);
         return;
       }
-      receipts.emitValues(receiptResult);
-      if (!receiptResult.isExternal && receiptResult.value.getLength() <= maxInlineBytes) {
-        writer.addReceipt(receiptKey, receiptResult.value);
+      deduplicationRecords.emitValues(recordedResult);
+      if (!recordedResult.isExternal && recordedResult.value.getLength() <= maxInlineBytes) {
+        writer.addDeduplicationRecord(deduplicationKey, recordedResult.value);
         return;
       }
-      StoredValues values = StoredValues.forReceipt();
-      receipts.emitValues(values);
+      StoredValues values = StoredValues.forDeduplicationRecord();
+      deduplicationRecords.emitValues(values);
       largeEntry =
           new LargeEntry(
               values,
               contents -> {
                 var result = new ValueCapture();
                 values.emitValues(contents, result);
-                writer.addReceipt(receiptKey, result.value);
+                writer.addDeduplicationRecord(deduplicationKey, result.value);
               });
     }
   }

@@ -2,9 +2,9 @@ package io.regionstore.storage.memtable;
 
 import static io.regionstore.storage.memtable.Arena.NULL_ADDRESS;
 
+import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RowEntryCursor;
-import io.regionstore.protocol.SettledOperations;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.storage.Memtable;
 import io.regionstore.storage.read.RequestContext;
@@ -16,8 +16,8 @@ import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.DeltaReader;
-import io.regionstore.storage.row.Generations;
 import io.regionstore.storage.row.KeyBounds;
+import io.regionstore.storage.row.RetentionVersions;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +26,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A memtable: a tree of rows by key, and their {@link MemtableReceipts receipts}.
+ * A memtable: a tree of rows by key, and their {@link MemtableDeduplicationRecords deduplication
+ * records}.
  *
  * <pre>
  * record = olderRecord:8 lsn:8 unmergedCount:4 length:4 bytes
@@ -55,18 +56,18 @@ public final class ArenaMemtable implements Memtable {
   /** The periodic merge cannot take all unmerged deltas if they are larger than this. */
   private static final int MAX_LAZILY_FREED_BYTES = MAX_MERGE_BYTES / MAX_UNMERGED_COUNT;
 
-  private final AtomicInteger holderCount = new AtomicInteger(1);
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final Arena arena;
 
   private final ArenaTree rows;
-  private final MemtableReceipts receipts;
+  private final MemtableDeduplicationRecords deduplicationRecords;
 
   /** The indexes of large deltas by record address, created by reads on the event loop. */
   private final Map<Long, CellIndex> cellIndexes = new HashMap<>();
 
   private long tableId;
   private long maxChainBytes;
-  private int minGeneration = Integer.MAX_VALUE;
+  private int minRetentionVersion = Integer.MAX_VALUE;
 
   // Scratch state of the thread that fills the memtable.
   private final Canonicalizer canonicalizer = new Canonicalizer();
@@ -76,7 +77,7 @@ public final class ArenaMemtable implements Memtable {
   public ArenaMemtable(ChunkPool pool) {
     arena = new Arena(pool);
     rows = new ArenaTree(arena);
-    receipts = new MemtableReceipts(pool);
+    deduplicationRecords = new MemtableDeduplicationRecords(pool);
   }
 
   @Override
@@ -84,17 +85,19 @@ public final class ArenaMemtable implements Memtable {
     addEntry(entry, 0, schema);
   }
 
-  /** Adds the current entry, or returns false if this memtable has its receipt. */
+  /** Adds the current entry, or returns false if this memtable has its deduplication record. */
   public boolean addEntry(RowEntryCursor entry, long lsn, TableSchema schema) {
-    checkHeld(holderCount.get());
-    if (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID && !receipts.addReceipt(entry, lsn)) {
+    checkHeld(referenceCount.get());
+    if (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID
+        && !deduplicationRecords.addDeduplicationRecord(entry, lsn)) {
       return false;
     }
     if (entry.getMutationsLength() > 0) {
       tableId = schema.getTableId();
       entryKey.set(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
       entryValue.set(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
-      minGeneration = Math.min(minGeneration, Generations.getEarliest(entryValue));
+      minRetentionVersion =
+          Math.min(minRetentionVersion, RetentionVersions.getEarliest(entryValue));
       addDelta(entryKey, canonicalizer.canonicalize(entryValue), lsn, schema);
     }
     return true;
@@ -107,19 +110,19 @@ public final class ArenaMemtable implements Memtable {
   }
 
   @Override
-  public void settleOperations(SettledOperations settled) {
-    if (!receipts.isEmpty()) {
-      receipts.settleOperations(settled);
+  public void markOperationsCompleted(CompletedOperations completed) {
+    if (!deduplicationRecords.isEmpty()) {
+      deduplicationRecords.markOperationsCompleted(completed);
     }
   }
 
-  public MemtableReceipts getReceipts() {
-    return receipts;
+  public MemtableDeduplicationRecords getDeduplicationRecords() {
+    return deduplicationRecords;
   }
 
-  /** Returns the earliest of the {@link Generations} in which its rows were written. */
-  public int getMinGeneration() {
-    return minGeneration;
+  /** Returns the earliest of the {@link RetentionVersions} in which its rows were written. */
+  public int getMinRetentionVersion() {
+    return minRetentionVersion;
   }
 
   /** Returns an upper bound on the bytes of the deltas of any one row. */
@@ -154,32 +157,33 @@ public final class ArenaMemtable implements Memtable {
 
   @Override
   public boolean isEmpty() {
-    return rows.isEmpty() && receipts.isEmpty();
+    return rows.isEmpty() && deduplicationRecords.isEmpty();
   }
 
   @Override
   public long getSizeBytes() {
-    return arena.getSizeBytes() + receipts.getSizeBytes();
+    return arena.getSizeBytes() + deduplicationRecords.getSizeBytes();
   }
 
   @Override
   public void retain() {
-    checkHeld(holderCount.getAndIncrement());
+    checkHeld(referenceCount.getAndIncrement());
   }
 
   @Override
   public void release() {
-    int previousCount = holderCount.getAndDecrement();
+    int previousCount = referenceCount.getAndDecrement();
     checkHeld(previousCount);
     if (previousCount == 1) {
       arena.freeAllChunks();
-      receipts.freeMemory();
+      deduplicationRecords.freeMemory();
     }
   }
 
-  private static void checkHeld(int holderCount) {
-    if (holderCount <= 0) {
-      throw new IllegalStateException("the memtable has been released: holderCount=" + holderCount);
+  private static void checkHeld(int referenceCount) {
+    if (referenceCount <= 0) {
+      throw new IllegalStateException(
+          "the memtable has been released: referenceCount=" + referenceCount);
     }
   }
 

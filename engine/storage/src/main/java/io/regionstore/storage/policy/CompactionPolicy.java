@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * within each {@link TimeWindows window}, bounds their number, rewrites shared files, and applies
  * the {@link ReclaimPolicy}.
  *
- * @param minOperationTimeNanos older receipts may be discarded
+ * @param minOperationTimeNanos older deduplication records may be discarded
  */
 public record CompactionPolicy(Retention retention, long minOperationTimeNanos, long maxFileBytes) {
   private static final double RUN_LIMIT_PRIORITY = 10;
@@ -84,7 +84,7 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
       int endIndex = runs.get(Math.min(runs.size(), MAX_MERGE_WIDTH) - 1).endIndex();
       return Optional.of(createPlan(files, runs.getFirst().startIndex(), endIndex, MERGE_PRIORITY));
     }
-    // A scan of a series opens few of the files, and rows in windows are not worth many rewrites.
+    // A scan of a series opens few of the files, and rows in windows do not justify many rewrites.
     Tiering tiering =
         retention.schema().getSeriesPrefixLength() > 0 || windows.isEnabled()
             ? Tiering.forFewRewrites(files)
@@ -181,7 +181,7 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
 
   /**
    * Rewrites old packed files, and the adjacent ones. A physical file is deleted only when no
-   * region uses it, so a quiet region would otherwise keep the dead bytes of all its neighbours.
+   * region uses it, so an idle region would otherwise keep the dead bytes of all its neighbours.
    * One that is mostly live stays packed, or every flush would turn into a tiny file per region.
    */
   private Optional<CompactionPlan> planUnpack(

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * Plans the compactions that remove expired cells, dropped families and tombstones. Files are
  * listed oldest first. See journal/expiry-and-tombstones.md.
  *
- * @param minOperationTimeNanos older receipts may be discarded
+ * @param minOperationTimeNanos older deduplication records may be discarded
  */
 public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
   private static final double DROP_PRIORITY = 100;
@@ -68,14 +68,14 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
   /** Returns whether {@code file} has only expired content. See also {@link #selectRetention}. */
   public boolean isDroppable(FileReference file, boolean isOldest) {
     return (isOldest || !file.getHasDeletes())
-        && !hasLiveReceipts(file)
+        && !hasLiveDeduplicationRecords(file)
         && file.getFamilyTimeRangesList().stream()
             .allMatch(
                 range ->
                     retention.isFamilyExpired(range.getFamilyId(), range.getMaxTimestampMicros()));
   }
 
-  public boolean hasLiveReceipts(FileReference file) {
+  public boolean hasLiveDeduplicationRecords(FileReference file) {
     return file.hasMaxOperationTimeNanos()
         && file.getMaxOperationTimeNanos() >= minOperationTimeNanos;
   }

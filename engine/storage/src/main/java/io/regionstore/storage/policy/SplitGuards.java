@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * @param keyAtQuantile returns the key below which the given share of the region's bytes lies
  */
 public record SplitGuards(List<FileReference> files, DoubleFunction<ByteString> keyAtQuantile) {
-  /** Enough for the next three generations of splits. */
+  /** Enough for the next three levels of split depth. */
   private static final int MAX_FILE_COUNT = 8;
 
   /** Guards give a region of the maximum size at most this many files. */

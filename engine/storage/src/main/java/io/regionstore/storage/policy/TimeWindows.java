@@ -72,7 +72,7 @@ final class TimeWindows {
 
   /**
    * Returns whether {@code run} was flushed before the age limit. Such runs hold future timestamps
-   * or receipts, and share one window, or their number would have no bound.
+   * or deduplication records, and share one window, or their number would have no bound.
    */
   boolean isOlderThanAgeLimit(SortedRun run) {
     return nowMicros - FileHistory.ofMerge(run.selectFiles(files), nowMicros).lastMicros()

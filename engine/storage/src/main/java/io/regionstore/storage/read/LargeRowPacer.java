@@ -30,7 +30,7 @@ public final class LargeRowPacer {
   }
 
   /** Throws {@code UNAVAILABLE} during a pause. */
-  public void refuseDuringPause() {
+  public void rejectDuringPause() {
     if (getRemainingNanos() > 0) {
       throw new StoreException(ErrorCode.UNAVAILABLE, "the server is busy with other large rows");
     }
@@ -39,7 +39,7 @@ public final class LargeRowPacer {
   /** Throws {@link BlockMissException} during a pause, which repeats the request after it. */
   void deferDuringPause() {
     if (waiterCount >= MAX_WAITER_COUNT) {
-      refuseDuringPause();
+      rejectDuringPause();
     }
     long remainingNanos = getRemainingNanos();
     if (remainingNanos > 0) {

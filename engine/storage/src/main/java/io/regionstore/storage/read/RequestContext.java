@@ -150,7 +150,7 @@ public final class RequestContext implements ReadContext {
         pendingLoads == null ? retained : CompletableFuture.allOf(pendingLoads, retained);
   }
 
-  /** Ends an attempt that has an answer although it started loads. */
+  /** Ends an attempt that has a result although it started loads. */
   public void clearPendingLoads() {
     pendingLoads = null;
   }

@@ -6,7 +6,9 @@ import io.regionstore.storage.row.Slice;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over the rows or receipts of one memtable or file, and never waits for I/O. */
+/**
+ * Iterates over the rows or deduplication records of one memtable or file, and never waits for I/O.
+ */
 public abstract class SourceCursor {
   /** The outcome of an attempt to advance. */
   public enum Step {

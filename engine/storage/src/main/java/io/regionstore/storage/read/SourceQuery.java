@@ -22,7 +22,7 @@ public record SourceQuery(
     ROW_RANGE,
     SERIES,
     ROW,
-    RECEIPT
+    DEDUPLICATION_RECORD
   }
 
   /** Returns a query for the first few rows in {@code bounds}. */
@@ -30,7 +30,7 @@ public record SourceQuery(
     return new SourceQuery(Target.ROW_RANGE, bounds, /* isReverse= */ false, Bytes.EMPTY, 1, 0);
   }
 
-  /** Returns a query for one row or receipt. */
+  /** Returns a query for one row or deduplication record. */
   public static SourceQuery forKey(Target target, byte[] key) {
     return new SourceQuery(target, KeyBounds.ofKey(key), /* isReverse= */ false, key, 1, 0);
   }

@@ -5,7 +5,7 @@ import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.DeltaMerger;
-import io.regionstore.storage.row.Generations;
+import io.regionstore.storage.row.RetentionVersions;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -36,7 +36,7 @@ public final class StoredValues implements ValueSink {
     return new StoredValues(/* isRow= */ true);
   }
 
-  public static StoredValues forReceipt() {
+  public static StoredValues forDeduplicationRecord() {
     return new StoredValues(/* isRow= */ false);
   }
 
@@ -45,7 +45,7 @@ public final class StoredValues implements ValueSink {
     if (!hasRowDelete) {
       values.add(new Inline(value.copyView(), cellIndex));
       sizeBytes += value.getLength();
-      hasRowDelete = isRow && Generations.hasRowDelete(value);
+      hasRowDelete = isRow && RetentionVersions.hasRowDelete(value);
     }
   }
 

@@ -5,7 +5,10 @@ import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.Slice;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the last value of a receipt. Every source that has the receipt has the same one. */
+/**
+ * Keeps the last value of a deduplication record. Every source that has the deduplication record
+ * has the same one.
+ */
 public final class ValueCapture implements ValueSink {
   public final Slice value = new Slice();
 

@@ -16,7 +16,7 @@ import java.util.List;
  *
  * <p>Deletes ascend by family; a family's own delete is first, and its column deletes follow by
  * qualifier and descending end. Cells ascend by family and qualifier, and then descend by
- * timestamp. Because deletes come first, they mask only older sources. {@link Generations}
+ * timestamp. Because deletes come first, they mask only older sources. {@link RetentionVersions}
  * describes the header that may precede a delta.
  */
 public final class Canonicalizer {
@@ -27,18 +27,19 @@ public final class Canonicalizer {
 
   /** Returns the delta that has the effect of {@code mutations}: that slice, if it is a delta. */
   public Slice canonicalize(Slice mutations) {
-    if (!Generations.hasHeader(mutations)) {
+    if (!RetentionVersions.hasHeader(mutations)) {
       return sortMutations(mutations);
     }
     var content = new Slice();
-    int generation =
-        Generations.readGeneration(mutations.getArray(), mutations.getOffset(), content);
+    int retentionVersion =
+        RetentionVersions.readRetentionVersion(
+            mutations.getArray(), mutations.getOffset(), content);
     Slice delta = sortMutations(content);
     if (delta.equals(content)) {
       return mutations;
     }
-    var output = new ByteWriter(PackedMutations.GENERATION_BYTES + delta.getLength());
-    PackedMutations.writeGeneration(output, generation, delta.getLength());
+    var output = new ByteWriter(PackedMutations.RETENTION_VERSION_BYTES + delta.getLength());
+    PackedMutations.writeRetentionVersion(output, retentionVersion, delta.getLength());
     output.writeBytes(delta.getArray(), delta.getOffset(), delta.getLength());
     return Slice.wrap(output);
   }
@@ -116,7 +117,8 @@ public final class Canonicalizer {
 
   private static int getSectionIndex(MutationCursor mutation) {
     return switch (mutation.getType()) {
-      case GENERATION -> throw new IllegalStateException("a delta contains a generation header");
+      case RETENTION_VERSION ->
+          throw new IllegalStateException("a delta contains a retention version header");
       case DELETE_ROW -> 0;
       case DELETE_FAMILY, DELETE_COLUMN -> 1;
       case SET_CELL -> 2;

@@ -112,7 +112,7 @@ public record CellFilter(
     return program == null
         && !selection.getIsKeysOnly()
         && selectsEveryColumn()
-        && Generations.getCurrent(retention.schema()) == 0;
+        && RetentionVersions.getCurrent(retention.schema()) == 0;
   }
 
   boolean isBelowEndTimestamp(long timestampMicros) {

@@ -35,21 +35,21 @@ public final class DeltaMerger implements ValueSink {
   private boolean recordsTrimDeletes;
   private boolean hasSelectedOlderCell;
   private int readerCount;
-  private int maxGeneration;
+  private int maxRetentionVersion;
   private boolean lacksExternalValue;
   private long inputBytes;
 
   /** Starts the next row. */
   public void clear() {
     readerCount = 0;
-    maxGeneration = 0;
+    maxRetentionVersion = 0;
     lacksExternalValue = false;
     inputBytes = 0;
   }
 
   @Override
   public void addOlderValue(Slice storedRow, @Nullable CellIndex cellIndex) {
-    if (!Generations.hasHeader(storedRow)) {
+    if (!RetentionVersions.hasHeader(storedRow)) {
       addOlderDelta(storedRow, 0, cellIndex);
       return;
     }
@@ -57,12 +57,13 @@ public final class DeltaMerger implements ValueSink {
     for (int offset = storedRow.getOffset();
         offset < storedRow.getEndOffset();
         offset = delta.getEndOffset()) {
-      int generation = Generations.readGeneration(storedRow.getArray(), offset, delta);
-      addOlderDelta(delta, generation, offset == storedRow.getOffset() ? cellIndex : null);
+      int retentionVersion =
+          RetentionVersions.readRetentionVersion(storedRow.getArray(), offset, delta);
+      addOlderDelta(delta, retentionVersion, offset == storedRow.getOffset() ? cellIndex : null);
     }
   }
 
-  private void addOlderDelta(Slice delta, int generation, @Nullable CellIndex cellIndex) {
+  private void addOlderDelta(Slice delta, int retentionVersion, @Nullable CellIndex cellIndex) {
     if (hasRowDelete()) {
       return;
     }
@@ -70,8 +71,8 @@ public final class DeltaMerger implements ValueSink {
       readers = Arrays.copyOf(readers, readerCount + 1);
       readers[readerCount] = new DeltaReader();
     }
-    readers[readerCount++].reset(delta, generation, cellIndex);
-    maxGeneration = Math.max(maxGeneration, generation);
+    readers[readerCount++].reset(delta, retentionVersion, cellIndex);
+    maxRetentionVersion = Math.max(maxRetentionVersion, retentionVersion);
     inputBytes += delta.getLength();
   }
 
@@ -109,8 +110,8 @@ public final class DeltaMerger implements ValueSink {
     return readerCount;
   }
 
-  int getGeneration(int deltaIndex) {
-    return readers[deltaIndex].getGeneration();
+  int getRetentionVersion(int deltaIndex) {
+    return readers[deltaIndex].getRetentionVersion();
   }
 
   /**
@@ -123,21 +124,22 @@ public final class DeltaMerger implements ValueSink {
     return selection;
   }
 
-  void replaceOldestDeltas(int startIndex, Slice delta, int generation) {
-    readers[startIndex].reset(delta, generation, null);
+  void replaceOldestDeltas(int startIndex, Slice delta, int retentionVersion) {
+    readers[startIndex].reset(delta, retentionVersion, null);
     readerCount = startIndex + 1;
   }
 
   /** Returns the merged delta in a new array. */
   public Slice mergeToDelta(CellFilter filter) {
-    var output = new ByteWriter(Math.toIntExact(inputBytes) + PackedMutations.GENERATION_BYTES);
+    var output =
+        new ByteWriter(Math.toIntExact(inputBytes) + PackedMutations.RETENTION_VERSION_BYTES);
     writeDelta(output, filter);
     return Slice.wrap(output);
   }
 
   /** Returns the row's only delta if a rewrite would store the same bytes, and otherwise null. */
   public @Nullable Slice findPlainRow(CellFilter filter) {
-    return isFirstGeneration(filter)
+    return isFirstRetentionVersion(filter)
             && needsNoMerge(filter)
             && readers[0].getCells().getLength() == inputBytes
         ? readers[0].getCells()
@@ -146,10 +148,10 @@ public final class DeltaMerger implements ValueSink {
 
   /** Appends the stored form of the row, for a source that has older ones. */
   public void writeDelta(ByteWriter output, CellFilter filter) {
-    if (isFirstGeneration(filter)) {
-      writeSingleGeneration(output, filter);
+    if (isFirstRetentionVersion(filter)) {
+      writeSingleRetentionVersion(output, filter);
     } else {
-      Generations.writeEachGeneration(this, output, filter);
+      RetentionVersions.writeEachRetentionVersion(this, output, filter);
     }
   }
 
@@ -158,25 +160,25 @@ public final class DeltaMerger implements ValueSink {
     if (isNewerThanSchema(filter)) {
       writeDelta(output, filter);
     } else {
-      Generations.writeWholeRow(
+      RetentionVersions.writeWholeRow(
           output,
-          Generations.getCurrent(filter.retention().schema()),
+          RetentionVersions.getCurrent(filter.retention().schema()),
           () -> writeCells(output, filter));
     }
   }
 
   /** Returns whether an earlier owner wrote to the row under rules that {@code filter} lacks. */
   boolean isNewerThanSchema(CellFilter filter) {
-    return maxGeneration > Generations.getCurrent(filter.retention().schema());
+    return maxRetentionVersion > RetentionVersions.getCurrent(filter.retention().schema());
   }
 
   /**
-   * Appends the merge of deltas that have the same generation.
+   * Appends the merge of deltas that have the same retention version.
    *
    * <p>A version beyond its family's limit may have overwritten a cell of an older source. It is
    * therefore replaced by a delete, so that a higher limit cannot reveal that cell.
    */
-  void writeSingleGeneration(ByteWriter output, CellFilter filter) {
+  void writeSingleRetentionVersion(ByteWriter output, CellFilter filter) {
     int offset = output.getLength();
     writeDeletes(output);
     int cellsOffset = output.getLength();
@@ -189,7 +191,7 @@ public final class DeltaMerger implements ValueSink {
    * replace those others. Otherwise returns null. It copies no value.
    */
   public @Nullable Slice findReplacementDeletes(CellFilter filter) {
-    if (!isFirstGeneration(filter)) {
+    if (!isFirstRetentionVersion(filter)) {
       return null;
     }
     var deletes = new ByteWriter(0);
@@ -200,8 +202,9 @@ public final class DeltaMerger implements ValueSink {
     return hasSelectedOlderCell ? null : Slice.wrap(deletes);
   }
 
-  private boolean isFirstGeneration(CellFilter filter) {
-    return maxGeneration == 0 && Generations.getCurrent(filter.retention().schema()) == 0;
+  private boolean isFirstRetentionVersion(CellFilter filter) {
+    return maxRetentionVersion == 0
+        && RetentionVersions.getCurrent(filter.retention().schema()) == 0;
   }
 
   private void writeRetainedCells(@Nullable ByteWriter output, CellFilter filter) {
@@ -250,7 +253,7 @@ public final class DeltaMerger implements ValueSink {
   /** Writes the visible cells that {@code filter} selects. */
   public void writeCells(ByteWriter output, CellFilter filter) {
     checkComplete();
-    Generations.applyRetiredRules(this, filter);
+    RetentionVersions.applyRetiredRules(this, filter);
     writeMergedCells(output, filter);
   }
 
@@ -260,7 +263,7 @@ public final class DeltaMerger implements ValueSink {
    */
   public Slice readCells(ByteWriter buffer, CellFilter filter) {
     checkComplete();
-    Generations.applyRetiredRules(this, filter);
+    RetentionVersions.applyRetiredRules(this, filter);
     if (needsNoMerge(filter)) {
       return readers[0].getCells();
     }
@@ -289,7 +292,7 @@ public final class DeltaMerger implements ValueSink {
   /** Returns whether {@code filter} selects a visible cell. It replaces {@link #writeCells}. */
   public boolean hasSelectedCell(CellFilter filter) {
     checkComplete();
-    Generations.applyRetiredRules(this, filter);
+    RetentionVersions.applyRetiredRules(this, filter);
     return selectCells(null, filter);
   }
 

@@ -12,7 +12,7 @@ public final class DeltaReader {
 
   private final Slice cells = new Slice();
   private @Nullable CellIndex cellIndex;
-  private int generation;
+  private int retentionVersion;
   private int deletesOffset;
   private boolean hasRowDelete;
   private boolean hasDelete;
@@ -25,8 +25,8 @@ public final class DeltaReader {
   }
 
   /** Positions the cursors on the first family or column delete and on the first cell. */
-  void reset(Slice delta, int newGeneration, @Nullable CellIndex newCellIndex) {
-    generation = newGeneration;
+  void reset(Slice delta, int newRetentionVersion, @Nullable CellIndex newCellIndex) {
+    retentionVersion = newRetentionVersion;
     cellIndex = newCellIndex;
     cell.reset(delta.getArray(), delta.getOffset(), delta.getLength());
     advanceCell();
@@ -46,8 +46,8 @@ public final class DeltaReader {
     return cells;
   }
 
-  int getGeneration() {
-    return generation;
+  int getRetentionVersion() {
+    return retentionVersion;
   }
 
   boolean hasRowDelete() {

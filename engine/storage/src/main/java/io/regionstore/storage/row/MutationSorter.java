@@ -17,7 +17,7 @@ import java.util.Arrays;
 public final class MutationSorter {
   private static final int MAX_INLINE_MUTATION_COUNT = 4_096;
 
-  /** Stands for the server's timestamp during a sort, since a delta has no negative one. */
+  /** Represents the server's timestamp during a sort, since a delta has no negative one. */
   private static final long PLACEHOLDER_TIMESTAMP = 0;
 
   private MutationSorter() {}
@@ -70,7 +70,7 @@ public final class MutationSorter {
       long timestampMicros = mutation.getTimestampMicros();
       isSortable =
           switch (mutation.getType()) {
-            case GENERATION -> false;
+            case RETENTION_VERSION -> false;
             case DELETE_ROW, DELETE_FAMILY -> true;
             case DELETE_COLUMN ->
                 timestampMicros == 0

@@ -42,7 +42,7 @@ public record PlainCells(int familyId, long oldestTimestampMicros) {
       cell.reset(delta.getArray(), delta.getOffset(), delta.getLength());
       // A delta's deletes precede its cells.
       if (delta.getLength() > MAX_INSPECTED_BYTES
-          || Generations.hasHeader(delta)
+          || RetentionVersions.hasHeader(delta)
           || ExternalValue.isPointer(delta)
           || !cell.advance()
           || cell.getType() != MutationType.SET_CELL) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds what a read, flush or compaction holds in memory for one row.
  *
- * <p>A row's cells never exceed the limit, because a write that would pass it is refused. Its
+ * <p>A row's cells never exceed the limit, because a write that would pass it is rejected. Its
  * deltas also hold overwritten, deleted and expired cells. Those since the last row delete never
  * exceed the limit by more than a sixteenth, because such a write becomes a row delete and the
  * remaining cells.
@@ -77,9 +77,9 @@ public final class RowSizeLimit {
   private ByteWriter mergeRow(
       StoredValues row, SourceSet sources, CellFilter filter, RequestContext context) {
     context.announceLongStep();
-    // A write cannot wait for each pause, because its batch would then merge its refused rows
+    // A write cannot wait for each pause, because its batch would then merge its rejected rows
     // again.
-    pacer.refuseDuringPause();
+    pacer.rejectDuringPause();
     var merger = new DeltaMerger();
     row.loadInto(merger, sources.loader(), context);
     if (merger.isNewerThanSchema(filter)) {
@@ -87,10 +87,11 @@ public final class RowSizeLimit {
           ErrorCode.UNAVAILABLE, "the server lacks the table's latest retention rules");
     }
     var output =
-        new ByteWriter(Math.toIntExact(row.getSizeBytes()) + PackedMutations.GENERATION_BYTES + 1);
-    Generations.writeWholeRow(
+        new ByteWriter(
+            Math.toIntExact(row.getSizeBytes()) + PackedMutations.RETENTION_VERSION_BYTES + 1);
+    RetentionVersions.writeWholeRow(
         output,
-        Generations.getCurrent(filter.retention().schema()),
+        RetentionVersions.getCurrent(filter.retention().schema()),
         () -> {
           PackedMutations.writeDeleteRow(output);
           merger.writeCells(output, filter);

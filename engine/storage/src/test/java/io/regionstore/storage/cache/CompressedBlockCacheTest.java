@@ -76,7 +76,7 @@ final class CompressedBlockCacheTest {
   }
 
   @Test
-  void refusesABlockAboveHalfOfASlab() {
+  void rejectsABlockAboveHalfOfASlab() {
     assertThat(addBlock(0, createBlock(0, CAPACITY_BYTES / 16))).isFalse();
     assertThat(cache.containsBlock(FILE_ID, 0)).isFalse();
   }

@@ -35,10 +35,10 @@ final class StoreFileTest {
   private final TestRegion region = new TestRegion(fixture, KeyRange.ALL);
 
   @Test
-  void reportsCorruptionOrAnswersCorrectly() {
+  void reportsCorruptionOrReturnsCorrectResults() {
     IntStream.range(0, ROW_COUNT).forEach(index -> region.applyEntry(createEntry(index)));
     region.flushMemtables();
-    List<Object> expectedAnswers = readEverything(region);
+    List<Object> expectedResults = readEverything(region);
     FileReference file = region.files.getFirst();
     byte[] intactContent = fixture.fileAccess.files.get(file.getFileId());
     var random = new Random(1);
@@ -47,7 +47,7 @@ final class StoreFileTest {
     for (int offset = 0; offset < intactContent.length; offset++) {
       fixture.fileAccess.files.put(file.getFileId(), corruptBytes(intactContent, offset, random));
       fixture.restartEngine();
-      detectedCount += isCorruptionDetected(() -> readEverything(region), expectedAnswers) ? 1 : 0;
+      detectedCount += isCorruptionDetected(() -> readEverything(region), expectedResults) ? 1 : 0;
       var copy = new TestRegion(fixture, KeyRange.ALL);
       copy.files.add(file);
       isCorruptionDetected(
@@ -55,7 +55,7 @@ final class StoreFileTest {
             copy.compactFiles(0, 1);
             return readEverything(copy);
           },
-          expectedAnswers);
+          expectedResults);
     }
 
     assertThat(detectedCount).isGreaterThan(intactContent.length * 9 / 10);
@@ -77,7 +77,7 @@ final class StoreFileTest {
   void readsAFileOfFormatVersion1() {
     region.applyEntry(createEntry(0));
     region.flushMemtables();
-    List<Object> expectedAnswers = readEverything(region);
+    List<Object> expectedResults = readEverything(region);
     byte[] storedContent =
         HexFormat.of()
             .parseHex(
@@ -100,13 +100,13 @@ final class StoreFileTest {
         file -> file.toBuilder().setFileSizeBytes(storedContent.length).build());
     fixture.restartEngine();
 
-    assertThat(readEverything(region)).isEqualTo(expectedAnswers);
+    assertThat(readEverything(region)).isEqualTo(expectedResults);
   }
 
   private static boolean isCorruptionDetected(
-      Supplier<List<Object>> read, List<Object> expectedAnswers) {
+      Supplier<List<Object>> read, List<Object> expectedResults) {
     try {
-      assertThat(read.get()).isEqualTo(expectedAnswers);
+      assertThat(read.get()).isEqualTo(expectedResults);
       return false;
     } catch (StoreException failure) {
       assertThat(failure.getCode()).isEqualTo(ErrorCode.CORRUPTED);
@@ -130,14 +130,14 @@ final class StoreFileTest {
 
   private List<Object> readEverything(TestRegion source) {
     List<Row> rows = TestRegion.scanRows(ScanRequest.newBuilder(), source::scanPage);
-    var answers = new ArrayList<Object>(rows);
+    var results = new ArrayList<Object>(rows);
     for (Row row : rows) {
-      answers.add(source.readRow(row.key()));
-      answers.add(source.scanKeys(TestData.createScan(row.key(), row.key() + "z", true)));
+      results.add(source.readRow(row.key()));
+      results.add(source.scanKeys(TestData.createScan(row.key(), row.key() + "z", true)));
     }
     IntStream.range(0, rows.size())
-        .forEach(index -> answers.add(source.applyEntry(createEntry(index))));
-    return answers;
+        .forEach(index -> results.add(source.applyEntry(createEntry(index))));
+    return results;
   }
 
   private static RowEntryCursor createEntry(int index) {

@@ -111,16 +111,16 @@ class RowFilterTest {
         "chain {operands {label: 'a'} operands {interleave {operands {label: 'b'}}}}",
         "condition {if_true {sink: true}}"
       })
-  void refusesInvalidFilter(String filter) {
-    assertRefused(filter, "invalid row filter");
+  void rejectsInvalidFilter(String filter) {
+    assertRejected(filter, "invalid row filter");
   }
 
   @Test
-  void refusesFilterBeyondLimits() {
-    assertRefused("chain {operands {".repeat(21) + "}}".repeat(21), "nested deeper than 20");
-    assertRefused("value_pattern: '" + "a".repeat(20_480) + "'", "the limit is 20480");
+  void rejectsFilterBeyondLimits() {
+    assertRejected("chain {operands {".repeat(21) + "}}".repeat(21), "nested deeper than 20");
+    assertRejected("value_pattern: '" + "a".repeat(20_480) + "'", "the limit is 20480");
     String doubling = "operands {interleave {operands {} operands {}}}";
-    assertRefused("chain {" + doubling.repeat(40) + "}", "steps for row 'row'");
+    assertRejected("chain {" + doubling.repeat(40) + "}", "steps for row 'row'");
   }
 
   @Test
@@ -128,8 +128,8 @@ class RowFilterTest {
     String operand = "operands {value_pattern: '(.{1000}){24}|b1'}";
     assertThat(region.readRow("row", parseSelection("interleave {" + operand.repeat(10) + "}")))
         .hasSize(10);
-    assertRefused("interleave {" + operand.repeat(11) + "}", "the limit is 250000");
-    assertRefused("value_pattern: '" + "\\\\pL|".repeat(1_000) + "'", "more than 25000 terms");
+    assertRejected("interleave {" + operand.repeat(11) + "}", "the limit is 250000");
+    assertRejected("value_pattern: '" + "\\\\pL|".repeat(1_000) + "'", "more than 25000 terms");
   }
 
   @Test
@@ -147,7 +147,7 @@ class RowFilterTest {
                         new RequestContext()))
         .isInstanceOf(BlockMissException.class);
     assertThat(formatCells(region.readRow("row", selection))).isEqualTo("b1");
-    assertRefused("value_pattern: '(.{1000}){2}('", "invalid row filter");
+    assertRejected("value_pattern: '(.{1000}){2}('", "invalid row filter");
   }
 
   @Test
@@ -200,7 +200,7 @@ class RowFilterTest {
         .hasSize(1);
   }
 
-  private void assertRefused(String filter, String expectedMessage) {
+  private void assertRejected(String filter, String expectedMessage) {
     assertThatThrownBy(() -> region.readRow("row", parseSelection(filter)))
         .isInstanceOf(StoreException.class)
         .hasMessageContaining(expectedMessage);

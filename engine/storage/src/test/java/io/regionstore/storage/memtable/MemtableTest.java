@@ -100,7 +100,8 @@ final class MemtableTest {
     assertThat(
             region
                 .openStore()
-                .findReceipt(TestData.toBytes("key"), 7, 123, fixture.engine.createReadContext()))
+                .findDeduplicationRecord(
+                    TestData.toBytes("key"), 7, 123, fixture.engine.createReadContext()))
         .asString()
         .isEqualTo("123");
   }

@@ -242,7 +242,7 @@ final class ReadPathTest {
   }
 
   @Test
-  void refusesARowAboveTheReadLimitAndReturnsPartOfIt() {
+  void rejectsARowAboveTheReadLimitAndReturnsPartOfIt() {
     String value = "v".repeat(15 << 20);
     for (int timestamp = 1; timestamp <= 9; timestamp++) {
       // This bypasses the row size limit, which earlier releases did not have.

@@ -7,8 +7,8 @@ import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.HistoryRequest;
 import io.regionstore.protocol.HistoryResponse;
 import io.regionstore.rpc.Address;
-import io.regionstore.rpc.Lane;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 public final class HistoryService {
   private static final RpcMethod<HistoryRequest, HistoryResponse> GET_HISTORY =
       RpcMethod.ofProtobuf(
-          460, "GetHistory", Lane.DATA, HistoryRequest.parser(), HistoryResponse.parser());
+          460, "GetHistory", TrafficClass.DATA, HistoryRequest.parser(), HistoryResponse.parser());
 
   private static final Duration COPY_INTERVAL = Duration.ofSeconds(3);
   private static final int MAX_INTERVALS_PER_RESPONSE = 20;

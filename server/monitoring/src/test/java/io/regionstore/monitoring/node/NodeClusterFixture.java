@@ -171,7 +171,7 @@ abstract class NodeClusterFixture {
     return simulation.await(future, TIMEOUT);
   }
 
-  /** Stands for a role that cannot run in a simulation. */
+  /** Represents a role that cannot run in a simulation. */
   private final class IdleService implements Service {
     @Override
     public Optional<String> findUnreadyReason() {

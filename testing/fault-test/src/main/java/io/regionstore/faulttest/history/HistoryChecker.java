@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /**
  * Checks a history against the store's guarantees. It needs no cluster.
  *
- * <p>Linearizability of each row implies durability, a single owner, atomic rows, that a refused
+ * <p>Linearizability of each row implies durability, a single owner, atomic rows, that a rejected
  * write never applies and that no write applies twice. A scan counts as a read of every key that it
  * covered, so a missing or stale row violates linearizability too.
  */

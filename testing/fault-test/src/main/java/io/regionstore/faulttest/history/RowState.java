@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The content of one workload row. A number that is 0 stands for an absent cell.
+ * The content of one workload row. A number that is 0 represents an absent cell.
  *
  * @param value the last value that was put
  * @param versions the last values that were put, newest first, as another family holds them

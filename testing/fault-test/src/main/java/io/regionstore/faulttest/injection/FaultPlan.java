@@ -23,10 +23,10 @@ public record FaultPlan(
     List<Link> links, Map<String, ProcessFault> processFaults, @Nullable Failpoint failpoint) {
   public static final FaultPlan NONE = new FaultPlan(List.of(), Map.of(), null);
 
-  /** The node that stands for all clients of the harness. Other nodes are named by address. */
+  /** The node that represents all clients of the harness. Other nodes are named by address. */
   public static final String CLIENTS = "clients";
 
-  /** The node that stands for the coordination store. */
+  /** The node that represents the coordination store. */
   public static final String COORDINATION = "coordination";
 
   /** A link with this delay holds its messages until it is removed, as TCP does in a partition. */

@@ -70,7 +70,11 @@ public final class FaultyNetwork {
         byte[] bytes = BYTES_CODEC.decode(buffer);
         var bytesMethod =
             new RpcMethod<>(
-                method.id(), method.name(), method.lane(), BYTES_CODEC, method.responseCodec());
+                method.id(),
+                method.name(),
+                method.trafficClass(),
+                BYTES_CODEC,
+                method.responseCodec());
         return callPeer(peer, timeout, () -> transport.call(address, bytesMethod, bytes, timeout));
       }
 

@@ -38,7 +38,7 @@ public final class FaultyServer implements ProcessHooks {
   /** Appears in a master's log once for each server, or other master, that it replaces. */
   public static final String FAILOVER_MESSAGE = "Failover reached";
 
-  /** The subdirectory of a data directory that stands for a separate journal disk. */
+  /** The subdirectory of a data directory that represents a separate journal disk. */
   public static final String JOURNAL_DIRECTORY_NAME = "journal";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultyServer.class);

@@ -107,7 +107,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void rejectsRefusedWriteThatApplied() {
+  void detectsRejectedWriteThatApplied() {
     assertThat(
             findInvariants(FIRST_PUT, createFailed(Outcome.REFUSED, new Put(2)), readPuts(4, 1, 2)))
         .containsExactly("LINEARIZABLE");

@@ -46,13 +46,13 @@ class HistoryTest {
   /** The first is a gzip header. Jackson detects the second as UTF-32. */
   @ParameterizedTest
   @ValueSource(strings = {"1f8b0800", "00000020ffffffff"})
-  void refusesBinaryFile(String hexContent) throws IOException {
+  void rejectsBinaryFile(String hexContent) throws IOException {
     Files.write(getFile(), HexFormat.of().parseHex(hexContent));
     assertFormatError("line 1: invalid");
   }
 
   @Test
-  void refusesFileWithoutEvents() throws IOException {
+  void rejectsFileWithoutEvents() throws IOException {
     Files.createFile(getFile());
     assertFormatError("it has no events");
   }

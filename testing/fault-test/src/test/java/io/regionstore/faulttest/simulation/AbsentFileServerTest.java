@@ -32,7 +32,7 @@ class AbsentFileServerTest {
   @FieldSource("SEEDS")
   void keepsWritesAcrossUndetectedRollbackBesideAbsentServer(int seed) {
     startCluster(seed, Map.of());
-    // Without the coordination store, no generation is published that would expose the rollback.
+    // Without the coordination store, no disk epoch is published that would expose the rollback.
     script.simulation.getCoordination().setAvailable(false);
     lagging.getProcess().pause();
     SimulatedDisk.Snapshot oldDisk = restored.getDisk().takeSnapshot();

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares a series table with an in-memory model, across changes to its retention rule, refusals
+ * Compares a series table with an in-memory model, across changes to its retention rule, rejections
  * at the row size limit, splits, concurrent moves and log replays.
  */
 class ClusterModelTest {
@@ -68,7 +68,7 @@ class ClusterModelTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("getSeeds")
-  void answersAsTheModelDoes(long seed) {
+  void matchesTheModel(long seed) {
     random = new Random(seed);
     rule = drawElement(RULES);
     script =
@@ -133,9 +133,9 @@ class ClusterModelTest {
       script.await(script.table.mutate(mutation));
       assertThat(valueBytes).isLessThanOrEqualTo(MAX_ROW_BYTES);
       expectedRows.put(key, liveCells);
-    } catch (InvalidRequestException | OutcomeUnknownException refusal) {
+    } catch (InvalidRequestException | OutcomeUnknownException rejection) {
       // The outcome is unknown to a client whose first attempt went to a killed server.
-      assertThat(refusal).hasMessageContaining("storage.max-row-size");
+      assertThat(rejection).hasMessageContaining("storage.max-row-size");
       assertThat(valueBytes + CELL_OVERHEAD_BYTES * liveCells.size()).isGreaterThan(MAX_ROW_BYTES);
     }
   }
@@ -147,7 +147,7 @@ class ClusterModelTest {
     expectedRows.replaceAll((_, cells) -> selectLiveCells(cells));
   }
 
-  /** Admin calls overlap the following operations and each other, so some of them are refused. */
+  /** Admin calls overlap the following operations and each other, so some of them are rejected. */
   private void changeLayout() {
     switch (random.nextInt(6)) {
       case 0, 1 -> adminCalls.add(Futures.awaitEnd(script.admin.flushTable(TABLE)));

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Compares the file catalog and the logs with the metadata, which it reads for itself. In an idle
- * cluster they must become equal: nothing that is mentioned is missing, and nothing else remains.
+ * cluster they must become equal: nothing that is referenced is missing, and nothing else remains.
  */
 final class GarbageInspector {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -105,7 +105,7 @@ final class GarbageInspector {
     }
     files.stream()
         .filter(file -> !expectedFileIds.remove(file.fileId()))
-        .forEach(file -> findings.add("unmentioned " + file));
+        .forEach(file -> findings.add("unreferenced " + file));
     expectedFileIds.forEach(fileId -> findings.add("missing file " + fileId));
     return findings;
   }

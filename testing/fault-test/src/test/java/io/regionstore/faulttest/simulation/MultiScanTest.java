@@ -14,7 +14,7 @@ import io.regionstore.client.Selection;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.simulation.NetworkRule;
@@ -136,9 +136,9 @@ class MultiScanTest {
     MultiScanResponse response = callOwner(TABLE_ID + 1, 1);
 
     assertThat(response.getPagesList()).containsExactly(ScanResponse.getDefaultInstance());
-    assertThat(response.getRefusalsList())
-        .map(Refusal::getReason)
-        .containsExactly(Refusal.Reason.STALE_SCHEMA);
+    assertThat(response.getRejectionsList())
+        .map(Rejection::getReason)
+        .containsExactly(Rejection.Reason.STALE_SCHEMA);
   }
 
   @Test

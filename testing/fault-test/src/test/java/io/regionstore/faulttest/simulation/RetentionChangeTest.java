@@ -82,7 +82,7 @@ class RetentionChangeTest {
   }
 
   @Test
-  void refusesATimestampInMillisecondsThatWouldExpireAtOnce() {
+  void rejectsATimestampInMillisecondsThatWouldExpireAtOnce() {
     long timestampMillis = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
     createTable(Retention.keepFor(MAX_AGE));
 

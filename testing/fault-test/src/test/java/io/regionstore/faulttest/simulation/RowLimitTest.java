@@ -20,7 +20,7 @@ class RowLimitTest {
       new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of("storage.max-row-size", "1MiB"));
 
   @Test
-  void nextOwnerRefusesGrowthOfAFullRowUntilADelete() {
+  void nextOwnerRejectsGrowthOfAFullRowUntilADelete() {
     putValue("a", '1');
     script.await(script.admin.flushTable(TABLE));
     putValue("b", '1');

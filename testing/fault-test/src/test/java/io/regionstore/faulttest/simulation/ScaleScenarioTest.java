@@ -51,7 +51,7 @@ class ScaleScenarioTest {
           fleet.incrementCounters(clients, 2);
 
           assertThat(lookups.getMatchCount()).isZero();
-          // The clients of the upper daughters are refused once, with the new location.
+          // The clients of the upper daughters are rejected once, with the new location.
           assertThat(updates.getMatchCount()).isEqualTo(clientCount + clientCount / 2);
         });
   }
@@ -85,7 +85,7 @@ class ScaleScenarioTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  void drainsDebtOfTenGenerations(long seed) {
+  void drainsDebtOfSplitDepthTen(long seed) {
     runScenario(
         seed,
         fleet -> {

@@ -134,7 +134,7 @@ final class Scenarios {
 
   /**
    * Keeps a region server from learning that it has been replaced, and then sends it the reads of a
-   * client whose locations are stale. Only the read barrier stops it from answering them.
+   * client whose locations are stale. Only the read barrier stops it from serving them.
    */
   void runDeposedServer() {
     Runnable auditor = run.createAuditor();

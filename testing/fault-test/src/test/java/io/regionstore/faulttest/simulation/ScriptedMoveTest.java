@@ -112,7 +112,7 @@ class ScriptedMoveTest {
   }
 
   @Test
-  void hidesRowsOfAnEarlierTenureWhenTheRegionReturns() {
+  void hidesRowsOfAnEarlierOwnershipEpochWhenTheRegionReturns() {
     script.await(startMoveWith(() -> script.put("row", "old")));
     script.await(script.table.deleteRow("row"));
 

@@ -13,7 +13,7 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.PackedMutations;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
@@ -52,7 +52,7 @@ class ScriptedRecoveryTest {
     assertThat(script.get("row")).contains("value");
   }
 
-  /** Accumulo 608 and 2322: the master derives all mentions of files from this one scan. */
+  /** Accumulo 608 and 2322: the master derives all references to files from this one scan. */
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 4})
   void masterTakesNoFailedReadForTheEndOfTheMetadata(int successfulReadCount) {
@@ -137,11 +137,11 @@ class ScriptedRecoveryTest {
     script.crashOwner("a");
 
     assertThat(keys).allMatch(key -> script.get(key).equals(Optional.of(value)));
-    assertThat(response.getRefusalsList())
-        .extracting(Refusal::getReason, Refusal::getMessage)
+    assertThat(response.getRejectionsList())
+        .extracting(Rejection::getReason, Rejection::getMessage)
         .containsExactly(
             tuple(
-                Refusal.Reason.OVERLOADED,
+                Rejection.Reason.OVERLOADED,
                 "earlier rows of the request have filled its log entry"));
   }
 }

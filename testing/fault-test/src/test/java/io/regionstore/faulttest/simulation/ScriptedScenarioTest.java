@@ -74,12 +74,12 @@ class ScriptedScenarioTest {
 
     script.put("row", "after the crash");
 
-    // The server holds each refusal for 500 ms. A backoff of at most 32 ms would send about 100.
+    // The server holds each rejection for 500 ms. A backoff of at most 32 ms would send about 100.
     assertThat(writes.getMatchCount()).isBetween(4, 8);
   }
 
   @Test
-  void aHeldRefusalEndsWithTheReplayAndDelaysNoOtherRegion() {
+  void aHeldRejectionEndsWithTheReplayAndDelaysNoOtherRegion() {
     var script = new ScriptedCluster(seed, defineTable(), NO_AUTOMATIC_FLUSH);
     script.splitAt("m");
     Node failing = script.findOwner("a");
@@ -111,7 +111,7 @@ class ScriptedScenarioTest {
 
   /** HBASE-5665. */
   @Test
-  void splitsFiveGenerationsDeepWithoutCompaction() {
+  void splitsToDepthFiveWithoutCompaction() {
     var script =
         new ScriptedCluster(
             seed,
@@ -201,16 +201,16 @@ class ScriptedScenarioTest {
   }
 
   @Test
-  void aFlushKeepsOnlyTheReceiptsThatARetryCanNeed() {
+  void aFlushKeepsOnlyTheDeduplicationRecordsThatARetryCanNeed() {
     var script = new ScriptedCluster(seed, defineTable(), NO_AUTOMATIC_FLUSH);
-    writeSettledBatches(script, 50);
+    writeCompletedBatches(script, 50);
     NetworkRule lostReplies =
         script.simulation.getNetwork().dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE));
     CompletableFuture<Long> increment = script.table.increment("total", FAMILY, "q", 1);
-    writeSettledBatches(script, 1);
+    writeCompletedBatches(script, 1);
     script.await(script.admin.flushTable(TABLE));
     assertThat(script.await(script.admin.listRegions(TABLE)).getFirst().sizeBytes())
-        .as("the size of 100 rows, without most of their 5,100 receipts")
+        .as("the size of 100 rows, without most of their 5,100 deduplication records")
         .isLessThan(10_000);
     assertThat(increment).isNotDone();
 
@@ -231,7 +231,7 @@ class ScriptedScenarioTest {
         .limitTo(1);
     long arrivalNanos = script.simulation.getNowNanos() + delay.toNanos();
     assertThat(script.await(script.table.increment("total", FAMILY, "q", 1))).isEqualTo(1);
-    writeSettledBatches(script, 5);
+    writeCompletedBatches(script, 5);
     script.await(script.admin.flushTable(TABLE));
     assertThat(script.simulation.getNowNanos()).isLessThan(arrivalNanos);
 
@@ -242,7 +242,7 @@ class ScriptedScenarioTest {
 
   /** TiKV 1682, and the read barrier. */
   @Test
-  void aPausedOwnerAnswersNoReadWithAnOverwrittenValue() {
+  void aPausedOwnerReturnsNoOverwrittenValue() {
     var script = new ScriptedCluster(seed, defineTable(), Map.of());
     script.put("row", "old");
     AsyncTable staleTable = script.createClient().getAsyncTable(TABLE);
@@ -368,8 +368,8 @@ class ScriptedScenarioTest {
     return script.listRegions();
   }
 
-  /** Writes 100 rows {@code batchCount} times, each in a settlement period of its own. */
-  private static void writeSettledBatches(ScriptedCluster script, int batchCount) {
+  /** Writes 100 rows {@code batchCount} times, each in a completion period of its own. */
+  private static void writeCompletedBatches(ScriptedCluster script, int batchCount) {
     List<RowMutation> batch =
         IntStream.range(0, 100)
             .mapToObj(index -> RowMutation.create("row" + index).setCell(FAMILY, "q", "value"))

@@ -45,7 +45,10 @@ class StoredDataTest {
     checkImage(readImage(resourceName));
   }
 
-  /** These files have no series index, row sizes or generations, which are optional in format 1. */
+  /**
+   * These files have no series index, row sizes or retention versions, which are optional in format
+   * 1.
+   */
   @Test
   void opensDataWithoutTheOptionalFields() throws IOException {
     List<Row> rows = recoverRows(readImage("/stored-data/format-1-without-additions.zip"));

@@ -27,7 +27,7 @@ class UrgentCompactionTest {
   }
 
   @Test
-  void speedsUpForARegionThatRefusesWrites() {
+  void speedsUpForARegionThatRejectsWrites() {
     startCluster(/* maxFileCount= */ 3);
     for (int fileIndex = 0; fileIndex < 4; fileIndex++) {
       writeFile(16);

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.PackedMutations;
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
@@ -34,7 +34,7 @@ class WriteOverloadTest {
       script.cluster.startClientProcess("caller").getContext().transport();
 
   @Test
-  void refusesRequestWithoutParsingItOnlyWhileOverloaded() {
+  void rejectsRequestWithoutParsingItOnlyWhileOverloaded() {
     script.put("a", "value");
     List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
     fileServers.forEach(server -> server.getProcess().pause());
@@ -44,11 +44,11 @@ class WriteOverloadTest {
     script.simulation.runFor(Duration.ofMillis(500));
     assertThat(pendingWrites).noneMatch(CompletableFuture::isDone);
 
-    assertThat(script.await(sendWrite(MALFORMED_REQUEST)).getRefusalsList())
-        .extracting(Refusal::getReason, Refusal::getMessage)
+    assertThat(script.await(sendWrite(MALFORMED_REQUEST)).getRejectionsList())
+        .extracting(Rejection::getReason, Rejection::getMessage)
         .containsExactly(
             tuple(
-                Refusal.Reason.OVERLOADED,
+                Rejection.Reason.OVERLOADED,
                 "too many writes are waiting for blocks or for the log"));
 
     fileServers.forEach(server -> server.getProcess().resume());

@@ -39,15 +39,15 @@ import java.util.stream.Stream;
  *
  * <p>The catalog is listed first, the inventories are read next, and the records that they
  * contradict are then reloaded. An inventory proves nothing about a seal or a copy that came after
- * it, so such a file is left to the next survey.
+ * it, so such a file is left to the next inventory.
  */
-final class ReplicaSurvey {
+final class ReplicaInventory {
   private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_CONCURRENT_CALLS = 32;
   private static final int MAX_SAMPLE_COUNT = 10;
 
   /** One responsive server's replicas, by file id. */
-  private record Inventory(ServerStatus status, Map<Long, ReplicaSummary> replicas) {}
+  private record ServerInventory(ServerStatus status, Map<Long, ReplicaSummary> replicas) {}
 
   /** A replica that the catalog does not list. */
   record UnlistedReplica(String serverName, long fileId) {}
@@ -56,41 +56,43 @@ final class ReplicaSurvey {
   record DegradedFile(long fileId, FileRecord file, int copyCount) {}
 
   private final Map<Long, FileRecord> files;
-  private final Map<String, Inventory> inventories = new TreeMap<>();
+  private final Map<String, ServerInventory> inventories = new TreeMap<>();
   private final Set<String> failedDiskServerNames = new HashSet<>();
 
   /** The files that were created or sealed after the catalog was listed. */
   private final Set<Long> newFileIds = new HashSet<>();
 
-  /** The files without a holder whose reloaded record shows that a repair has completed. */
+  /**
+   * The files without a complete replica whose reloaded record shows that a repair has completed.
+   */
   private final Set<Long> movedFileIds = new HashSet<>();
 
-  private ReplicaSurvey(Map<Long, FileRecord> files) {
+  private ReplicaInventory(Map<Long, FileRecord> files) {
     this.files = files;
   }
 
-  static CompletableFuture<ReplicaSurvey> collect(
+  static CompletableFuture<ReplicaInventory> collect(
       Environment environment, FileServiceClient client) {
     // A cached record may predate an old move. The second attempt starts from the reloaded one, so
     // it reports the file if it was lost after that move.
     return collectOnce(environment, client)
         .thenCompose(
-            survey ->
-                survey.movedFileIds.isEmpty()
-                    ? CompletableFuture.completedFuture(survey)
+            inventory ->
+                inventory.movedFileIds.isEmpty()
+                    ? CompletableFuture.completedFuture(inventory)
                     : collectOnce(environment, client));
   }
 
-  private static CompletableFuture<ReplicaSurvey> collectOnce(
+  private static CompletableFuture<ReplicaInventory> collectOnce(
       Environment environment, FileServiceClient client) {
     return client
         .getDirectory()
         .discoverServers()
         .thenCompose(_ -> client.getCache().listFiles())
-        .thenCompose(files -> new ReplicaSurvey(files).addInventories(environment, client));
+        .thenCompose(files -> new ReplicaInventory(files).addInventories(environment, client));
   }
 
-  private CompletableFuture<ReplicaSurvey> addInventories(
+  private CompletableFuture<ReplicaInventory> addInventories(
       Environment environment, FileServiceClient client) {
     EventLoop loop = environment.getEventLoop();
     return AsyncLoops.forEach(
@@ -206,7 +208,7 @@ final class ReplicaSurvey {
                   inventory.replicas().getOrDefault(fileId, ReplicaSummary.getDefaultInstance());
               return !replica.getIsDamaged() && replica.getLength() >= file.getSealedLength();
             })
-        .map(Inventory::status)
+        .map(ServerInventory::status)
         .toList();
   }
 
@@ -223,11 +225,11 @@ final class ReplicaSurvey {
   }
 
   private String describeReplica(long fileId, FileRecord file, ReplicaLocation location) {
-    Inventory inventory = inventories.get(location.getServerName());
+    ServerInventory inventory = inventories.get(location.getServerName());
     if (inventory == null) {
       return failedDiskServerNames.contains(location.getServerName())
           ? "has a failed disk"
-          : "does not answer";
+          : "does not respond";
     }
     if (inventory.status().getIsDecommissioning()) {
       return "is decommissioning";
@@ -281,7 +283,7 @@ final class ReplicaSurvey {
   }
 
   private boolean hasLostDisk(ReplicaLocation replica) {
-    Inventory inventory = inventories.get(replica.getServerName());
+    ServerInventory inventory = inventories.get(replica.getServerName());
     return inventory == null
         ? failedDiskServerNames.contains(replica.getServerName())
         : !FileRecords.isCurrent(replica, inventory.status());
@@ -301,11 +303,11 @@ final class ReplicaSurvey {
     return fileIds;
   }
 
-  private Stream<Inventory> findInventories(FileRecord file) {
+  private Stream<ServerInventory> findInventories(FileRecord file) {
     return FileRecords.getServerNames(file).stream().map(inventories::get).filter(Objects::nonNull);
   }
 
-  /** Adds the inventory of {@code server}, unless it fails to answer or its disk has failed. */
+  /** Adds the inventory of {@code server}, unless it fails to respond or its disk has failed. */
   private CompletableFuture<Void> addInventory(EventLoop loop, RemoteServer server) {
     var replicas = new TreeMap<Long, ReplicaSummary>();
     var lastPage = new CompletableFuture<Void>();
@@ -324,7 +326,7 @@ final class ReplicaSurvey {
               if (status.filter(FileRecords::hasFailedDisk).isPresent()) {
                 failedDiskServerNames.add(server.getName());
               } else if (status.isPresent() && lastPage.isDone()) {
-                inventories.put(server.getName(), new Inventory(status.get(), replicas));
+                inventories.put(server.getName(), new ServerInventory(status.get(), replicas));
               }
             });
   }

@@ -4,17 +4,18 @@ import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RangeIndex;
-import io.regionstore.storage.row.ReceiptKeys;
+import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A copy of the receipts of one key range, in the order of their source. */
-public final class ReceiptList {
+/** A copy of the deduplication records of one key range, in the order of their source. */
+public final class DeduplicationRecordList {
   private static final int MAX_COPIED_RESULT_BYTES = 64;
 
   /**
-   * For each receipt its key, and then either 0 and its result, or the number of a large result.
+   * For each deduplication record its key, and then either 0 and its result, or the number of a
+   * large result.
    */
   private final ByteWriter entries = new ByteWriter(0);
 
@@ -23,28 +24,31 @@ public final class ReceiptList {
 
   private final KeyRange range;
 
-  private ReceiptList(KeyRange range) {
+  private DeduplicationRecordList(KeyRange range) {
     this.range = range;
   }
 
-  /** Divides {@code receipts} among ranges that are disjoint and in key order. */
-  public static List<ReceiptList> partition(SourceCursor receipts, List<KeyRange> ranges) {
+  /** Divides {@code deduplicationRecords} among ranges that are disjoint and in key order. */
+  public static List<DeduplicationRecordList> partition(
+      SourceCursor deduplicationRecords, List<KeyRange> ranges) {
     var index =
-        new RangeIndex<>(ranges.stream().map(ReceiptList::new).toList(), list -> list.range);
+        new RangeIndex<>(
+            ranges.stream().map(DeduplicationRecordList::new).toList(), list -> list.range);
     var result = new ValueCapture();
-    while (receipts.advance() == SourceCursor.Step.ENTRY) {
-      Slice rowKey = ReceiptKeys.getRowKey(receipts.key);
-      ReceiptList list = index.find(rowKey.getArray(), rowKey.getOffset(), rowKey.getLength());
+    while (deduplicationRecords.advance() == SourceCursor.Step.ENTRY) {
+      Slice rowKey = DeduplicationKeys.getRowKey(deduplicationRecords.key);
+      DeduplicationRecordList list =
+          index.find(rowKey.getArray(), rowKey.getOffset(), rowKey.getLength());
       if (list != null) {
-        receipts.emitValues(result);
-        list.addReceipt(receipts.key, result.value);
+        deduplicationRecords.emitValues(result);
+        list.addDeduplicationRecord(deduplicationRecords.key, result.value);
       }
     }
     return index.getValues();
   }
 
-  private void addReceipt(Slice receiptKey, Slice result) {
-    receiptKey.writeField(entries);
+  private void addDeduplicationRecord(Slice deduplicationKey, Slice result) {
+    deduplicationKey.writeField(entries);
     if (result.getLength() <= MAX_COPIED_RESULT_BYTES) {
       entries.writeVarint(0);
       result.writeField(entries);

@@ -5,8 +5,8 @@ import io.regionstore.protocol.RegionRecord;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Counts the mentions of files and logs in region records. It is derived and never stored. */
-final class MentionIndex {
+/** Counts the references to files and logs in region records. It is derived and never stored. */
+final class ReferenceCounts {
   private final Map<Long, Integer> countsByFileId = new HashMap<>();
   private final Map<Long, Integer> partialCountsByFileId = new HashMap<>();
   private final Map<Long, Integer> countsByLogId = new HashMap<>();
@@ -19,7 +19,7 @@ final class MentionIndex {
     countRegion(record, -1);
   }
 
-  boolean isFileMentioned(long fileId) {
+  boolean isFileReferenced(long fileId) {
     return countsByFileId.containsKey(fileId);
   }
 
@@ -27,7 +27,7 @@ final class MentionIndex {
     return partialCountsByFileId.containsKey(fileId);
   }
 
-  boolean isLogMentioned(long logId) {
+  boolean isLogReferenced(long logId) {
     return countsByLogId.containsKey(logId);
   }
 

@@ -1,7 +1,7 @@
 package io.regionstore.rpc;
 
-/** A class of traffic with its own connection to each peer, so that none queues behind another. */
-public enum Lane {
+/** A traffic class has its own connection to each peer, so that none queues behind another. */
+public enum TrafficClass {
   /** Heartbeats, commits and fences: small and urgent. */
   CONTROL,
   /** Reads, writes and log appends. */

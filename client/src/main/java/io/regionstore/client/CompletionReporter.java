@@ -1,7 +1,7 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.DataMethods;
-import io.regionstore.protocol.SettledOperations;
 import io.regionstore.rpc.Address;
 import java.time.Duration;
 import java.util.HashMap;
@@ -9,11 +9,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells the servers of one table which operations are {@link SettlementTracker settled}, so that
- * their flushes leave those receipts out. A lost report costs only their space.
+ * Tells the servers of one table which operations are {@link CompletionTracker completed}, so that
+ * their flushes leave those deduplication records out. A lost report costs only their space.
  */
-final class SettlementReporter {
-  /** Fewer receipts cost a server less than a report does. */
+final class CompletionReporter {
+  /** Fewer deduplication records cost a server less than a report does. */
   private static final int MIN_WRITES_PER_REPORT = 64;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -26,7 +26,7 @@ final class SettlementReporter {
   private final ClientContext context;
   private final Map<Address, ServerState> statesByServer = new HashMap<>();
 
-  SettlementReporter(ClientContext context) {
+  CompletionReporter(ClientContext context) {
     this.context = context;
   }
 
@@ -35,7 +35,7 @@ final class SettlementReporter {
     ServerState state = statesByServer.computeIfAbsent(server, unused -> new ServerState());
     state.unreportedWriteCount =
         Math.min(MIN_WRITES_PER_REPORT, state.unreportedWriteCount + writeCount);
-    SettlementTracker.Range range = context.operationIds.getSettledRange();
+    CompletionTracker.Range range = context.operationIds.getCompletedRange();
     if (state.unreportedWriteCount < MIN_WRITES_PER_REPORT
         || range == null
         || range.lastTimeNanos() == state.reportedTimeNanos) {
@@ -43,14 +43,14 @@ final class SettlementReporter {
     }
     state.unreportedWriteCount = 0;
     state.reportedTimeNanos = range.lastTimeNanos();
-    SettledOperations report =
-        SettledOperations.newBuilder()
+    CompletedOperations report =
+        CompletedOperations.newBuilder()
             .setTableId(tableId)
             .setClientId(range.clientId())
             .setFirstTimeNanos(range.firstTimeNanos())
             .setLastTimeNanos(range.lastTimeNanos())
             .build();
     CompletableFuture<?> unused =
-        context.transport.call(server, DataMethods.SETTLE_OPERATIONS, report, TIMEOUT);
+        context.transport.call(server, DataMethods.REPORT_COMPLETED_OPERATIONS, report, TIMEOUT);
   }
 }

@@ -1,6 +1,6 @@
 package io.regionstore.coordination;
 
-import io.regionstore.coordination.CoordinatorMessages.GenerationRecord;
+import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
 import io.regionstore.coordination.CoordinatorMessages.PinRecord;
 import io.regionstore.runtime.DurableFiles;
@@ -22,41 +22,41 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A coordinator's durable {@link GenerationRecord}. Only what is on disk can be read from it, so
+ * A coordinator's durable {@link DiskEpochRecord}. Only what is on disk can be read from it, so
  * nothing is published before it is durable. Only the event loop writes, and any thread may read.
  *
  * <pre>
- * file "generations" = checksum:int32 formatVersion:int32 GenerationRecord
+ * file "generations" = checksum:int32 formatVersion:int32 DiskEpochRecord
  * </pre>
  *
  * Numbers are big-endian, and the checksum is the CRC32C of all that follows it. A file that is
- * absent or fails its checksum stands for an empty disk.
+ * absent or fails its checksum represents an empty disk.
  */
-final class GenerationFile {
+final class DiskEpochFile {
   static final String FILE_NAME = "generations";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(GenerationFile.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskEpochFile.class);
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_QUEUED_UPDATES = 64;
 
   /**
-   * A declaration raises a member's known generation to the next multiple of this, which a disk
+   * A declaration raises a member's known disk epoch to the next multiple of this, which a disk
    * takes 136 years to reach. Every disk of that member is then old, and the declaration lapses
-   * when the member has retired its data and passes that generation.
+   * when the member has retired its data and passes that disk epoch.
    */
-  private static final long LOST_GENERATION_STEP = 1L << 32;
+  private static final long LOST_DISK_EPOCH_STEP = 1L << 32;
 
   private final Environment environment;
   private final Path directory;
   private final Ensemble ensemble;
-  private volatile GenerationRecord record;
+  private volatile DiskEpochRecord record;
   private CompletableFuture<Void> lastUpdate = Futures.completedVoid();
   private int queuedUpdateCount;
   private boolean isClosed;
 
-  private GenerationFile(
-      Environment environment, Path directory, Ensemble ensemble, GenerationRecord record) {
+  private DiskEpochFile(
+      Environment environment, Path directory, Ensemble ensemble, DiskEpochRecord record) {
     this.environment = environment;
     this.directory = directory;
     this.ensemble = ensemble;
@@ -64,52 +64,52 @@ final class GenerationFile {
   }
 
   /** Blocks. Throws if the directory belongs to another member, or to a newer format. */
-  static GenerationFile open(
+  static DiskEpochFile open(
       Environment environment, Path directory, Ensemble ensemble, String ownName)
       throws IOException {
     DurableFiles.createDirectories(directory);
-    GenerationRecord record =
+    DiskEpochRecord record =
         readRecord(directory.resolve(FILE_NAME))
             .orElse(
-                GenerationRecord.newBuilder()
+                DiskEpochRecord.newBuilder()
                     .setMemberIndex(ensemble.ownIndex())
-                    .addAllKnownGenerations(Collections.nCopies(ensemble.getMemberCount(), 0L))
+                    .addAllKnownDiskEpochs(Collections.nCopies(ensemble.getMemberCount(), 0L))
                     .build());
     if (record.getMemberIndex() != ensemble.ownIndex()
-        || record.getKnownGenerationsCount() != ensemble.getMemberCount()) {
+        || record.getKnownDiskEpochsCount() != ensemble.getMemberCount()) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
           "%s belongs to coordinator %d of %d, but this is coordinator %d of %d"
               .formatted(
                   directory,
                   record.getMemberIndex() + 1,
-                  record.getKnownGenerationsCount(),
+                  record.getKnownDiskEpochsCount(),
                   ensemble.ownIndex() + 1,
                   ensemble.getMemberCount()));
     }
-    GenerationRecord.Builder builder = record.toBuilder();
+    DiskEpochRecord.Builder builder = record.toBuilder();
     if (builder.getMemberNamesCount() == 0) {
       builder.addAllMemberNames(Collections.nCopies(ensemble.getMemberCount(), ""));
     }
     builder.setMemberNames(ensemble.ownIndex(), ownName);
-    return new GenerationFile(environment, directory, ensemble, builder.build());
+    return new DiskEpochFile(environment, directory, ensemble, builder.build());
   }
 
-  long getDiskGeneration() {
-    return record.getDiskGeneration();
+  long getDiskEpoch() {
+    return record.getDiskEpoch();
   }
 
-  List<Long> getKnownGenerations() {
-    return record.getKnownGenerationsList();
+  List<Long> getKnownDiskEpochs() {
+    return record.getKnownDiskEpochsList();
   }
 
-  List<Long> getServedGenerations() {
-    return record.getServedGenerationsList();
+  List<Long> getServedDiskEpochs() {
+    return record.getServedDiskEpochsList();
   }
 
-  /** Returns whether this member is known to have reached a generation that its disk lacks. */
+  /** Returns whether this member is known to have reached a disk epoch that its disk lacks. */
   boolean isDiskOld() {
-    return record.getKnownGenerations(record.getMemberIndex()) > record.getDiskGeneration();
+    return record.getKnownDiskEpochs(record.getMemberIndex()) > record.getDiskEpoch();
   }
 
   List<String> getMemberNames() {
@@ -123,7 +123,7 @@ final class GenerationFile {
   }
 
   boolean isDeclaredLost(int memberIndex) {
-    return isLostGeneration(record.getKnownGenerations(memberIndex));
+    return isLostDiskEpoch(record.getKnownDiskEpochs(memberIndex));
   }
 
   /** Returns the indexes of the peers that are declared lost. */
@@ -137,7 +137,7 @@ final class GenerationFile {
   }
 
   boolean isPinObsolete() {
-    return isObsolete(getPin(), getKnownGenerations());
+    return isObsolete(getPin(), getKnownDiskEpochs());
   }
 
   CompletableFuture<Void> storePin(PinRecord pin) {
@@ -145,68 +145,68 @@ final class GenerationFile {
   }
 
   CompletableFuture<Void> releasePin() {
-    return updateRecord(GenerationRecord.Builder::clearPin);
+    return updateRecord(DiskEpochRecord.Builder::clearPin);
   }
 
   /** Idempotent. */
   CompletableFuture<Void> declareLost(int memberIndex) {
     return updateRecord(
         builder -> {
-          long generation = Math.max(1, builder.getKnownGenerations(memberIndex));
-          raiseGeneration(
+          long diskEpoch = Math.max(1, builder.getKnownDiskEpochs(memberIndex));
+          raiseDiskEpoch(
               builder,
               memberIndex,
-              Math.ceilDiv(generation, LOST_GENERATION_STEP) * LOST_GENERATION_STEP);
+              Math.ceilDiv(diskEpoch, LOST_DISK_EPOCH_STEP) * LOST_DISK_EPOCH_STEP);
         });
   }
 
-  /** Raises each known generation to that in {@code generations}, which is by member index. */
-  CompletableFuture<Void> mergeGenerations(List<Long> generations) {
-    return updateRecord(builder -> raiseGenerations(builder, generations));
+  /** Raises each known disk epoch to that in {@code diskEpochs}, which is by member index. */
+  CompletableFuture<Void> mergeDiskEpochs(List<Long> diskEpochs) {
+    return updateRecord(builder -> raiseDiskEpochs(builder, diskEpochs));
   }
 
   /**
-   * Stores the generations and names in a peer's response. Releases the pin if the peer belongs to
-   * the pinned majority and has stored a generation that makes the pin obsolete.
+   * Stores the disk epochs and names in a peer's response. Releases the pin if the peer belongs to
+   * the pinned majority and has stored a disk epoch that makes the pin obsolete.
    */
   CompletableFuture<Void> mergeResponse(int peerIndex, MemberStatus status) {
     return updateRecord(
         builder -> {
-          raiseGenerations(builder, status.getKnownGenerationsList());
+          raiseDiskEpochs(builder, status.getKnownDiskEpochsList());
           for (int index = 0; index < status.getMemberNamesCount(); index++) {
             if (index == peerIndex || builder.getMemberNames(index).isEmpty()) {
               builder.setMemberNames(index, status.getMemberNames(index));
             }
           }
-          if (!builder.getPin().containsExcludedGenerations(peerIndex)
-              && isObsolete(builder.getPin(), status.getKnownGenerationsList())) {
+          if (!builder.getPin().containsExcludedDiskEpochs(peerIndex)
+              && isObsolete(builder.getPin(), status.getKnownDiskEpochsList())) {
             builder.clearPin();
           }
         });
   }
 
   /**
-   * Starts the next generation, unless the disk has turned out to be old.
+   * Starts the next disk epoch, unless the disk has turned out to be old.
    *
    * @param isServing whether this member is in a quorum
    */
-  CompletableFuture<Void> advanceGeneration(boolean isServing) {
+  CompletableFuture<Void> advanceDiskEpoch(boolean isServing) {
     return updateRecord(
         builder -> {
           if (!isDiskOld()) {
-            passKnownGeneration(builder);
+            passKnownDiskEpoch(builder);
           }
           if (isServing) {
             builder
-                .clearServedGenerations()
-                .addAllServedGenerations(builder.getKnownGenerationsList());
+                .clearServedDiskEpochs()
+                .addAllServedDiskEpochs(builder.getKnownDiskEpochsList());
           }
         });
   }
 
   /** Makes an old disk current. Its ZooKeeper data must have been retired. */
   CompletableFuture<Void> renewDisk() {
-    return updateRecord(GenerationFile::passKnownGeneration);
+    return updateRecord(DiskEpochFile::passKnownDiskEpoch);
   }
 
   /** Rejects further updates, and completes when the earlier ones have ended. */
@@ -215,39 +215,38 @@ final class GenerationFile {
     return Futures.awaitEnd(lastUpdate);
   }
 
-  private static boolean isLostGeneration(long generation) {
-    return generation > 0 && generation % LOST_GENERATION_STEP == 0;
+  private static boolean isLostDiskEpoch(long diskEpoch) {
+    return diskEpoch > 0 && diskEpoch % LOST_DISK_EPOCH_STEP == 0;
   }
 
-  private static boolean isObsolete(PinRecord pin, List<Long> knownGenerations) {
-    return pin.getExcludedGenerationsMap().entrySet().stream()
-        .anyMatch(excluded -> knownGenerations.get(excluded.getKey()) > excluded.getValue());
+  private static boolean isObsolete(PinRecord pin, List<Long> knownDiskEpochs) {
+    return pin.getExcludedDiskEpochsMap().entrySet().stream()
+        .anyMatch(excluded -> knownDiskEpochs.get(excluded.getKey()) > excluded.getValue());
   }
 
-  private static void raiseGenerations(GenerationRecord.Builder builder, List<Long> generations) {
-    for (int index = 0; index < builder.getKnownGenerationsCount(); index++) {
-      raiseGeneration(builder, index, generations.get(index));
+  private static void raiseDiskEpochs(DiskEpochRecord.Builder builder, List<Long> diskEpochs) {
+    for (int index = 0; index < builder.getKnownDiskEpochsCount(); index++) {
+      raiseDiskEpoch(builder, index, diskEpochs.get(index));
     }
   }
 
-  private static void raiseGeneration(
-      GenerationRecord.Builder builder, int index, long generation) {
-    if (generation <= builder.getKnownGenerations(index)) {
+  private static void raiseDiskEpoch(DiskEpochRecord.Builder builder, int index, long diskEpoch) {
+    if (diskEpoch <= builder.getKnownDiskEpochs(index)) {
       return;
     }
-    builder.setKnownGenerations(index, generation);
+    builder.setKnownDiskEpochs(index, diskEpoch);
     // A pinned majority that has lost a member can never serve again.
-    if (isLostGeneration(generation) && !builder.getPin().containsExcludedGenerations(index)) {
+    if (isLostDiskEpoch(diskEpoch) && !builder.getPin().containsExcludedDiskEpochs(index)) {
       builder.clearPin();
     }
   }
 
-  private static void passKnownGeneration(GenerationRecord.Builder builder) {
-    long generation = builder.getKnownGenerations(builder.getMemberIndex()) + 1;
-    builder.setDiskGeneration(generation).setKnownGenerations(builder.getMemberIndex(), generation);
+  private static void passKnownDiskEpoch(DiskEpochRecord.Builder builder) {
+    long diskEpoch = builder.getKnownDiskEpochs(builder.getMemberIndex()) + 1;
+    builder.setDiskEpoch(diskEpoch).setKnownDiskEpochs(builder.getMemberIndex(), diskEpoch);
   }
 
-  private CompletableFuture<Void> updateRecord(Consumer<GenerationRecord.Builder> change) {
+  private CompletableFuture<Void> updateRecord(Consumer<DiskEpochRecord.Builder> change) {
     if (isClosed) {
       return Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has stopped");
     }
@@ -262,10 +261,10 @@ final class GenerationFile {
     return lastUpdate;
   }
 
-  private CompletableFuture<Void> writeRecord(Consumer<GenerationRecord.Builder> change) {
-    GenerationRecord.Builder builder = record.toBuilder();
+  private CompletableFuture<Void> writeRecord(Consumer<DiskEpochRecord.Builder> change) {
+    DiskEpochRecord.Builder builder = record.toBuilder();
     change.accept(builder);
-    GenerationRecord newRecord = builder.build();
+    DiskEpochRecord newRecord = builder.build();
     if (newRecord.equals(record)) {
       return Futures.completedVoid();
     }
@@ -275,13 +274,13 @@ final class GenerationFile {
         .thenRun(() -> record = newRecord);
   }
 
-  private static byte[] encodeRecord(GenerationRecord record) {
+  private static byte[] encodeRecord(DiskEpochRecord record) {
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + record.getSerializedSize());
     buffer.putInt(0).putInt(FORMAT_VERSION).put(record.toByteArray());
     return buffer.putInt(0, computeChecksum(buffer.array())).array();
   }
 
-  static Optional<GenerationRecord> readRecord(Path file) throws IOException {
+  static Optional<DiskEpochRecord> readRecord(Path file) throws IOException {
     if (Files.notExists(file)) {
       return Optional.empty();
     }
@@ -297,7 +296,7 @@ final class GenerationFile {
           ErrorCode.INVALID_ARGUMENT,
           "%s has format version %d, expected %d".formatted(file, formatVersion, FORMAT_VERSION));
     }
-    return Optional.of(GenerationRecord.parseFrom(buffer));
+    return Optional.of(DiskEpochRecord.parseFrom(buffer));
   }
 
   private static int computeChecksum(byte[] content) {

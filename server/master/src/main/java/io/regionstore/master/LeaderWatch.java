@@ -14,10 +14,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A standby's probes of the holder of one term. The holder has failed when it refuses a probe, or
- * is silent while the file servers answer.
+ * A standby's probes of the leader of one term. The leader has failed when it refuses a probe's
+ * connection, or is unresponsive while the file servers respond.
  */
-final class HolderWatch {
+final class LeaderWatch {
   /** A master is busiest just after its activation, and is then most easily taken for dead. */
   private static final Duration STABLE_TERM_DURATION = Duration.ofSeconds(3);
 
@@ -26,31 +26,31 @@ final class HolderWatch {
 
   /** The standby that watches. */
   interface Listener {
-    /** {@code isStable} once the holder has been active for {@link #STABLE_TERM_DURATION}. */
-    void handleAnswer(ClusterInfo clusterInfo, boolean isStable);
+    /** {@code isStable} once the leader has been active for {@link #STABLE_TERM_DURATION}. */
+    void handleResponse(ClusterInfo clusterInfo, boolean isStable);
 
-    Duration getSilenceTimeout();
+    Duration getResponseTimeout();
 
     boolean isStopped();
   }
 
   private final ProcessContext context;
   private final EventLoop loop;
-  private final MasterRecord holder;
+  private final MasterRecord leader;
   private final Listener listener;
   private final Duration probeInterval;
   private final Duration probeTimeout;
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
   private FailureDetector detector;
-  private long activeAnswerCount;
-  private boolean isSilent;
+  private long activeResponseCount;
+  private boolean isUnresponsive;
 
-  /** Exists only while the holder is suspect, so that its view of the file servers is fresh. */
+  /** Exists only while the leader is suspect, so that its view of the file servers is fresh. */
   private @Nullable FileServiceClient fileService;
 
-  private HolderWatch(ProcessContext context, MasterRecord holder, Listener listener) {
+  private LeaderWatch(ProcessContext context, MasterRecord leader, Listener listener) {
     this.context = context;
-    this.holder = holder;
+    this.leader = leader;
     this.listener = listener;
     loop = context.environment().getEventLoop();
     probeInterval = context.settings().get(MasterSettings.HEARTBEAT_INTERVAL);
@@ -58,35 +58,35 @@ final class HolderWatch {
     detector = createDetector();
   }
 
-  /** Completes when {@code holder} has failed, or {@code listener} has stopped. */
+  /** Completes when {@code leader} has failed, or {@code listener} has stopped. */
   static CompletableFuture<Void> awaitFailure(
-      ProcessContext context, MasterRecord holder, Listener listener) {
-    var watch = new HolderWatch(context, holder, listener);
+      ProcessContext context, MasterRecord leader, Listener listener) {
+    var watch = new LeaderWatch(context, leader, listener);
     watch.sendProbe();
     return watch.failed;
   }
 
   private void sendProbe() {
-    isSilent |= !detector.detectFailures(loop.getMonotonicNanos()).isEmpty();
-    if (listener.isStopped() || (isSilent && canReachFileServers())) {
+    isUnresponsive |= !detector.detectFailures(loop.getMonotonicNanos()).isEmpty();
+    if (listener.isStopped() || (isUnresponsive && canReachFileServers())) {
       failed.complete(null);
     }
     if (failed.isDone()) {
       closeFileService();
       return;
     }
-    if (fileService == null && !detector.isHealthy(holder.getTerm())) {
+    if (fileService == null && !detector.isHealthy(leader.getTerm())) {
       fileService = new FileServiceClient(context);
     }
     loop.schedule(probeInterval, this::sendProbe);
     context
         .transport()
         .call(
-            Address.parse(holder.getAddress()),
+            Address.parse(leader.getAddress()),
             MasterElection.WATCH_MASTER,
             Empty.getDefaultInstance(),
             probeTimeout)
-        .thenAccept(this::processAnswer)
+        .thenAccept(this::processResponse)
         .exceptionally(
             failure -> {
               ErrorCode code = StoreException.getCode(failure);
@@ -97,19 +97,21 @@ final class HolderWatch {
             });
   }
 
-  private void processAnswer(ClusterInfo clusterInfo) {
+  private void processResponse(ClusterInfo clusterInfo) {
     if (!failed.isDone()) {
-      listener.handleAnswer(
+      listener.handleResponse(
           clusterInfo,
           !clusterInfo.getMasterAddress().isEmpty()
-              && ++activeAnswerCount >= STABLE_TERM_DURATION.dividedBy(probeInterval));
+              && ++activeResponseCount >= STABLE_TERM_DURATION.dividedBy(probeInterval));
       detector = createDetector();
-      isSilent = false;
+      isUnresponsive = false;
       closeFileService();
     }
   }
 
-  /** A standby that is itself cut off would depose a healthy holder and then fail to activate. */
+  /**
+   * A standby that is itself partitioned would depose a healthy leader and then fail to activate.
+   */
   private boolean canReachFileServers() {
     return fileService != null && fileService.getLiveFileServerCount() >= MIN_FILE_SERVER_COUNT;
   }
@@ -123,8 +125,8 @@ final class HolderWatch {
 
   private FailureDetector createDetector() {
     var newDetector =
-        new FailureDetector(probeInterval, listener.getSilenceTimeout(), loop.getMonotonicNanos());
-    newDetector.addPeer(holder.getTerm(), holder.getAddress(), /* isJoined= */ true);
+        new FailureDetector(probeInterval, listener.getResponseTimeout(), loop.getMonotonicNanos());
+    newDetector.addPeer(leader.getTerm(), leader.getAddress(), /* isJoined= */ true);
     return newDetector;
   }
 }

@@ -1,13 +1,13 @@
 package io.regionstore.storage.memtable;
 
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.RowEntryCursor;
-import io.regionstore.protocol.SettledOperations;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.ValueSink;
+import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.KeyBounds;
-import io.regionstore.storage.row.ReceiptKeys;
 import io.regionstore.storage.row.Slice;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,40 +15,42 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receipts of one memtable, by {@link ReceiptKeys receipt key}, in an arena of their own.
+ * The deduplication records of one memtable, by {@link DeduplicationKeys deduplication key}, in an
+ * arena of their own.
  *
  * <pre>
  * record = lsn:8 length:4 result
  * </pre>
  */
-public final class MemtableReceipts {
+public final class MemtableDeduplicationRecords {
   private static final int RESULT_OFFSET = 8;
 
-  /** An estimate of the heap that an entry of {@link #settledByClientId} takes. */
-  private static final int SETTLED_RANGE_BYTES = 128;
+  /** An estimate of the heap that an entry of {@link #completedByClientId} takes. */
+  private static final int COMPLETED_RANGE_BYTES = 128;
 
   private final Arena arena;
   private final ArenaTree tree;
-  private final Map<Long, SettledOperations> settledByClientId = new HashMap<>();
+  private final Map<Long, CompletedOperations> completedByClientId = new HashMap<>();
   private long maxOperationTimeNanos = Long.MIN_VALUE;
 
   /** Shared by the jobs that flush the memtable. Guarded by this object's monitor. */
-  private long @Nullable [] unsettledAddresses;
+  private long @Nullable [] uncompletedAddresses;
 
   // Scratch state of the thread that fills the memtable.
   private final ByteWriter keyBuffer = new ByteWriter(0);
   private final Slice scratch = new Slice();
 
-  MemtableReceipts(ChunkPool pool) {
+  MemtableDeduplicationRecords(ChunkPool pool) {
     arena = new Arena(pool);
     tree = new ArenaTree(arena);
   }
 
-  /** Adds the receipt of the current entry, or returns false if it is present. */
-  boolean addReceipt(RowEntryCursor entry, long lsn) {
+  /** Adds the deduplication record of the current entry, or returns false if it is present. */
+  boolean addDeduplicationRecord(RowEntryCursor entry, long lsn) {
     keyBuffer.truncate(0);
     scratch.set(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-    ReceiptKeys.writeKey(keyBuffer, entry.getOperationTimeNanos(), entry.getClientId(), scratch);
+    DeduplicationKeys.writeKey(
+        keyBuffer, entry.getOperationTimeNanos(), entry.getClientId(), scratch);
     scratch.set(keyBuffer.getArray(), 0, keyBuffer.getLength());
     if (tree.prepareUpdate(scratch) != Arena.NULL_ADDRESS) {
       return false;
@@ -62,13 +64,13 @@ public final class MemtableReceipts {
     return true;
   }
 
-  void settleOperations(SettledOperations settled) {
-    settledByClientId.put(settled.getClientId(), settled);
+  void markOperationsCompleted(CompletedOperations completed) {
+    completedByClientId.put(completed.getClientId(), completed);
   }
 
-  /** Returns the result in the receipt, or null if there is none. */
-  public byte @Nullable [] findResult(byte[] receiptKey, RequestContext context) {
-    long record = tree.findValue(Slice.wrap(receiptKey));
+  /** Returns the result in the deduplication record, or null if there is none. */
+  public byte @Nullable [] findResult(byte[] deduplicationKey, RequestContext context) {
+    long record = tree.findValue(Slice.wrap(deduplicationKey));
     if (record == Arena.NULL_ADDRESS) {
       return null;
     }
@@ -88,16 +90,19 @@ public final class MemtableReceipts {
   }
 
   long getSizeBytes() {
-    return arena.getSizeBytes() + (long) SETTLED_RANGE_BYTES * settledByClientId.size();
+    return arena.getSizeBytes() + (long) COMPLETED_RANGE_BYTES * completedByClientId.size();
   }
 
   void freeMemory() {
     arena.freeAllChunks();
   }
 
-  /** Returns the receipts that a retry may still need. The memtable is no longer written. */
-  public SourceCursor openUnsettled() {
-    long[] addresses = getUnsettledAddresses();
+  /**
+   * Returns the deduplication records that a retry may still need. The memtable is no longer
+   * written.
+   */
+  public SourceCursor openUncompleted() {
+    long[] addresses = getUncompletedAddresses();
     return new SourceCursor() {
       private int index = -2;
 
@@ -118,28 +123,29 @@ public final class MemtableReceipts {
     };
   }
 
-  /** Returns the addresses of each unsettled receipt's key and record. */
-  private synchronized long[] getUnsettledAddresses() {
-    if (unsettledAddresses == null) {
+  /** Returns the addresses of each uncompleted deduplication record's key and record. */
+  private synchronized long[] getUncompletedAddresses() {
+    if (uncompletedAddresses == null) {
       LongStream.Builder addresses = LongStream.builder();
       var key = new Slice();
       for (var position = tree.openPosition(KeyBounds.ALL, /* isReverse= */ false);
           position.advance(); ) {
         arena.readSlice(position.getKeyAddress(0), key);
-        if (!isSettled(key)) {
+        if (!isCompleted(key)) {
           addresses.add(position.getKeyAddress(0)).add(position.getValue(0));
         }
       }
-      unsettledAddresses = addresses.build().toArray();
+      uncompletedAddresses = addresses.build().toArray();
     }
-    return unsettledAddresses;
+    return uncompletedAddresses;
   }
 
-  private boolean isSettled(Slice receiptKey) {
-    SettledOperations settled = settledByClientId.get(ReceiptKeys.getClientId(receiptKey));
-    long timeNanos = ReceiptKeys.getOperationTimeNanos(receiptKey);
-    return settled != null
-        && timeNanos >= settled.getFirstTimeNanos()
-        && timeNanos <= settled.getLastTimeNanos();
+  private boolean isCompleted(Slice deduplicationKey) {
+    CompletedOperations completed =
+        completedByClientId.get(DeduplicationKeys.getClientId(deduplicationKey));
+    long timeNanos = DeduplicationKeys.getOperationTimeNanos(deduplicationKey);
+    return completed != null
+        && timeNanos >= completed.getFirstTimeNanos()
+        && timeNanos <= completed.getLastTimeNanos();
   }
 }

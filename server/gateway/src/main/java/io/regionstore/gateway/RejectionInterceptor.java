@@ -15,10 +15,10 @@ import java.io.InputStream;
 import java.util.List;
 
 /**
- * Ends a call whose request cannot be parsed, or is refused by another interceptor, with a status
- * that names the cause. gRPC itself would answer {@code UNKNOWN}.
+ * Ends a call whose request cannot be parsed, or is rejected by another interceptor, with a status
+ * that names the cause. gRPC itself would respond with {@code UNKNOWN}.
  */
-final class RefusalInterceptor implements ServerInterceptor {
+final class RejectionInterceptor implements ServerInterceptor {
   /** Postpones the parsing until an interceptor has run, and copies nothing. */
   private static final Marshaller<InputStream> IDENTITY_MARSHALLER =
       new Marshaller<>() {
@@ -33,49 +33,49 @@ final class RefusalInterceptor implements ServerInterceptor {
         }
       };
 
-  private RefusalInterceptor() {}
+  private RejectionInterceptor() {}
 
-  /** {@code interceptors} see parsed requests, last one first, and throw to refuse a request. */
+  /** {@code interceptors} see parsed requests, last one first, and throw to reject a request. */
   static ServerServiceDefinition wrapService(
       BindableService service, List<ServerInterceptor> interceptors) {
     return ServerInterceptors.intercept(
         ServerInterceptors.useMarshalledMessages(
             ServerInterceptors.intercept(service, interceptors), IDENTITY_MARSHALLER),
-        new RefusalInterceptor());
+        new RejectionInterceptor());
   }
 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-      private boolean isRefused;
+      private boolean isRejected;
 
       @Override
       public void onMessage(Q request) {
-        if (isRefused) {
+        if (isRejected) {
           return;
         }
         try {
           super.onMessage(request);
-        } catch (RuntimeException refusal) {
-          isRefused = true;
-          call.close(convertRefusal(refusal), new Metadata());
+        } catch (RuntimeException rejection) {
+          isRejected = true;
+          call.close(convertRejection(rejection), new Metadata());
         }
       }
 
       // Every method takes one request, and its handler runs here.
       @Override
       public void onHalfClose() {
-        if (!isRefused) {
+        if (!isRejected) {
           super.onHalfClose();
         }
       }
     };
   }
 
-  private static Status convertRefusal(RuntimeException refusal) {
-    return refusal.getCause() instanceof InvalidProtocolBufferException malformed
+  private static Status convertRejection(RuntimeException rejection) {
+    return rejection.getCause() instanceof InvalidProtocolBufferException malformed
         ? Status.INVALID_ARGUMENT.withDescription("malformed request: " + malformed.getMessage())
-        : Statuses.convertFailure(refusal);
+        : Statuses.convertFailure(rejection);
   }
 }

@@ -6,14 +6,14 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a range of this client's operation ids that are <b>settled</b>: the operation has finished,
- * and each of its attempts was answered. No server can see such an id again, so none needs its
- * receipt.
+ * Finds a range of this client's operation ids that are <b>completed</b>: the operation has
+ * finished, and each of its attempts got a response. No server can see such an id again, so none
+ * needs its deduplication record.
  *
  * <p>Ids are counted in short periods. The range grows by whole periods, stops before one with an
- * unfinished operation, and starts again after one with an unanswered attempt.
+ * unfinished operation, and starts again after one with an attempt that got no response.
  */
-final class SettlementTracker {
+final class CompletionTracker {
   private static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The ids of one client id from {@code firstTimeNanos} through {@code lastTimeNanos}. */
@@ -25,7 +25,7 @@ final class SettlementTracker {
     private final long firstTimeNanos;
     private long lastTimeNanos;
     private int unfinishedCount;
-    private boolean hasUnansweredAttempt;
+    private boolean hasAttemptWithoutResponse;
 
     private Period(long clientId, long firstTimeNanos) {
       this.clientId = clientId;
@@ -33,16 +33,16 @@ final class SettlementTracker {
     }
 
     /** Records that no further attempt will use one of the ids. */
-    void retireId(boolean hasUnansweredAttempt) {
+    void retireId(boolean hasAttemptWithoutResponse) {
       unfinishedCount--;
-      this.hasUnansweredAttempt |= hasUnansweredAttempt;
+      this.hasAttemptWithoutResponse |= hasAttemptWithoutResponse;
     }
   }
 
-  /** The periods after {@link #settledRange}. The operations' timeout bounds their number. */
+  /** The periods after {@link #completedRange}. The operations' timeout bounds their number. */
   private final Deque<Period> periods = new ArrayDeque<>();
 
-  private @Nullable Range settledRange;
+  private @Nullable Range completedRange;
 
   /** Counts a new id as unfinished. The times of one {@code clientId} ascend. */
   Period addId(long clientId, long timeNanos) {
@@ -50,7 +50,7 @@ final class SettlementTracker {
     if (period == null
         || period.clientId != clientId
         || timeNanos - period.firstTimeNanos >= PERIOD_NANOS) {
-      settleFinishedPeriods();
+      advanceCompletedRange();
       period = new Period(clientId, timeNanos);
       periods.add(period);
     }
@@ -59,19 +59,19 @@ final class SettlementTracker {
     return period;
   }
 
-  @Nullable Range getSettledRange() {
-    return settledRange;
+  @Nullable Range getCompletedRange() {
+    return completedRange;
   }
 
-  private void settleFinishedPeriods() {
+  private void advanceCompletedRange() {
     while (!periods.isEmpty() && periods.getFirst().unfinishedCount == 0) {
       Period period = periods.removeFirst();
       long firstTimeNanos =
-          settledRange != null && settledRange.clientId() == period.clientId
-              ? settledRange.firstTimeNanos()
+          completedRange != null && completedRange.clientId() == period.clientId
+              ? completedRange.firstTimeNanos()
               : period.firstTimeNanos;
-      settledRange =
-          period.hasUnansweredAttempt
+      completedRange =
+          period.hasAttemptWithoutResponse
               ? null
               : new Range(period.clientId, firstTimeNanos, period.lastTimeNanos);
     }

@@ -3,9 +3,9 @@ package io.regionstore.client;
 import static io.regionstore.simulation.NetworkRule.matchReplies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
-import io.regionstore.protocol.SettledOperations;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,14 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class SettlementTest extends SimulatedClientTest {
-  private final List<SettledOperations> reports = new ArrayList<>();
+class CompletionTest extends SimulatedClientTest {
+  private final List<CompletedOperations> reports = new ArrayList<>();
 
   @BeforeEach
   void recordReports() {
     for (FakeServer server : cluster.servers) {
       server.serve(
-          DataMethods.SETTLE_OPERATIONS,
+          DataMethods.REPORT_COMPLETED_OPERATIONS,
           report -> {
             reports.add(report);
             return Empty.getDefaultInstance();
@@ -30,12 +30,12 @@ class SettlementTest extends SimulatedClientTest {
   }
 
   @Test
-  void settlesAllButTheLatestAcknowledgedWrites() {
+  void reportsCompletionOfAllButTheLatestAcknowledgedWrites() {
     writeBatches(10);
 
-    assertThat(cluster.resultsByReceipt.keySet())
+    assertThat(cluster.resultsByDeduplicationRecord.keySet())
         .hasSize(1000)
-        .filteredOn(this::isSettled)
+        .filteredOn(this::isCompleted)
         .hasSize(900);
   }
 
@@ -50,11 +50,12 @@ class SettlementTest extends SimulatedClientTest {
   }
 
   @Test
-  void neverSettlesAnOperationWithAnUnansweredAttempt() {
+  void neverReportsCompletionAfterAnAttemptWithoutResponse() {
     NetworkRule loss = network.dropMessages(matchReplies(DataMethods.UPDATE));
     CompletableFuture<Long> increment = table.increment("counter", "f", "q", 1);
     runForMillis(150);
-    FakeCluster.Receipt incrementReceipt = cluster.resultsByReceipt.keySet().iterator().next();
+    FakeCluster.DeduplicationRecord incrementDeduplicationRecord =
+        cluster.resultsByDeduplicationRecord.keySet().iterator().next();
     writeBatches(5);
     assertThat(increment).isNotDone();
     assertThat(reports).isEmpty();
@@ -63,20 +64,22 @@ class SettlementTest extends SimulatedClientTest {
     assertThat(await(increment)).isEqualTo(1);
     writeBatches(5);
 
-    assertThat(isSettled(incrementReceipt)).isFalse();
-    assertThat(cluster.resultsByReceipt.keySet()).filteredOn(this::isSettled).hasSize(900);
+    assertThat(isCompleted(incrementDeduplicationRecord)).isFalse();
+    assertThat(cluster.resultsByDeduplicationRecord.keySet())
+        .filteredOn(this::isCompleted)
+        .hasSize(900);
   }
 
   @Test
   void startsANewRangeUnderANewClientId() {
-    var tracker = new SettlementTracker();
-    tracker.addId(1, 500).retireId(/* hasUnansweredAttempt= */ false);
-    tracker.addId(2, 700).retireId(/* hasUnansweredAttempt= */ false);
-    assertThat(tracker.getSettledRange()).isEqualTo(new SettlementTracker.Range(1, 500, 500));
+    var tracker = new CompletionTracker();
+    tracker.addId(1, 500).retireId(/* hasAttemptWithoutResponse= */ false);
+    tracker.addId(2, 700).retireId(/* hasAttemptWithoutResponse= */ false);
+    assertThat(tracker.getCompletedRange()).isEqualTo(new CompletionTracker.Range(1, 500, 500));
 
     tracker.addId(2, Duration.ofSeconds(1).toNanos());
 
-    assertThat(tracker.getSettledRange()).isEqualTo(new SettlementTracker.Range(2, 700, 700));
+    assertThat(tracker.getCompletedRange()).isEqualTo(new CompletionTracker.Range(2, 700, 700));
   }
 
   private void writeBatches(int batchCount) {
@@ -86,12 +89,12 @@ class SettlementTest extends SimulatedClientTest {
     }
   }
 
-  private boolean isSettled(FakeCluster.Receipt receipt) {
+  private boolean isCompleted(FakeCluster.DeduplicationRecord deduplicationRecord) {
     return reports.stream()
         .anyMatch(
             report ->
-                report.getClientId() == receipt.clientId()
-                    && report.getFirstTimeNanos() <= receipt.timeNanos()
-                    && receipt.timeNanos() <= report.getLastTimeNanos());
+                report.getClientId() == deduplicationRecord.clientId()
+                    && report.getFirstTimeNanos() <= deduplicationRecord.timeNanos()
+                    && deduplicationRecord.timeNanos() <= report.getLastTimeNanos());
   }
 }

@@ -10,7 +10,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.storage.file.FileExtent;
 import io.regionstore.storage.file.StreamingCursor;
 import io.regionstore.storage.read.SourceCursor;
-import io.regionstore.storage.row.ReceiptKeys;
+import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.Slice;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,15 +26,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a compaction the receipts of its inputs. A file's receipts are sorted by time, so a partial
- * reference has to read all of them. If this server has many references to the file, one such scan
- * also keeps the receipts of the others for their compactions. Owned by the event loop.
+ * Gives a compaction the deduplication records of its inputs. A file's deduplication records are
+ * sorted by time, so a partial reference has to read all of them. If this server has many
+ * references to the file, one such scan also keeps the deduplication records of the others for
+ * their compactions. Owned by the event loop.
  */
-public final class ReceiptSplitter {
-  /** The two daughters of a single split each stream the receipts, which needs no memory. */
+public final class DeduplicationRecordSplitter {
+  /**
+   * The two daughters of a single split each stream the deduplication records, which needs no
+   * memory.
+   */
   private static final int MIN_REFERENCES_PER_SCAN = 3;
 
-  /** Bounds the references of one scan, by their estimated share of the compressed receipts. */
+  /**
+   * Bounds the references of one scan, by their estimated share of the compressed deduplication
+   * records.
+   */
   private static final long MAX_STORED_BYTES_PER_SCAN = 2 << 20;
 
   /** A scan whose references have more than this, despite that estimate, is abandoned. */
@@ -54,7 +61,7 @@ public final class ReceiptSplitter {
     }
   }
 
-  /** The receipts of one reference, as the entries of a data block. */
+  /** The deduplication records of one reference, as the entries of a data block. */
   private record Part(FileReference reference, ByteWriter entries) {}
 
   private final MergeJob.Resources resources;
@@ -68,20 +75,21 @@ public final class ReceiptSplitter {
   /** The partial references of one table's regions, in key order. */
   private Map<StoreFileId, List<FileReference>> listing = Map.of();
 
-  public ReceiptSplitter(MergeJob.Resources resources) {
+  public DeduplicationRecordSplitter(MergeJob.Resources resources) {
     this.resources = resources;
   }
 
   /**
-   * Returns a factory of cursors over at least the receipts within the bounds of {@code extent}.
+   * Returns a factory of cursors over at least the deduplication records within the bounds of
+   * {@code extent}.
    *
    * @param hostedFiles lists the references of all regions of the table on this server
    */
-  public CompletableFuture<Supplier<SourceCursor>> loadReceipts(
+  public CompletableFuture<Supplier<SourceCursor>> loadDeduplicationRecords(
       FileExtent extent, Supplier<Stream<FileReference>> hostedFiles) {
     FileReference file = extent.file();
     if (!file.getIsPartial()) {
-      return completedFuture(() -> extent.streamReceipts(resources.fileAccess()));
+      return completedFuture(() -> extent.streamDeduplicationRecords(resources.fileAccess()));
     }
     Part part = removePart(file);
     if (part != null) {
@@ -89,7 +97,8 @@ public final class ReceiptSplitter {
     }
     CompletableFuture<?> runningScan = runningScans.get(StoreFileId.of(file));
     if (runningScan != null && !runningScan.isDone()) {
-      return Futures.awaitEnd(runningScan).thenCompose(_ -> loadReceipts(extent, hostedFiles));
+      return Futures.awaitEnd(runningScan)
+          .thenCompose(_ -> loadDeduplicationRecords(extent, hostedFiles));
     }
     List<FileReference> references = selectReferences(extent, listReferences(file, hostedFiles));
     return references.size() < MIN_REFERENCES_PER_SCAN
@@ -107,12 +116,15 @@ public final class ReceiptSplitter {
         resources.fileAccess(), part.reference.getFileId(), part.entries);
   }
 
-  /** The receipts that are read can far exceed the output, so they count against the rate too. */
+  /**
+   * The deduplication records that are read can far exceed the output, so they count against the
+   * rate too.
+   */
   private CompletableFuture<Supplier<SourceCursor>> streamWhenPermitted(FileExtent extent) {
     return resources
         .throttle()
-        .awaitPermit(Math.clamp(extent.getReceiptBytes(), 0, Integer.MAX_VALUE))
-        .thenApply(_ -> () -> extent.streamReceipts(resources.fileAccess()));
+        .awaitPermit(Math.clamp(extent.getDeduplicationRecordBytes(), 0, Integer.MAX_VALUE))
+        .thenApply(_ -> () -> extent.streamDeduplicationRecords(resources.fileAccess()));
   }
 
   /** Returns the partial references that this server recently had to the file of {@code file}. */
@@ -141,11 +153,12 @@ public final class ReceiptSplitter {
                     other ->
                         KeyRange.KEY_ORDER.compare(other.getLowerBound(), file.getLowerBound())
                             < 0));
-    double receiptShare = (double) extent.getReceiptBytes() / file.getFileSizeBytes();
+    double deduplicationRecordShare =
+        (double) extent.getDeduplicationRecordBytes() / file.getFileSizeBytes();
     var references = new ArrayList<FileReference>();
     double storedBytes = 0;
     for (FileReference reference : Stream.concat(Stream.of(file), others).toList()) {
-      storedBytes += receiptShare * reference.getSizeEstimateBytes();
+      storedBytes += deduplicationRecordShare * reference.getSizeEstimateBytes();
       if (storedBytes > MAX_STORED_BYTES_PER_SCAN) {
         break;
       }
@@ -161,7 +174,7 @@ public final class ReceiptSplitter {
     var index = new RangeIndex<>(parts, part -> KeyRange.of(part.reference));
     CompletableFuture<@Nullable Part> scan =
         streamWhenPermitted(extent)
-            .thenCompose(cursors -> scanReceipts(cursors.get(), index))
+            .thenCompose(cursors -> scanDeduplicationRecords(cursors.get(), index))
             .thenApply(
                 isComplete -> {
                   if (!isComplete) {
@@ -176,29 +189,33 @@ public final class ReceiptSplitter {
   }
 
   /** Returns false if the parts outgrow their limit. */
-  private CompletableFuture<Boolean> scanReceipts(SourceCursor receipts, RangeIndex<Part> parts) {
-    return receipts
+  private CompletableFuture<Boolean> scanDeduplicationRecords(
+      SourceCursor deduplicationRecords, RangeIndex<Part> parts) {
+    return deduplicationRecords
         .refillInput()
-        .thenCompose(_ -> resources.runInBackground(() -> copyAvailableReceipts(receipts, parts)))
+        .thenCompose(
+            _ ->
+                resources.runInBackground(
+                    () -> copyAvailableDeduplicationRecords(deduplicationRecords, parts)))
         .thenCompose(
             step -> {
               long sizeBytes =
                   parts.getValues().stream().mapToLong(part -> part.entries.getLength()).sum();
               return step == SourceCursor.Step.END || sizeBytes > MAX_BYTES_PER_SCAN
                   ? completedFuture(step == SourceCursor.Step.END)
-                  : scanReceipts(receipts, parts);
+                  : scanDeduplicationRecords(deduplicationRecords, parts);
             });
   }
 
-  private static SourceCursor.Step copyAvailableReceipts(
-      SourceCursor receipts, RangeIndex<Part> parts) {
+  private static SourceCursor.Step copyAvailableDeduplicationRecords(
+      SourceCursor deduplicationRecords, RangeIndex<Part> parts) {
     SourceCursor.Step step;
-    while ((step = receipts.advance()) == SourceCursor.Step.ENTRY) {
-      Slice rowKey = ReceiptKeys.getRowKey(receipts.key);
+    while ((step = deduplicationRecords.advance()) == SourceCursor.Step.ENTRY) {
+      Slice rowKey = DeduplicationKeys.getRowKey(deduplicationRecords.key);
       Part part = parts.find(rowKey.getArray(), rowKey.getOffset(), rowKey.getLength());
       if (part != null) {
-        receipts.key.writeField(part.entries);
-        receipts.value.writeField(part.entries);
+        deduplicationRecords.key.writeField(part.entries);
+        deduplicationRecords.value.writeField(part.entries);
       }
     }
     return step;

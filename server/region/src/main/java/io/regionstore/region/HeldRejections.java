@@ -2,7 +2,7 @@ package io.regionstore.region;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.regionstore.protocol.Refusal;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,11 +12,11 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Holds back the responses that say only that a region is opening, until one has opened.
  *
- * <p>A client sends its whole backlog again after each refusal, which saturates the event loop that
- * also reads the log. With the response held, it retries once, and as soon as that can succeed. The
- * request itself is not kept. Confined to the event loop.
+ * <p>A client sends its whole backlog again after each rejection, which saturates the event loop
+ * that also reads the log. With the response held, it retries once, and as soon as that can
+ * succeed. The request itself is not kept. Confined to the event loop.
  */
-final class HeldRefusals {
+final class HeldRejections {
   /** Far below a call's timeout. The client's retry also notices a change of owner. */
   private static final Duration MAX_HOLD_TIME = Duration.ofMillis(500);
 
@@ -27,14 +27,14 @@ final class HeldRefusals {
   private List<Runnable> senders = new ArrayList<>();
   private EventLoop.ScheduledTask timer = () -> {};
 
-  HeldRefusals(EventLoop loop) {
+  HeldRejections(EventLoop loop) {
     this.loop = loop;
   }
 
-  /** Returns {@code response}, which has no result besides its {@code refusals}, now or later. */
-  <T> CompletableFuture<T> respond(T response, List<Refusal> refusals) {
-    if (refusals.size() != 1
-        || !Refusals.isOpening(refusals.getFirst())
+  /** Returns {@code response}, which has no result besides its {@code rejections}, now or later. */
+  <T> CompletableFuture<T> respond(T response, List<Rejection> rejections) {
+    if (rejections.size() != 1
+        || !Rejections.isOpening(rejections.getFirst())
         || senders.size() >= MAX_RESPONSE_COUNT) {
       return completedFuture(response);
     }

@@ -1,0 +1,160 @@
+package io.regionstore.storage.row;
+
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.RetiredRules;
+import io.regionstore.protocol.TableSchema;
+
+/**
+ * Keeps cells expired after a change to their retention rule.
+ *
+ * <p>Each change adds the replaced rules to the schema and starts a retention version. A write
+ * carries the retention version in which it was applied, through the log, the memtable and the
+ * files:
+ *
+ * <pre>
+ * storedRow = delta | (RETENTION_VERSION delta)+     newest first; a bare delta has retention version 0
+ * </pre>
+ *
+ * <p>Rules that were retired apply to the deltas of their retention version and the earlier ones,
+ * at the time of their retirement. They never see a later write, whatever its timestamp.
+ */
+public final class RetentionVersions {
+  private static final int LENGTH_OFFSET = PackedMutations.RETENTION_VERSION_BYTES - Integer.BYTES;
+
+  private RetentionVersions() {}
+
+  /** Returns the retention version of a write under {@code schema}. */
+  public static int getCurrent(TableSchema schema) {
+    return schema.getRetiredRulesCount();
+  }
+
+  static boolean hasHeader(Slice storedRow) {
+    return startsWith(storedRow, PackedMutations.RETENTION_VERSION_TAG);
+  }
+
+  private static boolean startsWith(Slice mutations, int tag) {
+    return mutations.getLength() > 0 && mutations.getArray()[mutations.getOffset()] == tag;
+  }
+
+  /** Returns whether {@code storedRow} masks all older sources. */
+  public static boolean hasRowDelete(Slice storedRow) {
+    if (!hasHeader(storedRow)) {
+      return startsWith(storedRow, PackedMutations.DELETE_ROW_TAG);
+    }
+    var delta = new Slice();
+    for (int offset = storedRow.getOffset();
+        offset < storedRow.getEndOffset();
+        offset = delta.getEndOffset()) {
+      readRetentionVersion(storedRow.getArray(), offset, delta);
+    }
+    return startsWith(delta, PackedMutations.DELETE_ROW_TAG);
+  }
+
+  public static int getEarliest(Slice storedRow) {
+    if (!hasHeader(storedRow)) {
+      return 0;
+    }
+    int earliest = Integer.MAX_VALUE;
+    var delta = new Slice();
+    for (int offset = storedRow.getOffset();
+        offset < storedRow.getEndOffset();
+        offset = delta.getEndOffset()) {
+      earliest = Math.min(earliest, readRetentionVersion(storedRow.getArray(), offset, delta));
+    }
+    return earliest;
+  }
+
+  /** Points {@code delta} at what follows the header at {@code offset}, and returns its number. */
+  static int readRetentionVersion(byte[] array, int offset, Slice delta) {
+    delta.set(
+        array,
+        offset + PackedMutations.RETENTION_VERSION_BYTES,
+        Bytes.getInt(array, offset + LENGTH_OFFSET));
+    return Bytes.getInt(array, offset + 1);
+  }
+
+  /** Appends the stored form of a row whose only delta {@code deltaWriter} appends. */
+  static void writeWholeRow(ByteWriter output, int retentionVersion, Runnable deltaWriter) {
+    if (retentionVersion == 0) {
+      deltaWriter.run();
+    } else {
+      writeRetentionVersion(output, retentionVersion, deltaWriter);
+    }
+  }
+
+  /** Appends a header and the delta that {@code deltaWriter} appends, unless that is empty. */
+  private static void writeRetentionVersion(
+      ByteWriter output, int retentionVersion, Runnable deltaWriter) {
+    int offset = output.getLength();
+    PackedMutations.writeRetentionVersion(output, retentionVersion, 0);
+    deltaWriter.run();
+    int length = output.getLength() - offset - PackedMutations.RETENTION_VERSION_BYTES;
+    if (length == 0) {
+      output.truncate(offset);
+    } else {
+      Bytes.setInt(output.getArray(), offset + LENGTH_OFFSET, length);
+    }
+  }
+
+  /**
+   * Replaces the earlier retention versions of {@code row}, which is complete, by what has
+   * survived.
+   */
+  static void applyRetiredRules(DeltaMerger row, CellFilter filter) {
+    TableSchema schema = filter.retention().schema();
+    while (row.getDeltaCount() > 0) {
+      int startIndex = row.getDeltaCount() - 1;
+      int retentionVersion = row.getRetentionVersion(startIndex);
+      if (retentionVersion >= getCurrent(schema)) {
+        return;
+      }
+      while (startIndex > 0 && row.getRetentionVersion(startIndex - 1) <= retentionVersion) {
+        startIndex--;
+      }
+      RetiredRules retired = schema.getRetiredRules(retentionVersion);
+      var survivors = new ByteWriter(0);
+      row.selectDeltas(startIndex, row.getDeltaCount())
+          .writeCells(
+              survivors,
+              filter.forRewriteOfSameColumns(
+                  new Retention(retired.getRules(), retired.getRetiredAtMicros())));
+      row.replaceOldestDeltas(startIndex, Slice.wrap(survivors), retentionVersion + 1);
+    }
+  }
+
+  /**
+   * Merges each retention version of {@code row} by itself, because the versions that a retired
+   * rule counts may lie in older sources. The present version limits skip earlier retention
+   * versions: a later delete, logged under a rule that had no limit, may have removed the versions
+   * that they would count.
+   */
+  static void writeEachRetentionVersion(DeltaMerger row, ByteWriter output, CellFilter filter) {
+    int endIndex = 0;
+    for (int startIndex = 0; startIndex < row.getDeltaCount(); startIndex = endIndex) {
+      int retentionVersion = row.getRetentionVersion(startIndex);
+      while (endIndex < row.getDeltaCount()
+          && row.getRetentionVersion(endIndex) == retentionVersion) {
+        endIndex++;
+      }
+      DeltaMerger deltas = row.selectDeltas(startIndex, endIndex);
+      CellFilter retentionVersionFilter = selectFilter(filter, retentionVersion);
+      writeRetentionVersion(
+          output,
+          retentionVersion,
+          () -> deltas.writeSingleRetentionVersion(output, retentionVersionFilter));
+    }
+  }
+
+  /**
+   * The rules of a retention version that is newer than the schema are unknown, so it keeps
+   * everything.
+   */
+  private static CellFilter selectFilter(CellFilter filter, int retentionVersion) {
+    int currentRetentionVersion = getCurrent(filter.retention().schema());
+    if (retentionVersion < currentRetentionVersion) {
+      return filter.forRewriteOfSameColumns(filter.retention().withoutVersionLimits());
+    }
+    return retentionVersion == currentRetentionVersion ? filter : CellFilter.KEEP_ALL;
+  }
+}
