@@ -27,7 +27,7 @@ These were reasoned about, not built.
 One loop. A large machine runs several region servers.
 
 The hard part is that a read may need a block from the file service. The storage engine does not wait:
-it starts the load and throws `BlockMissException`, and the request runs again from its routing. That
+it starts the load and throws `WouldBlockException`, and the request runs again from its routing. That
 keeps the engine's iterators synchronous, and it removes a known class of bugs, in which a request is
 admitted before a split and executed after it: no request holds a region across two tasks.
 

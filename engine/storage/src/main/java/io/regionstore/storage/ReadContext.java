@@ -37,6 +37,6 @@ public interface ReadContext {
   /** Sets what {@link #announceLongStep} runs, which is nothing by default. */
   void setLongStepListener(Runnable listener);
 
-  /** Precedes indivisible work on a large row. It may throw {@link BlockMissException}. */
+  /** Precedes indivisible work on a large row. It may throw {@link WouldBlockException}. */
   void announceLongStep();
 }

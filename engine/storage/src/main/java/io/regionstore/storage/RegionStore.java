@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A region's content: a fixed list of memtables and files, seen through its key range. Methods run
- * on the event loop, never wait, and may throw {@link BlockMissException}.
+ * on the event loop, never wait, and may throw {@link WouldBlockException}.
  *
  * <p>Reads leave out the families that {@code schema} lacks, and the cells that its retention rules
  * select at {@code nowMicros}.

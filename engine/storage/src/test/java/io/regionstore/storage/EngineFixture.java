@@ -79,8 +79,8 @@ public final class EngineFixture {
     while (true) {
       try {
         return attempt.apply(context);
-      } catch (BlockMissException miss) {
-        await(miss.awaitBlocks());
+      } catch (WouldBlockException blocked) {
+        await(blocked.awaitReady());
       }
     }
   }

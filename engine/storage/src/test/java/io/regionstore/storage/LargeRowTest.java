@@ -176,7 +176,7 @@ class LargeRowTest {
 
     assertThat(readAtOnce.apply("large")).hasSizeGreaterThan(9 << 20);
 
-    assertThatThrownBy(() -> readAtOnce.apply("large")).isInstanceOf(BlockMissException.class);
+    assertThatThrownBy(() -> readAtOnce.apply("large")).isInstanceOf(WouldBlockException.class);
     assertThat(readAtOnce.apply("small")).isNotEmpty();
     assertThat(owner.readRow("large")).hasSize(1);
   }

@@ -2,7 +2,7 @@ package io.regionstore.region;
 
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
-import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.WouldBlockException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,14 +30,14 @@ final class LongStepAnnouncer {
     this.expiryNanos = loop.getMonotonicNanos();
   }
 
-  /** Throws {@link BlockMissException} until a heartbeat response has carried the announcement. */
+  /** Throws {@link WouldBlockException} until a heartbeat response has carried the announcement. */
   void announceLongStep() {
     if (!isAnnouncing()) {
       delivery = Futures.sleep(loop, HEARTBEAT_TIMEOUT);
     }
     expiryNanos = loop.getMonotonicNanos() + ANNOUNCEMENT_DURATION.toNanos();
     if (!delivery.isDone()) {
-      throw new BlockMissException(delivery);
+      throw new WouldBlockException(delivery);
     }
   }
 

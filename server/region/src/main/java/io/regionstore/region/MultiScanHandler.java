@@ -9,8 +9,8 @@ import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
 import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.WouldBlockException;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 
@@ -91,8 +91,8 @@ final class MultiScanHandler {
           }
           response.addPages(page);
           costBytes += page.getSerializedSize();
-        } catch (BlockMissException miss) {
-          loads.add(miss.awaitBlocks());
+        } catch (WouldBlockException blocked) {
+          loads.add(blocked.awaitReady());
         }
         costBytes += context.takeFilterCostBytes();
         if (costBytes >= RESPONSE_TARGET_BYTES
@@ -102,7 +102,7 @@ final class MultiScanHandler {
         }
       }
       if (!loads.isEmpty()) {
-        throw new BlockMissException(Futures.awaitAll(loads));
+        throw new WouldBlockException(Futures.awaitAll(loads));
       }
       return response.addAllRejections(rejections.toList()).build();
     }

@@ -12,8 +12,8 @@ import io.regionstore.protocol.SlowRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
 import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.WouldBlockException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -107,8 +107,8 @@ final class ReadHandler {
                           key, request.getSelection(), routes.getSchema(), nowMicros, context));
           region.getLoad().recordOperation(key, 0, key.length);
           host.statistics().recordRowRead(request.getTableId(), key);
-        } catch (BlockMissException miss) {
-          loads.add(miss.awaitBlocks());
+        } catch (WouldBlockException blocked) {
+          loads.add(blocked.awaitReady());
         } catch (StoreException exception) {
           rejections.add(index, Rejections.createFromFailure(exception));
         }
@@ -124,7 +124,7 @@ final class ReadHandler {
       }
     }
     if (!loads.isEmpty()) {
-      throw new BlockMissException(Futures.awaitAll(loads));
+      throw new WouldBlockException(Futures.awaitAll(loads));
     }
     return response.addAllRejections(rejections.toList()).build();
   }

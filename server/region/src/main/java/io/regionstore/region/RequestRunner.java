@@ -5,9 +5,9 @@ import io.regionstore.region.RequestTrace.Phase;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.StorageEngine;
+import io.regionstore.storage.WouldBlockException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -25,7 +25,7 @@ final class RequestRunner {
   interface Step<T> {
     /**
      * Returns the response, or null to be called again in a later turn. After a {@link
-     * BlockMissException} it is called again when the blocks are in memory.
+     * WouldBlockException} it is called again when the wait has ended.
      */
     @Nullable CompletableFuture<T> runStep(ReadContext context);
   }
@@ -107,9 +107,9 @@ final class RequestRunner {
           endStep(Phase.LOG);
           Futures.forward(response, result);
         }
-      } catch (BlockMissException miss) {
+      } catch (WouldBlockException blocked) {
         endStep(Phase.STORAGE);
-        Futures.handleOutcome(miss.awaitBlocks(), _ -> resumeExecution(), this::handleFailedLoad);
+        Futures.handleOutcome(blocked.awaitReady(), _ -> resumeExecution(), this::handleFailedLoad);
       } catch (RuntimeException | Error failure) {
         result.completeExceptionally(failure);
       }

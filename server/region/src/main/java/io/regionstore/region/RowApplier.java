@@ -32,7 +32,7 @@ final class RowApplier {
 
   /**
    * Applies the current entry of {@code entry}, unless it is a duplicate. If this method throws
-   * {@link BlockMissException} or {@code INVALID_ARGUMENT}, nothing has changed.
+   * {@link WouldBlockException} or {@code INVALID_ARGUMENT}, nothing has changed.
    */
   void applyEntry(Region region, TableSchema schema, RowEntryCursor entry, ReadContext context) {
     long lsn = host.log().getLastLsn() + 1;

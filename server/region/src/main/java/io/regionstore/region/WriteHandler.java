@@ -14,9 +14,9 @@ import io.regionstore.protocol.WriteResponse;
 import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
 import io.regionstore.storage.Memtable;
 import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.WouldBlockException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -202,7 +202,7 @@ final class WriteHandler {
       if (!loadsByKey.isEmpty()) {
         CompletableFuture<Void> loads = Futures.awaitAll(loadsByKey.values());
         resetPass();
-        throw new BlockMissException(loads);
+        throw new WouldBlockException(loads);
       }
       request.releaseEntries();
       WriteResponse response = createResponse(rejections.toList());
@@ -257,8 +257,8 @@ final class WriteHandler {
           } else {
             rejections.add(index, rejection);
           }
-        } catch (BlockMissException miss) {
-          loadsByKey.put(wrapKey(), miss.awaitBlocks());
+        } catch (WouldBlockException blocked) {
+          loadsByKey.put(wrapKey(), blocked.awaitReady());
         } catch (StoreException exception) {
           rejections.add(index, Rejections.createFromFailure(exception));
         }

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.protocol.FileReference;
 import io.regionstore.runtime.Futures;
-import io.regionstore.storage.BlockMissException;
 import io.regionstore.storage.FileAccess;
+import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.file.BlockCodec;
 import io.regionstore.storage.file.BlockHandle;
 import io.regionstore.storage.file.ExternalValue;
@@ -66,7 +66,7 @@ public final class BlockLoader {
 
   /**
    * Returns the contents of one row's or deduplication record's values, or throws {@link
-   * BlockMissException}.
+   * WouldBlockException}.
    */
   public List<ExternalValue.Content> getExternalValues(
       List<ExternalValue> values, RequestContext context) {

@@ -3,7 +3,7 @@ package io.regionstore.storage.file;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.protocol.PackedMutations;
-import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.SourceCursor;
@@ -129,7 +129,7 @@ public final class FileCursor extends SourceCursor {
     return Math.max(0, rowsPerSeries - returnedRowCount);
   }
 
-  /** Returns the current value, or throws {@link BlockMissException}. */
+  /** Returns the current value, or throws {@link WouldBlockException}. */
   public byte[] copyValue() {
     readValue();
     if (ExternalValue.isPointer(value)) {

@@ -5,7 +5,7 @@ import io.regionstore.protocol.ByteWriter;
 import io.regionstore.runtime.BackgroundQueue;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.read.BackgroundResults;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.row.Retention;
@@ -29,7 +29,7 @@ public final class FilterEvaluator {
 
   /**
    * Replaces the packed {@code cells} with the output of {@code program}. Throws {@link
-   * BlockMissException} while the row is filtered in the background.
+   * WouldBlockException} while the row is filtered in the background.
    */
   public void filterRow(
       FilterProgram program,

@@ -7,7 +7,7 @@ import io.regionstore.protocol.FilterRules;
 import io.regionstore.runtime.BackgroundQueue;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.read.BackgroundResults;
 import io.regionstore.storage.read.RequestContext;
 import java.nio.charset.StandardCharsets;
@@ -35,7 +35,7 @@ public final class FilterProgramCache {
 
   /**
    * Throws {@code INVALID_ARGUMENT} if {@code expression} is invalid, and {@link
-   * BlockMissException} while it is compiled in the background.
+   * WouldBlockException} while it is compiled in the background.
    */
   public FilterProgram getOrCompile(FilterExpression expression, RequestContext context) {
     CachedProgram cached = programs.get(expression);

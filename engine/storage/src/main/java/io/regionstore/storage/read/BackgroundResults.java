@@ -3,7 +3,7 @@ package io.regionstore.storage.read;
 import io.regionstore.protocol.FilterExpression;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.filter.FilterProgram;
 import io.regionstore.storage.filter.FilterRow;
 import java.nio.ByteBuffer;
@@ -24,12 +24,12 @@ public final class BackgroundResults {
   public final Map<ByteBuffer, FilteredRow> filteredRowsByKey = new HashMap<>();
 
   /**
-   * Returns the result or throws the failure of {@code work}, or throws {@link BlockMissException}
+   * Returns the result or throws the failure of {@code work}, or throws {@link WouldBlockException}
    * until it has one.
    */
   public static <T> T getOrDefer(CompletableFuture<T> work) {
     if (!work.isDone()) {
-      throw new BlockMissException(Futures.awaitEnd(work));
+      throw new WouldBlockException(Futures.awaitEnd(work));
     }
     if (work.isCompletedExceptionally() && work.exceptionNow() instanceof StoreException failure) {
       throw failure;

@@ -4,7 +4,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.WouldBlockException;
 import java.time.Duration;
 
 /**
@@ -36,7 +36,7 @@ public final class LargeRowPacer {
     }
   }
 
-  /** Throws {@link BlockMissException} during a pause, which repeats the request after it. */
+  /** Throws {@link WouldBlockException} during a pause, which repeats the request after it. */
   void deferDuringPause() {
     if (waiterCount >= MAX_WAITER_COUNT) {
       rejectDuringPause();
@@ -44,7 +44,7 @@ public final class LargeRowPacer {
     long remainingNanos = getRemainingNanos();
     if (remainingNanos > 0) {
       waiterCount++;
-      throw new BlockMissException(
+      throw new WouldBlockException(
           Futures.sleep(eventLoop, Duration.ofNanos(remainingNanos)).thenRun(() -> waiterCount--));
     }
   }

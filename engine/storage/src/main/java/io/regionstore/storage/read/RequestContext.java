@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
 import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockId;
 import io.regionstore.storage.cache.LoadedBlock;
 import io.regionstore.storage.file.ExternalValue;
@@ -155,12 +155,12 @@ public final class RequestContext implements ReadContext {
     pendingLoads = null;
   }
 
-  /** Ends an attempt with {@link BlockMissException} if it lacked a block. */
+  /** Ends an attempt with {@link WouldBlockException} if it lacked a block. */
   public void throwIfBlocked() {
     CompletableFuture<Void> loads = pendingLoads;
     if (loads != null) {
       pendingLoads = null;
-      throw new BlockMissException(loads);
+      throw new WouldBlockException(loads);
     }
   }
 
@@ -174,8 +174,8 @@ public final class RequestContext implements ReadContext {
       T result = attempt.apply(this);
       throwIfBlocked();
       return completedFuture(result);
-    } catch (BlockMissException miss) {
-      return miss.awaitBlocks().thenCompose(_ -> runAttempt(attempt));
+    } catch (WouldBlockException blocked) {
+      return blocked.awaitReady().thenCompose(_ -> runAttempt(attempt));
     }
   }
 }

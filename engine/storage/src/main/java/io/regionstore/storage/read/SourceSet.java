@@ -3,8 +3,8 @@ package io.regionstore.storage.read;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.SeriesBounds;
-import io.regionstore.storage.BlockMissException;
 import io.regionstore.storage.Memtable;
+import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.file.FileCursor;
 import io.regionstore.storage.file.StoreFile;
@@ -111,7 +111,7 @@ public record SourceSet(
     return new MergingCursor(cursors, new FileInputs(this, query, context), isReverse);
   }
 
-  /** Passes the values of one row to {@code sink}, or throws {@link BlockMissException}. */
+  /** Passes the values of one row to {@code sink}, or throws {@link WouldBlockException}. */
   public void emitRow(byte[] key, ValueSink sink, RequestContext context) {
     Slice keySlice = Slice.wrap(key);
     SourceQuery query = SourceQuery.forKey(SourceQuery.Target.ROW, key);

@@ -1,6 +1,6 @@
 package io.regionstore.storage.read;
 
-import io.regionstore.storage.BlockMissException;
+import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.row.CellIndex;
@@ -92,7 +92,7 @@ public final class StoredValues implements ValueSink {
     }
   }
 
-  /** Replaces the row in {@code merger} with this one, or throws {@link BlockMissException}. */
+  /** Replaces the row in {@code merger} with this one, or throws {@link WouldBlockException}. */
   public void loadInto(DeltaMerger merger, BlockLoader loader, RequestContext context) {
     merger.clear();
     emitValues(loader.getExternalValues(listExternalValues(), context), merger);

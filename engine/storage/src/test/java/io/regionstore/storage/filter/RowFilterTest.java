@@ -12,12 +12,12 @@ import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
 import io.regionstore.storage.EngineFixture;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.TestData;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestRegion;
+import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.read.RequestContext;
 import java.util.List;
 import java.util.Map;
@@ -145,7 +145,7 @@ class RowFilterTest {
                         TableSchema.getDefaultInstance(),
                         0,
                         new RequestContext()))
-        .isInstanceOf(BlockMissException.class);
+        .isInstanceOf(WouldBlockException.class);
     assertThat(formatCells(region.readRow("row", selection))).isEqualTo("b1");
     assertRejected("value_pattern: '(.{1000}){2}('", "invalid row filter");
   }

@@ -13,7 +13,6 @@ import io.regionstore.protocol.ScanResponse;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.BlockMissException;
 import io.regionstore.storage.EngineFixture;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.RegionStore;
@@ -21,6 +20,7 @@ import io.regionstore.storage.TestData;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestData.DeleteRow;
 import io.regionstore.storage.TestRegion;
+import io.regionstore.storage.WouldBlockException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -144,9 +144,9 @@ final class ReadPathTest {
         Stream.generate(
                 () ->
                     catchThrowableOfType(
-                            BlockMissException.class,
+                            WouldBlockException.class,
                             () -> readRow("key", fixture.engine.createReadContext()))
-                        .awaitBlocks())
+                        .awaitReady())
             .limit(3)
             .toList();
     fixture.await(Futures.awaitAll(loads));
