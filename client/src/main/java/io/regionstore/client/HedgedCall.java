@@ -3,38 +3,27 @@ package io.regionstore.client;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
-import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.HedgedRequest;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * A read-only call that any of several servers can serve. It calls the next server as soon as one
- * fails or is slow, and the first response wins. While an unresponsive server keeps the call open,
- * those that failed are asked again.
+ * A read-only call to any of several servers. While an unresponsive server keeps the call open,
+ * those that failed are called again.
  */
-final class HedgedCall<R> {
+final class HedgedCall<R> extends HedgedRequest<Address, R> {
   private static final Duration FIRST_HEDGE_DELAY = Duration.ofMillis(100);
-  private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(800);
+  private static final int MAX_DOUBLING_COUNT = 3;
 
   private final EventLoop loop;
   private final Function<Address, CompletableFuture<R>> sender;
   private final Consumer<Address> unresponsiveServerListener;
-  private final Queue<Address> untriedServers;
-  private final Queue<Address> failedServers = new ArrayDeque<>();
-  private final Set<Address> awaitedServers = new LinkedHashSet<>();
-  private final Map<Address, String> failureMessages = new LinkedHashMap<>();
-  private final CompletableFuture<R> result = new CompletableFuture<>();
   private long retryEndNanos;
 
   HedgedCall(
@@ -42,8 +31,8 @@ final class HedgedCall<R> {
       List<Address> servers,
       Function<Address, CompletableFuture<R>> sender,
       Consumer<Address> unresponsiveServerListener) {
+    super(loop, servers);
     this.loop = loop;
-    this.untriedServers = new ArrayDeque<>(servers);
     this.sender = sender;
     this.unresponsiveServerListener = unresponsiveServerListener;
   }
@@ -51,55 +40,49 @@ final class HedgedCall<R> {
   /** Fails with a server's definite error, or with {@code UNAVAILABLE} and every server's error. */
   CompletableFuture<R> start(Duration retryWindow) {
     retryEndNanos = loop.getMonotonicNanos() + retryWindow.toNanos();
-    sendHedge(FIRST_HEDGE_DELAY);
-    return result;
+    return start();
+  }
+
+  @Override
+  protected CompletableFuture<R> callServer(Address server) {
+    return sender.apply(server);
   }
 
   /** The delay doubles, since several slow servers indicate an overload that hedges add to. */
-  private void sendHedge(Duration delay) {
-    if (result.isDone()) {
-      return;
-    }
-    awaitedServers.forEach(unresponsiveServerListener);
-    if (!untriedServers.isEmpty()) {
-      sendAttempt(untriedServers.remove());
-    } else if (!failedServers.isEmpty() && loop.getMonotonicNanos() - retryEndNanos < 0) {
-      sendAttempt(failedServers.remove());
-    }
-    Duration nextDelay = Collections.min(List.of(delay.multipliedBy(2), MAX_HEDGE_DELAY));
-    loop.schedule(delay, () -> sendHedge(nextDelay));
+  @Override
+  protected Duration getHedgeDelay(int hedgeCount) {
+    return FIRST_HEDGE_DELAY.multipliedBy(1L << Math.min(hedgeCount, MAX_DOUBLING_COUNT));
   }
 
-  private void sendAttempt(Address server) {
-    awaitedServers.add(server);
-    Futures.handleOutcome(
-        sender.apply(server), result::complete, failure -> handleFailure(server, failure));
+  @Override
+  protected void penalizeServer(Address server) {
+    if (!isDone()) {
+      unresponsiveServerListener.accept(server);
+    }
   }
 
-  private void handleFailure(Address server, Throwable failure) {
-    if (result.isDone()) {
-      return;
-    }
+  @Override
+  protected boolean isDefinite(Throwable failure) {
     ErrorCode code = StoreException.getCode(failure);
-    if (code == ErrorCode.NOT_FOUND
+    return code == ErrorCode.NOT_FOUND
         || code == ErrorCode.INVALID_ARGUMENT
-        || Failures.isDenial(code)) {
-      result.completeExceptionally(failure);
-      return;
-    }
-    awaitedServers.remove(server);
-    failedServers.add(server);
-    String message = Failures.getMessage(failure);
-    failureMessages.put(
-        server, message.contains(server.toString()) ? message : server + ": " + message);
-    unresponsiveServerListener.accept(server);
-    if (!untriedServers.isEmpty()) {
-      sendAttempt(untriedServers.remove());
-    } else if (awaitedServers.isEmpty()) {
-      result.completeExceptionally(
-          new StoreException(
-              ErrorCode.UNAVAILABLE,
-              "no server is available: " + String.join("; ", failureMessages.values())));
-    }
+        || Failures.isDenial(code);
+  }
+
+  @Override
+  protected boolean canRetry() {
+    return loop.getMonotonicNanos() - retryEndNanos < 0;
+  }
+
+  @Override
+  protected StoreException combineFailures(Map<Address, Throwable> failuresByServer) {
+    var messages = new ArrayList<String>();
+    failuresByServer.forEach(
+        (server, failure) -> {
+          String message = Failures.getMessage(failure);
+          messages.add(message.contains(server.toString()) ? message : server + ": " + message);
+        });
+    return new StoreException(
+        ErrorCode.UNAVAILABLE, "no server is available: " + String.join("; ", messages));
   }
 }

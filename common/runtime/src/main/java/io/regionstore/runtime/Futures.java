@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,15 +87,25 @@ public final class Futures {
    */
   public static <T> void handleOutcome(
       CompletableFuture<T> source, Consumer<T> valueHandler, Consumer<Throwable> failureHandler) {
+    handleOutcome(
+        source.thenAccept(valueHandler),
+        (unused, failure) -> {
+          if (failure != null) {
+            failureHandler.accept(failure);
+          }
+        });
+  }
+
+  /** Ends a chain with one handler, which receives the value or else the unwrapped failure. */
+  public static <T> void handleOutcome(
+      CompletableFuture<T> source, BiConsumer<@Nullable T, @Nullable Throwable> handler) {
     logFailure(
-        source
-            .thenAccept(valueHandler)
-            .exceptionally(
-                failure -> {
-                  failureHandler.accept(unwrap(failure));
-                  return null;
-                }),
-        "a failure handler");
+        source.handle(
+            (value, failure) -> {
+              handler.accept(value, failure == null ? null : unwrap(failure));
+              return handler;
+            }),
+        "an outcome handler");
   }
 
   /** Ends a chain whose result nobody awaits. Logs a defect with its stack trace. */

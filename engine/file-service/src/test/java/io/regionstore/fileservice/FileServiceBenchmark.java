@@ -4,6 +4,7 @@ import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
 
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.LocalFileCluster.Client;
+import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.io.IOException;

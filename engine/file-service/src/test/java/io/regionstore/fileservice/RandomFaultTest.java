@@ -213,7 +213,7 @@ class RandomFaultTest {
         }
         appendedLength += length;
         confirmNotFenced();
-        AsyncLoops.observe(
+        Futures.handleOutcome(
             writer.append(content, offset, length),
             (_, failure) -> {
               if (failure == null) {
@@ -250,7 +250,7 @@ class RandomFaultTest {
 
       private void confirmNotFenced() {
         boolean wasSealed = sealedLength.isPresent();
-        AsyncLoops.observe(
+        Futures.handleOutcome(
             writer.confirmNotFenced(),
             (_, failure) -> {
               if (failure == null && wasSealed) {

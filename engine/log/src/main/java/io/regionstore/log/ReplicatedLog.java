@@ -184,7 +184,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   }
 
   @Override
-  public void close() {
+  public void abort() {
     if (closedFailure == null) {
       var failure = new LogFencedException(logId);
       closedFailure = failure;
@@ -204,7 +204,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   @Override
   public void handleFenced() {
-    close();
+    abort();
   }
 
   private void scheduleBatch(boolean isContended) {

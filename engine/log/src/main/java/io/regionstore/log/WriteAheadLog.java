@@ -51,6 +51,6 @@ public interface WriteAheadLog {
   /** Completes normally once the log is found fenced. An idle log checks twice a second. */
   CompletableFuture<Void> awaitFenced();
 
-  /** Stops all activity, as if the log had been fenced. */
-  void close();
+  /** Stops all activity and fails every pending future, as if the log had been fenced. */
+  void abort();
 }

@@ -167,7 +167,7 @@ final class ActiveMaster {
             .createLog(term.getIncarnationId())
             .thenApply(
                 log -> {
-                  term.addCleanup(log::close);
+                  term.addCleanup(log::abort);
                   term.runInBackground(
                       log.awaitFenced().thenRun(() -> term.end("its log is fenced")), "the log");
                   return log;

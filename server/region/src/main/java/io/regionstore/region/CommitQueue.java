@@ -4,6 +4,7 @@ import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.TaskLimiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,12 +45,12 @@ final class CommitQueue {
 
   private final HostContext host;
   private final MetadataCommitter committer;
-  private final SerialExecutor executor;
+  private final TaskLimiter executor;
 
   CommitQueue(HostContext host, MetadataCommitter committer) {
     this.host = host;
     this.committer = committer;
-    this.executor = new SerialExecutor(host.environment().getEventLoop());
+    this.executor = new TaskLimiter(1, host.environment().getEventLoop());
   }
 
   /** Runs {@code task} when no other task of this queue is running. */
@@ -98,7 +99,7 @@ final class CommitQueue {
             (response, failure) -> {
               if (failure != null) {
                 // An attempt may still succeed. Only the recovery of this host decides that.
-                host.log().close();
+                host.log().abort();
                 return loseRegions(regions, Futures.unwrap(failure).toString());
               }
               if (regions.stream().noneMatch(Region::isOwned)) {
@@ -197,7 +198,7 @@ final class CommitQueue {
   /** Unless their table was dropped, lost regions can serve again only after a fence of the log. */
   private void stopHostIfLost(List<Region> regions) {
     if (regions.stream().anyMatch(region -> region.getState() == Region.State.LOST)) {
-      host.log().close();
+      host.log().abort();
     }
   }
 }

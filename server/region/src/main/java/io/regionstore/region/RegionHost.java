@@ -292,7 +292,7 @@ public final class RegionHost {
 
   /** Closes the log, which stops the host. */
   public void close() {
-    host.log().close();
+    host.log().abort();
   }
 
   /**

@@ -8,6 +8,7 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.TaskLimiter;
 import io.regionstore.storage.Memtable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -34,7 +35,7 @@ final class RegionOpener {
   private final HeldRejections heldRejections;
 
   /** One commit at a time, so that all servers together cannot stall the master's event loop. */
-  private final SerialExecutor claimExecutor;
+  private final TaskLimiter claimExecutor;
 
   RegionOpener(
       HostContext host,
@@ -47,7 +48,7 @@ final class RegionOpener {
     this.replayer = replayer;
     this.flusher = flusher;
     this.heldRejections = heldRejections;
-    claimExecutor = new SerialExecutor(host.environment().getEventLoop());
+    claimExecutor = new TaskLimiter(1, host.environment().getEventLoop());
   }
 
   /** Completes when each region serves, or has turned out to belong to another server. */
@@ -181,7 +182,7 @@ final class RegionOpener {
             outcome -> {
               if (!(outcome instanceof CommitQueue.Lost)) {
                 LOGGER.warn("Leaving the cluster: {} is assigned here but was released", region);
-                host.log().close();
+                host.log().abort();
               }
               return discardRegion(region);
             });

@@ -14,6 +14,7 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.TaskLimiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -59,7 +60,7 @@ final class RegionReleaser {
   private final Transport transport;
   private final Flusher flusher;
   private final CommitQueue commitQueue;
-  private final SerialExecutor batchExecutor;
+  private final TaskLimiter batchExecutor;
 
   /** It holds at most one element per region. */
   private final Set<Move> waitingMoves = new LinkedHashSet<>();
@@ -69,7 +70,7 @@ final class RegionReleaser {
     this.transport = transport;
     this.flusher = flusher;
     this.commitQueue = commitQueue;
-    batchExecutor = new SerialExecutor(host.environment().getEventLoop());
+    batchExecutor = new TaskLimiter(1, host.environment().getEventLoop());
   }
 
   /** Hands an online region to the target of {@code request}. */

@@ -205,7 +205,7 @@ final class Splitter {
 
   private long allocateDaughterId() {
     if (++daughterCount > RegionIds.MAX_COUNTER) {
-      host.log().close();
+      host.log().abort();
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "this incarnation has used up its region ids");
     }

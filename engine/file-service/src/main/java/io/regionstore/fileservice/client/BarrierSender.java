@@ -1,6 +1,5 @@
 package io.regionstore.fileservice.client;
 
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
@@ -48,7 +47,7 @@ final class BarrierSender {
               ? hedge.thenCompose(_ -> barrierCall.apply(replica))
               : barrierCall.apply(replica));
     }
-    return AsyncLoops.awaitQuorum(calls, FileRecords.WRITE_QUORUM, description)
+    return Quorum.awaitQuorum(calls, FileRecords.WRITE_QUORUM, description)
         .whenComplete(
             (_, _) -> {
               hedgeTimer.cancel();

@@ -3,7 +3,6 @@ package io.regionstore.fileservice.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileServiceSettings;
@@ -125,7 +124,7 @@ final class FileRecovery {
     private void fenceReplica(ReplicaLocation location) {
       String name = location.getServerName();
       FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
-      AsyncLoops.observe(
+      Futures.handleOutcome(
           directory.getServer(name).call(FileMethods.FENCE, request, FENCE_TIMEOUT),
           (response, failure) -> {
             if (response != null && response.getStatus().getServerName().equals(name)) {
@@ -222,7 +221,7 @@ final class FileRecovery {
               .filter(target -> !holders.contains(target))
               .map(target -> directory.requestCopy(target, request, sources, COPY_TIMEOUT))
               .toList();
-      return AsyncLoops.awaitQuorum(
+      return Quorum.awaitQuorum(
               copies, FileRecords.WRITE_QUORUM - holders.size(), "copying fileId=" + fileId)
           .thenApply(_ -> sealedFile.build());
     }

@@ -3,7 +3,6 @@ package io.regionstore.fileservice.client;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.fileservice.FileService;
@@ -18,6 +17,7 @@ import io.regionstore.fileservice.server.FinalLengthRecorder;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -333,7 +333,7 @@ public final class FileServiceClient implements FileService {
         .thenRun(
             () -> {
               for (RemoteServer server : directory.getServers(file)) {
-                AsyncLoops.observe(
+                Futures.handleOutcome(
                     server.call(FileMethods.DELETE, request, DELETE_TIMEOUT),
                     (response, failure) -> {});
               }

@@ -1,19 +1,21 @@
 package io.regionstore.fileservice.client;
 
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.RangeRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.HedgedRequest;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -61,9 +63,7 @@ final class HedgedReader {
     }
     servers.sort(Comparator.comparingInt(this::rankServer));
     ReadClass largeReads = file.getIsLogSegment() ? replayReads : bulkReads;
-    var read = new Read(range, range.isSmall() ? smallReads : largeReads, servers);
-    read.callNextServer();
-    return read.result;
+    return new Read(range, range.isSmall() ? smallReads : largeReads, servers).start();
   }
 
   /** One slow response gives a live server a penalty too, so a missing response must weigh more. */
@@ -99,76 +99,58 @@ final class HedgedReader {
   }
 
   /** One read in progress. */
-  private final class Read {
-    final CompletableFuture<byte[]> result = new CompletableFuture<>();
+  private final class Read extends HedgedRequest<RemoteServer, byte[]> {
     private final RangeRequest range;
     private final ReadClass readClass;
-    private final List<RemoteServer> servers;
-    private final List<Throwable> failures = new ArrayList<>();
-    private int calledCount;
-    private EventLoop.ScheduledTask hedgeTimer = () -> {};
 
     Read(RangeRequest range, ReadClass readClass, List<RemoteServer> servers) {
+      super(loop, servers);
       this.range = range;
       this.readClass = readClass;
-      this.servers = servers;
     }
 
-    void callNextServer() {
-      hedgeTimer.cancel();
-      if (calledCount == servers.size() || result.isDone()) {
-        return;
-      }
-      RemoteServer server = servers.get(calledCount++);
+    @Override
+    protected CompletableFuture<byte[]> callServer(RemoteServer server) {
       long startNanos = loop.getMonotonicNanos();
-      scheduleHedge(server);
-      AsyncLoops.observe(
-          server.call(readClass.method, range, READ_TIMEOUT),
-          (bytes, failure) -> {
-            if (failure != null) {
-              server.reportReadFailure();
-              addFailure(failure);
-              return;
-            }
-            if (!range.isSmall()) {
-              server.reportBulkResponse();
-            }
-            if (!result.isDone()) {
-              hedgeTimer.cancel();
-              readClass.recordLatency(loop.getMonotonicNanos() - startNanos);
-              result.complete(bytes);
-            }
-          });
-    }
-
-    private void scheduleHedge(RemoteServer server) {
-      long bulkResponseCount = server.getBulkResponseCount();
-      long transferNanos = range.isSmall() ? 0 : range.length() * TRANSFER_NANOS_PER_BYTE;
-      hedgeTimer =
-          loop.schedule(
-              readClass.getHedgeDelay().plusNanos(transferNanos),
-              () -> {
-                if (!range.isSmall() && server.getBulkResponseCount() > bulkResponseCount) {
-                  scheduleHedge(server);
-                } else {
-                  server.reportReadFailure();
-                  callNextServer();
+      return server
+          .call(readClass.method, range, READ_TIMEOUT)
+          .thenApply(
+              bytes -> {
+                if (!range.isSmall()) {
+                  server.reportBulkResponse();
                 }
+                if (!isDone()) {
+                  readClass.recordLatency(loop.getMonotonicNanos() - startNanos);
+                }
+                return bytes;
               });
     }
 
-    private void addFailure(Throwable failure) {
-      failures.add(failure);
-      callNextServer();
-      if (failures.size() == servers.size()) {
-        boolean isCorrupted =
-            failures.stream().allMatch(it -> StoreException.getCode(it) == ErrorCode.CORRUPTED);
-        result.completeExceptionally(
-            new StoreException(
-                isCorrupted ? ErrorCode.CORRUPTED : ErrorCode.UNAVAILABLE,
-                "no replica could serve %s: %s"
-                    .formatted(range, failures.stream().map(Throwable::getMessage).toList())));
-      }
+    @Override
+    protected Duration getHedgeDelay(int hedgeCount) {
+      long transferNanos = range.isSmall() ? 0 : range.length() * TRANSFER_NANOS_PER_BYTE;
+      return readClass.getHedgeDelay().plusNanos(transferNanos);
+    }
+
+    @Override
+    protected long getProgressCount(RemoteServer server) {
+      return range.isSmall() ? 0 : server.getBulkResponseCount();
+    }
+
+    @Override
+    protected void penalizeServer(RemoteServer server) {
+      server.reportReadFailure();
+    }
+
+    @Override
+    protected StoreException combineFailures(Map<RemoteServer, Throwable> failuresByServer) {
+      Collection<Throwable> failures = failuresByServer.values();
+      boolean isCorrupted =
+          failures.stream().allMatch(it -> StoreException.getCode(it) == ErrorCode.CORRUPTED);
+      return new StoreException(
+          isCorrupted ? ErrorCode.CORRUPTED : ErrorCode.UNAVAILABLE,
+          "no replica could serve %s: %s"
+              .formatted(range, failures.stream().map(Throwable::getMessage).toList()));
     }
   }
 }

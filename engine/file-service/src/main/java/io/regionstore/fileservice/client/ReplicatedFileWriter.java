@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.netty.buffer.ByteBuf;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.AppendRequest;
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileMethods.WriterMethods;
 import io.regionstore.fileservice.FileService.FileKind;
@@ -132,7 +131,7 @@ final class ReplicatedFileWriter implements FileWriter {
               .build();
       calls.add(callReplica(replica, methods.create(), request));
     }
-    return AsyncLoops.awaitQuorum(calls, FileRecords.WRITE_QUORUM, methods.create().name())
+    return Quorum.awaitQuorum(calls, FileRecords.WRITE_QUORUM, methods.create().name())
         .exceptionallyCompose(this::failWithCloseReason);
   }
 
@@ -229,7 +228,7 @@ final class ReplicatedFileWriter implements FileWriter {
     unsentChunks.releaseChunks();
     for (ReplicaStream replica : replicas) {
       // A replica that misses this call is scanned after its server's next start.
-      AsyncLoops.observe(
+      Futures.handleOutcome(
           replica.call(methods.finish(), createWriterRequest(replica)), (_, failure) -> {});
     }
     if (sealResult == null) {
@@ -276,7 +275,7 @@ final class ReplicatedFileWriter implements FileWriter {
     var waiter = new Waiter(length, permit, new CompletableFuture<>());
     waiters.add(waiter);
     if (!permit.isDone()) {
-      AsyncLoops.observe(permit, (_, _) -> completeWaiters());
+      Futures.handleOutcome(permit, (_, _) -> completeWaiters());
     }
     return waiter.future();
   }
@@ -316,7 +315,7 @@ final class ReplicatedFileWriter implements FileWriter {
       if (kind == FileKind.STORE_FILE) {
         replica.getServer().getStoreFilePacer().trackAppend((int) (endOffset - offset), call);
       }
-      AsyncLoops.observe(
+      Futures.handleOutcome(
           call,
           (response, failure) -> {
             if (failure != null) {

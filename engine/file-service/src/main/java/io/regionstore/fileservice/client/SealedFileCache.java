@@ -2,10 +2,10 @@ package io.regionstore.fileservice.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.Versioned;
 import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;

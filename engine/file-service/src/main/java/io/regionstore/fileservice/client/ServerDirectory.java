@@ -1,7 +1,6 @@
 package io.regionstore.fileservice.client;
 
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
@@ -229,7 +228,7 @@ public final class ServerDirectory {
         || pollCount % POLLS_PER_LISTING == 0
         || countHealthyDomains(FileKind.LOG_SEGMENT) < FileRecords.REPLICA_COUNT) {
       // The calls that need the coordination store report its failures.
-      AsyncLoops.observe(discoverServers(), (_, failure) -> {});
+      Futures.handleOutcome(discoverServers(), (_, failure) -> {});
     }
     pollCount++;
     for (int count = Math.min(PROBES_PER_POLL, probeOrder.size()); count > 0; count--) {

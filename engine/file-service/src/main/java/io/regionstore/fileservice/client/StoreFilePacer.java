@@ -1,6 +1,5 @@
 package io.regionstore.fileservice.client;
 
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
@@ -58,7 +57,7 @@ final class StoreFilePacer {
   /** Counts {@code length} bytes as backlog until {@code call} ends. */
   void trackAppend(int length, CompletableFuture<?> call) {
     sentBytes += length;
-    AsyncLoops.observe(
+    Futures.handleOutcome(
         call,
         (_, failure) -> {
           acknowledgedBytes += length;

@@ -1,12 +1,12 @@
 package io.regionstore.fileservice.disk;
 
-import io.regionstore.fileservice.TaskLimiter;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.TaskLimiter;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.regionstore.fileservice.repair;
 
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.util.ArrayDeque;
@@ -89,7 +88,7 @@ final class RepairQueue {
   private void runTask(Task task) {
     CompletableFuture<?> result = Futures.completedVoid().thenCompose(_ -> task.action().get());
     Futures.logFailure(result, "a repair step");
-    AsyncLoops.observe(
+    Futures.handleOutcome(
         result,
         (_, failure) -> {
           runningCategoriesByKey.remove(task.key());

@@ -1,6 +1,5 @@
 package io.regionstore.fileservice.repair;
 
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
 import io.regionstore.fileservice.FileMethods;
@@ -13,6 +12,7 @@ import io.regionstore.fileservice.wire.InventoryRequest;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ReplicaSummary;
 import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;

@@ -1,10 +1,10 @@
 package io.regionstore.fileservice.server;
 
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,7 +61,7 @@ final class DiskMonitor {
     }
     isProbeRunning = true;
     elapsedIntervalCount = 0;
-    AsyncLoops.observe(
+    Futures.handleOutcome(
         scheduler.run(Priority.URGENT, this::probeDisks),
         (_, failure) -> {
           isProbeRunning = false;

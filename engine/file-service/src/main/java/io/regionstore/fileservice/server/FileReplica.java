@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.regionstore.fileservice.TaskLimiter;
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
@@ -14,6 +13,7 @@ import io.regionstore.fileservice.disk.ReplicaName;
 import io.regionstore.fileservice.disk.ReplicaPages;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.TaskLimiter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

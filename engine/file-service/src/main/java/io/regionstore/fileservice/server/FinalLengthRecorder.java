@@ -1,10 +1,10 @@
 package io.regionstore.fileservice.server;
 
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;

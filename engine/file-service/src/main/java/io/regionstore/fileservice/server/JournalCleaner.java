@@ -1,11 +1,11 @@
 package io.regionstore.fileservice.server;
 
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.disk.DiskSpace;
 import io.regionstore.fileservice.journal.Journal;
 import io.regionstore.fileservice.journal.JournalFile;
 import io.regionstore.fileservice.journal.JournalIndex;
+import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;

@@ -1,7 +1,6 @@
 package io.regionstore.fileservice.server;
 
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.RangeRequest;
@@ -12,6 +11,7 @@ import io.regionstore.fileservice.disk.Extent;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -82,7 +82,7 @@ final class ReplicaCopier {
             .handle((_, failure) -> task)
             .thenCompose(Supplier::get);
     lastTasksByFileId.put(fileId, result);
-    AsyncLoops.observe(result, (_, failure) -> lastTasksByFileId.remove(fileId, result));
+    Futures.handleOutcome(result, (_, failure) -> lastTasksByFileId.remove(fileId, result));
     return result;
   }
 

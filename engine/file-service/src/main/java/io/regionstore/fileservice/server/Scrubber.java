@@ -3,11 +3,11 @@ package io.regionstore.fileservice.server;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.fileservice.AsyncLoops;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
+import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;

@@ -1,19 +1,27 @@
-package io.regionstore.fileservice;
+package io.regionstore.runtime;
 
-import io.regionstore.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Starts asynchronous tasks in order, and runs a bounded number of them at a time. */
 public final class TaskLimiter {
   private final int maxRunningCount;
+  private final Executor executor;
   private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
   private int runningCount;
   private boolean isStartingTasks;
 
+  /** Starts a task within the call that submits it, or that ends an earlier one. */
   public TaskLimiter(int maxRunningCount) {
+    this(maxRunningCount, Runnable::run);
+  }
+
+  /** Starts each task through {@code executor}, which runs it on the limiter's thread. */
+  public TaskLimiter(int maxRunningCount, Executor executor) {
+    this.executor = executor;
     this.maxRunningCount = maxRunningCount;
   }
 
@@ -44,7 +52,7 @@ public final class TaskLimiter {
     isStartingTasks = true;
     while (runningCount < maxRunningCount && !waitingTasks.isEmpty()) {
       runningCount++;
-      waitingTasks.remove().run();
+      executor.execute(waitingTasks.remove());
     }
     isStartingTasks = false;
   }
