@@ -56,7 +56,7 @@ $(MODULE_JOBS): test-%: build
 # This job saturates all cores, so it yields to the tests that run in real time. Stack traces take
 # a tenth of its time, and the replay of a failed seed has them.
 simulate-cluster: build
-	nice -n 19 $(call run_tests,fault-test,ClusterSimulationTest) \
+	nice -n 19 $(call run_tests,testing/fault-test,ClusterSimulationTest) \
 	  -Dsimulation.run-count=$(SIMULATION_RUN_COUNT) \
 	  -DtempDir=surefire-simulation -Djqwik.database=target/simulation.jqwik \
 	  -Dtest.heap-size=$$((1024 + 128 * $(CORE_COUNT)))m \

@@ -112,7 +112,7 @@
         <artifactId>maven-javadoc-plugin</artifactId>
         <configuration>
           <!-- The client's signatures also name types of rpc and runtime, such as Credential. -->
-          <sourcepath>${root.directory}/client/src/main/java:${root.directory}/rpc/src/main/java:${root.directory}/runtime/src/main/java</sourcepath>
+          <sourcepath>${root.directory}/client/src/main/java:${root.directory}/common/rpc/src/main/java:${root.directory}/common/runtime/src/main/java</sourcepath>
         </configuration>
       </plugin>
     </plugins>
