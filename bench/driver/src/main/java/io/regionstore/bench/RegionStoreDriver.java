@@ -5,6 +5,7 @@ import io.regionstore.client.ClientOptions;
 import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.ServerInfo;
 import io.regionstore.client.TableChange;
@@ -56,8 +57,27 @@ public final class RegionStoreDriver implements ClusterDriver, ScenarioDriver, A
 
   @Override
   public void createTable(TableLayout layout) {
+    if (hasBenchmarkTable(layout.name())) {
+      admin.dropTable(layout.name());
+    }
+    createNewTable(layout);
+  }
+
+  @Override
+  public void createTableIfAbsent(TableLayout layout) {
+    try {
+      createNewTable(layout);
+    } catch (RegionStoreException exception) {
+      if (exception.getCode() != ErrorCode.ALREADY_EXISTS || !hasBenchmarkTable(layout.name())) {
+        throw exception;
+      }
+    }
+  }
+
+  /** Throws if {@code tableName} exists and is not a benchmark table. */
+  private boolean hasBenchmarkTable(String tableName) {
     for (TableDefinition table : admin.listTables()) {
-      if (table.name().equals(layout.name())) {
+      if (table.name().equals(tableName)) {
         if (!table.families().stream()
             .map(FamilyDefinition::name)
             .toList()
@@ -65,11 +85,15 @@ public final class RegionStoreDriver implements ClusterDriver, ScenarioDriver, A
           throw new StoreException(
               ErrorCode.ALREADY_EXISTS,
               "table %s exists and was not created by a benchmark; choose another name with --table"
-                  .formatted(layout.name()));
+                  .formatted(tableName));
         }
-        admin.dropTable(layout.name());
+        return true;
       }
     }
+    return false;
+  }
+
+  private void createNewTable(TableLayout layout) {
     Retention retention =
         Retention.expireOnAny(Retention.keepVersions(1), Retention.keepFor(TableLayout.MAX_AGE));
     admin.createTable(

@@ -69,7 +69,8 @@ final class BenchmarkRun implements AutoCloseable {
     this.options = options;
     this.table = table;
     this.listener = listener;
-    random = new SplittableRandom(options.seed);
+    random =
+        new SplittableRandom(options.seed + table.getFormat().getPartition().getFirstVehicleId());
     serverPids = options instanceof RunOptions runOptions ? runOptions.serverPids : List.of();
     verifier = Executors.newFixedThreadPool(options.clientCount, BenchmarkRun::createDaemon);
   }
@@ -101,10 +102,30 @@ final class BenchmarkRun implements AutoCloseable {
             .distinct()
             .mapToObj(series -> table.getFormat().encodeKey(Positions.pack(series, 0)))
             .toList();
-    driver.createTable(
-        new StoreDriver.TableLayout(options.tableName, splitKeys, seriesPrefixLength));
+    TablePartition partition = table.getFormat().getPartition();
+    var layout =
+        new StoreDriver.TableLayout(
+            options.tableName, partition.replicateSplitKeys(splitKeys), seriesPrefixLength);
+    if (partition.equals(TablePartition.WHOLE_TABLE)) {
+      driver.createTable(layout);
+    } else {
+      driver.createTableIfAbsent(layout);
+      checkPartitionIsEmpty(partition);
+    }
     while (connections.size() < options.clientCount) {
       connections.add(driver.openConnection(options.tableName));
+    }
+  }
+
+  private void checkPartitionIsEmpty(TablePartition partition) {
+    try (TableConnection connection = driver.openConnection(options.tableName)) {
+      StoreException.checkArgument(
+          connection
+              .scanRows(partition.getStartKey(), partition.getEndKey(), false, 1)
+              .join()
+              .isEmpty(),
+          "partition %d of table %s has rows of an earlier run; drop the table, or choose another name with --table"
+              .formatted(partition.index() + 1, options.tableName));
     }
   }
 
@@ -324,7 +345,8 @@ final class BenchmarkRun implements AutoCloseable {
     report.addCount("audited_row_count", rowCount);
     report.addCount("unknown_outcome_row_count", table.getUnknownRowCount());
     report.addViolations(table.getViolations());
-    if (!options.keepsTable && report.getViolationCount() == 0) {
+    boolean isShared = !table.getFormat().getPartition().equals(TablePartition.WHOLE_TABLE);
+    if (!options.keepsTable && !isShared && report.getViolationCount() == 0) {
       driver.dropTable(options.tableName);
     }
     return report;

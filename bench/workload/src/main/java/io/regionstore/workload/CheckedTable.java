@@ -97,12 +97,12 @@ final class CheckedTable {
     return rowCount;
   }
 
-  /** The outermost bounds are left open, so that a row outside all series is found. */
+  /** The outermost bounds are the partition's, so that a row outside all series is found. */
   private CompletableFuture<List<Row>> startScan(TableConnection connection, Query query) {
     boolean reachesTableEnd = query.end() == Positions.pack(ledger.getSeriesCount(), 0);
     return connection.scanRows(
-        query.start() == 0 ? new byte[0] : format.encodeKey(query.start()),
-        reachesTableEnd ? new byte[0] : format.encodeKey(query.end()),
+        query.start() == 0 ? format.getPartition().getStartKey() : format.encodeKey(query.start()),
+        reachesTableEnd ? format.getPartition().getEndKey() : format.encodeKey(query.end()),
         query.isReverse(),
         query.limit());
   }

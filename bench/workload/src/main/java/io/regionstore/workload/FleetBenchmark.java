@@ -41,7 +41,9 @@ public final class FleetBenchmark implements Benchmark {
   @Override
   public Report run() throws InterruptedException {
     FleetPlan plan = new FleetPlan(options);
-    CheckedTable table = new CheckedTable(options.vehicleCount, new TelemetryFormat(options.seed));
+    CheckedTable table =
+        new CheckedTable(
+            options.vehicleCount, new TelemetryFormat(options.seed, options.partition));
     try (BenchmarkRun run = new BenchmarkRun(driver, options, table, listener)) {
       Report report = run.getReport();
       report.addText("workload", "fleet");
@@ -105,7 +107,9 @@ public final class FleetBenchmark implements Benchmark {
     }
     Thread.sleep(SIZE_REPORT_DELAY.toMillis());
     double storedRowBytes =
-        driver.listRegions(options.tableName).stream().mapToDouble(Region::sizeBytes).sum()
+        options.partition.selectRegions(driver.listRegions(options.tableName)).stream()
+                .mapToDouble(Region::sizeBytes)
+                .sum()
             / plan.countPreloadedRows();
     report.addDecimal("preloaded_bytes_per_row", storedRowBytes);
     return plan.getMaxRegionSizeBytes(storedRowBytes);
@@ -115,7 +119,7 @@ public final class FleetBenchmark implements Benchmark {
     Schedule.sleepUntil(timeNanos);
     try {
       return new StorageSample(
-          driver.listRegions(options.tableName),
+          options.partition.selectRegions(driver.listRegions(options.tableName)),
           driver.getGarbageFileCount().stream().asDoubleStream().findAny().orElse(Double.NaN));
     } catch (RuntimeException exception) {
       return new StorageSample(List.of(), Double.NaN); // As during a master failover.

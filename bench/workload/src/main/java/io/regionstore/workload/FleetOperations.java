@@ -44,9 +44,10 @@ final class FleetOperations implements OperationSource {
 
   static CompletableFuture<Reply> readHistory(
       CheckedTable table, TableConnection connection, int vehicle, int rowCount) {
+    long vehicleId = table.getFormat().getPartition().getFirstVehicleId() + vehicle;
     return table.readRows(
         Query.selectSeries(vehicle, vehicle + 1, true, rowCount),
-        () -> connection.scanNewestRows(TelemetryFormat.encodePrefix(vehicle), rowCount));
+        () -> connection.scanNewestRows(TelemetryFormat.encodePrefix(vehicleId), rowCount));
   }
 
   @Override

@@ -42,6 +42,13 @@ public final class FleetOptions extends RunOptions {
   int regionCount = 48;
 
   @Option(
+      names = "--partition",
+      paramLabel = "NUMBER/COUNT",
+      converter = TablePartition.Converter.class,
+      description = TablePartition.OPTION_DESCRIPTION)
+  TablePartition partition = TablePartition.WHOLE_TABLE;
+
+  @Option(
       names = "--splits-per-hour",
       paramLabel = "N",
       description = "The rate below which splits are requested; 0 requests none. Default: 3600.")

@@ -20,4 +20,9 @@ interface RowFormat {
 
   /** Returns the bytes of a row's key and values. */
   int getRowSize();
+
+  /** Returns the key range that contains all keys of this format. */
+  default TablePartition getPartition() {
+    return TablePartition.WHOLE_TABLE;
+  }
 }

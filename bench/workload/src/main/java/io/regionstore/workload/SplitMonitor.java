@@ -97,7 +97,7 @@ final class SplitMonitor {
     this.executor = executor;
     this.maxRegionSizeBytes = maxRegionSizeBytes;
     random = new SplittableRandom(~options.seed);
-    regions = driver.listRegions(options.tableName);
+    regions = options.partition.selectRegions(driver.listRegions(options.tableName));
     initialRegionCount = regions.size();
   }
 
@@ -151,7 +151,7 @@ final class SplitMonitor {
         watchesByRegionId.values().stream().filter(watch -> watch.probe.hasSucceeded()).toList();
     List<Region> currentRegions;
     try {
-      currentRegions = driver.listRegions(options.tableName);
+      currentRegions = options.partition.selectRegions(driver.listRegions(options.tableName));
     } catch (RuntimeException exception) {
       return false; // As during a master failover. The next poll accounts for the splits.
     }

@@ -27,7 +27,9 @@ public final class StampedeBenchmark implements Benchmark {
     this.driver = driver;
     this.options = options;
     this.listener = listener;
-    table = new CheckedTable(options.vehicleCount, new TelemetryFormat(options.seed));
+    table =
+        new CheckedTable(
+            options.vehicleCount, new TelemetryFormat(options.seed, options.partition));
   }
 
   @Override

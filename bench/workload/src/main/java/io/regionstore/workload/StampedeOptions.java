@@ -18,6 +18,13 @@ public final class StampedeOptions extends TableOptions {
       description = "Regions at the start. Each splits once. Default: 2000.")
   int regionCount = 2000;
 
+  @Option(
+      names = "--partition",
+      paramLabel = "NUMBER/COUNT",
+      converter = TablePartition.Converter.class,
+      description = TablePartition.OPTION_DESCRIPTION)
+  TablePartition partition = TablePartition.WHOLE_TABLE;
+
   @Option(names = "--cold", description = "Release new clients, whose location caches are empty.")
   boolean hasColdCaches;
 

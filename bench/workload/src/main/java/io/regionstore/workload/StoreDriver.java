@@ -1,5 +1,7 @@
 package io.regionstore.workload;
 
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -34,6 +36,11 @@ public interface StoreDriver {
    * and throws if any other table has that name.
    */
   void createTable(TableLayout layout);
+
+  /** As {@link #createTable}, but keeps a benchmark table, which other generators may be using. */
+  default void createTableIfAbsent(TableLayout layout) {
+    throw new StoreException(ErrorCode.INVALID_ARGUMENT, "this store does not support --partition");
+  }
 
   void dropTable(String tableName);
 

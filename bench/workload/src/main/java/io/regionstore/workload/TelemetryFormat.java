@@ -43,12 +43,18 @@ final class TelemetryFormat implements RowFormat {
           new Section(Integer.MAX_VALUE, "'door':'closed'}"));
 
   private final long seed;
+  private final TablePartition partition;
   private final byte[] template;
 
   /** Per section, the offsets of its digits in the template. */
   private final int[][] digitOffsets = new int[SECTIONS.size()][];
 
   TelemetryFormat(long seed) {
+    this(seed, TablePartition.WHOLE_TABLE);
+  }
+
+  TelemetryFormat(long seed, TablePartition partition) {
+    this.partition = partition;
     this.seed = seed;
     StringBuilder text = new StringBuilder();
     for (int index = 0; index < SECTIONS.size(); index++) {
@@ -62,14 +68,19 @@ final class TelemetryFormat implements RowFormat {
     template = text.toString().getBytes(StandardCharsets.US_ASCII);
   }
 
-  static byte[] encodePrefix(int vehicle) {
-    return ByteBuffer.allocate(PREFIX_LENGTH).putLong(vehicle).array();
+  static byte[] encodePrefix(long vehicleId) {
+    return ByteBuffer.allocate(PREFIX_LENGTH).putLong(vehicleId).array();
+  }
+
+  @Override
+  public TablePartition getPartition() {
+    return partition;
   }
 
   @Override
   public byte[] encodeKey(long position) {
     return ByteBuffer.allocate(KEY_LENGTH)
-        .putLong(Positions.getSeries(position))
+        .putLong(partition.getFirstVehicleId() + Positions.getSeries(position))
         .putLong(FIRST_READING_MILLIS + Positions.getSequence(position) * READING_INTERVAL_MILLIS)
         .array();
   }
@@ -80,7 +91,7 @@ final class TelemetryFormat implements RowFormat {
       return Positions.INVALID;
     }
     ByteBuffer buffer = ByteBuffer.wrap(key);
-    long vehicle = buffer.getLong();
+    long vehicle = buffer.getLong() - partition.getFirstVehicleId();
     long elapsedMillis = buffer.getLong() - FIRST_READING_MILLIS;
     long sequence = elapsedMillis / READING_INTERVAL_MILLIS;
     boolean isValid =

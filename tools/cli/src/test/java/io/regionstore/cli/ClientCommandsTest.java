@@ -79,6 +79,25 @@ class ClientCommandsTest {
   }
 
   @Test
+  void benchmarksShareOneTableByPartition() {
+    String options = " --table shared --vehicles 32 --regions 4 --clients 1 --partition ";
+    String fleet = "bench fleet --rate 200 --warmup 0s --duration 300ms --no-splits" + options;
+
+    JsonNode lastReport = cluster.executeForJson(fleet + "3/3").getFirst();
+    JsonNode firstReport = cluster.executeForJson(fleet + "1/3").getFirst();
+    JsonNode stampedeReport = cluster.executeForJson("bench stampede" + options + "2/3").getFirst();
+
+    assertThat(lastReport.get("initial_region_count").asInt()).isEqualTo(4);
+    assertThat(firstReport.get("initial_region_count").asInt()).isEqualTo(4);
+    assertThat(stampedeReport.get("split_count").asInt()).isEqualTo(4);
+    assertThat(stampedeReport.get("audited_row_count").asInt()).isEqualTo(32 * 8);
+    assertThat(cluster.executeForJson("region list shared")).hasSize(3 * 4 + 4);
+    cluster.execute(fleet + "1/3").expectError(1, "partition 1 of table shared has rows");
+    cluster.execute(fleet + "4/3").expectError(2, "expected NUMBER/COUNT");
+    cluster.execute("table drop shared --yes").expectSuccess();
+  }
+
+  @Test
   void benchDebtDrainsEveryReference() {
     JsonNode report =
         runScaleBenchmark("debt --regions 1 --generations 2 --rate 100 --duration 100ms");
