@@ -50,7 +50,8 @@ final class ActiveMaster {
     clockVoters = new ClockVoters(term, store, fileService);
     clock = new ClusterClock(term, store, clockVoters);
     monitor = new ServerMonitor(term, store, publisher, clock, clockVoters);
-    var reconciler = new Reconciler(term, store, monitor, logService);
+    var reconciler = new Reconciler(term, store, monitor);
+    var recovery = new ServerRecovery(term, store, monitor, logService, reconciler);
     balancer = new Balancer(term, store.getState(), monitor);
     var splitResolver = new SplitResolver(term, store);
     var repairer = new FileRepairer(term.getContext(), fileService);
@@ -62,11 +63,11 @@ final class ActiveMaster {
         new SnapshotCollector(
             term, store.getState(), monitor, splitResolver, fileService, repairer);
     checker =
-        new ConsistencyChecker(
-            stores, reconciler, splitResolver, fileService, logService, repairer);
+        new ConsistencyChecker(stores, recovery, splitResolver, fileService, logService, repairer);
 
     new GarbageCollector(term, store, fileService, logService).start();
     clock.start();
+    recovery.start();
     monitor.start();
     reconciler.start();
     balancer.start();

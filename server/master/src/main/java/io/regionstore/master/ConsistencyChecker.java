@@ -40,7 +40,7 @@ final class ConsistencyChecker {
 
   private final MetadataStore store;
   private final List<MetadataState> states;
-  private final Reconciler reconciler;
+  private final ServerRecovery recovery;
   private final SplitResolver splitResolver;
   private final FileService fileService;
   private final LogService logService;
@@ -49,14 +49,14 @@ final class ConsistencyChecker {
   /** The first of {@code stores} is the metadata table, and the second is the root record. */
   ConsistencyChecker(
       List<MetadataStore> stores,
-      Reconciler reconciler,
+      ServerRecovery recovery,
       SplitResolver splitResolver,
       FileService fileService,
       LogService logService,
       FileRepairer repairer) {
     this.store = stores.getFirst();
     this.states = stores.stream().map(MetadataStore::getState).toList();
-    this.reconciler = reconciler;
+    this.recovery = recovery;
     this.splitResolver = splitResolver;
     this.fileService = fileService;
     this.logService = logService;
@@ -131,7 +131,7 @@ final class ConsistencyChecker {
         new ArrayList<>(
             findViolations(state, state.getTables().stream().map(TableRecord::getSchema).toList()));
     violations.addAll(findViolations(states.getLast(), List.of(MetadataRegion.SCHEMA)));
-    for (RegionRecord region : reconciler.listUnservedRegions(MAX_SETTLING_TIME)) {
+    for (RegionRecord region : recovery.listUnservedRegions(MAX_SETTLING_TIME)) {
       violations.add(
           describe(
               "SINGLE_OWNER",

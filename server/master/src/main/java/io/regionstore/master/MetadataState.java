@@ -217,6 +217,11 @@ final class MetadataState {
     return regionsByOwnerId.keySet();
   }
 
+  /** Returns the ids of the revoked servers that still own a region. */
+  List<Long> listDeadOwnerIds() {
+    return getOwnerIds().stream().filter(ownerId -> findServer(ownerId) == null).toList();
+  }
+
   Collection<RegionRecord> getOwnedRegions(long ownerId) {
     return regionsByOwnerId.getOrDefault(ownerId, Map.of()).values();
   }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ final class ServerMonitor {
   private final FailureDetector detector;
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
+  private LongConsumer deathListener = _ -> {};
   private long lastJoinNanos;
 
   ServerMonitor(
@@ -82,6 +84,11 @@ final class ServerMonitor {
   /** Calls {@code listener} after each report. A server's first response includes one. */
   void addReportListener(Consumer<ServerSession> listener) {
     reportListeners.add(listener);
+  }
+
+  /** Passes the id of each server that is declared dead to {@code listener}. */
+  void setDeathListener(LongConsumer listener) {
+    deathListener = listener;
   }
 
   CompletableFuture<RegisterResponse> register(RegisterRequest request) {
@@ -363,7 +370,6 @@ final class ServerMonitor {
     }
   }
 
-  /** Revokes the incarnation by removing its row. Reconciliation then recovers its regions. */
   private void declareDead(long serverId, String reason) {
     ServerSession session = sessionsById.remove(serverId);
     if (session == null) {
@@ -371,8 +377,7 @@ final class ServerMonitor {
     }
     LOGGER.info("{} with serverId={} is dead: {}", session.record.getName(), serverId, reason);
     detector.removePeer(serverId);
-    term.runInBackground(
-        store.update(edit -> edit.removeRow(MetadataRows.of(session.record))), "revoking a server");
+    deathListener.accept(serverId);
     session.pendingCalls.failAll(
         new StoreException(ErrorCode.OUTCOME_UNKNOWN, session.record.getName() + " is dead"));
     propagator.completeWaiters(this::isPropagated);

@@ -1,0 +1,159 @@
+package io.regionstore.master;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.log.LogService;
+import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The recovery of a dead server. {@link #recoverServer} and {@link #reassignRegions} give the order
+ * of its five steps, and one method per step follows them.
+ *
+ * <p>Only the metadata records its progress, and every step can be repeated. A new master starts
+ * again for each owner of a region that has no server row. {@link Reconciler} repeats step 5.
+ */
+final class ServerRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerRecovery.class);
+  private static final Duration FENCE_WARNING_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration FENCE_RETRY_DELAY = Duration.ofMillis(500);
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final ServerMonitor monitor;
+  private final LogService logService;
+  private final Reconciler reconciler;
+  private final TakeoverScheduler scheduler;
+  private final Map<Long, Long> startNanosByServerId = new HashMap<>();
+
+  ServerRecovery(
+      MasterTerm term,
+      MetadataStore store,
+      ServerMonitor monitor,
+      LogService logService,
+      Reconciler reconciler) {
+    this.term = term;
+    this.store = store;
+    this.state = store.getState();
+    this.monitor = monitor;
+    this.logService = logService;
+    this.reconciler = reconciler;
+    scheduler = new TakeoverScheduler(term, state, monitor);
+  }
+
+  void start() {
+    monitor.setDeathListener(this::recoverServer);
+    scheduler.start();
+    // The creation of a large table can also give regions to a server that has died meanwhile.
+    term.runPeriodically(
+        term.getSetting(MasterSettings.HEARTBEAT_INTERVAL),
+        () -> state.listDeadOwnerIds().forEach(this::recoverServer));
+  }
+
+  /**
+   * Returns the regions, of live and dead owners, that are unserved for over {@code minDuration}.
+   */
+  List<RegionRecord> listUnservedRegions(Duration minDuration) {
+    return state.getOwnerIds().stream()
+        .flatMap(ownerId -> state.getOwnedRegions(ownerId).stream())
+        .filter(record -> getUnservedDuration(record).compareTo(minDuration) > 0)
+        .toList();
+  }
+
+  /** Steps 1 to 5, unless they are in progress. */
+  private void recoverServer(long serverId) {
+    if (startNanosByServerId.putIfAbsent(serverId, term.getNowNanos()) == null) {
+      term.runInBackground(
+          revokeServer(serverId)
+              .thenCompose(_ -> fenceLog(serverId))
+              .thenCompose(_ -> reassignRegions(serverId))
+              .whenComplete((_, _) -> startNanosByServerId.remove(serverId)),
+          "recovering serverId=" + serverId);
+    }
+  }
+
+  /** Steps 3 to 5, for one batch of regions after another. */
+  private CompletableFuture<Void> reassignRegions(long serverId) {
+    if (state.getOwnedRegions(serverId).isEmpty()) {
+      return Futures.completedVoid();
+    }
+    return chooseNewOwners(serverId)
+        .thenCompose(newOwnerIds -> commitTakeover(serverId, newOwnerIds))
+        .thenAccept(this::requestOpening)
+        .thenCompose(_ -> reassignRegions(serverId));
+  }
+
+  /** Step 1. Without its row, the incarnation can commit nothing. */
+  private CompletableFuture<Void> revokeServer(long serverId) {
+    ServerRecord server = state.findServer(serverId);
+    return server == null
+        ? store.awaitDurable()
+        : store.update(edit -> edit.removeRow(MetadataRows.of(server)));
+  }
+
+  /**
+   * Step 2, after which the incarnation acknowledges nothing. A server that still runs learns from
+   * it to register again. It is tried until it succeeds: a file server that a seal needs may
+   * return.
+   */
+  private CompletableFuture<Void> fenceLog(long logId) {
+    return term.retryFor(FENCE_WARNING_INTERVAL, () -> logService.fenceLog(logId))
+        .exceptionallyCompose(
+            failure -> {
+              if (!term.isActive()) {
+                return failedFuture(failure);
+              }
+              LOGGER.warn("cannot fence logId={}: {}", logId, Futures.unwrap(failure).toString());
+              return Futures.sleep(term.getLoop(), FENCE_RETRY_DELAY)
+                  .thenCompose(_ -> fenceLog(logId));
+            });
+  }
+
+  /** Step 3. */
+  private CompletableFuture<List<Long>> chooseNewOwners(long serverId) {
+    return scheduler.awaitNewOwnerIds(serverId, requireNonNull(startNanosByServerId.get(serverId)));
+  }
+
+  /**
+   * Step 4, the commit point. Equal shares replay fastest, and the balancer corrects them later.
+   */
+  private CompletableFuture<List<RegionRecord>> commitTakeover(
+      long serverId, List<Long> newOwnerIds) {
+    term.reachFailpoint(Failpoint.TAKEOVER_LOG_FENCED);
+    var records = new ArrayList<RegionRecord>();
+    for (RegionRecord record : Reconciler.selectFirstBatch(state.getOwnedRegions(serverId))) {
+      long newOwnerId = newOwnerIds.get(records.size() % newOwnerIds.size());
+      records.add(RecordTransitions.takeOver(record, newOwnerId));
+    }
+    LOGGER.info("reassigning {} regions of serverId={}", records.size(), serverId);
+    newOwnerIds.forEach(monitor::extendTimeoutForReplay);
+    return store
+        .update(edit -> records.forEach(record -> edit.putRow(MetadataRows.of(record))))
+        .thenRun(() -> term.reachFailpoint(Failpoint.TAKEOVER_COMMITTED))
+        .thenApply(_ -> records);
+  }
+
+  /** Step 5. Each new owner replays the log in its {@code RegionOpener}. */
+  private void requestOpening(List<RegionRecord> records) {
+    term.runInBackground(reconciler.openRegions(records), "opening regions");
+  }
+
+  private Duration getUnservedDuration(RegionRecord record) {
+    Long startNanos = startNanosByServerId.get(record.getOwnerId());
+    return startNanos == null
+        ? reconciler.getUnservedDuration(record)
+        : Duration.ofNanos(term.getNowNanos() - startNanos);
+  }
+}
