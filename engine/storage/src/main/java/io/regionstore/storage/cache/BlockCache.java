@@ -21,6 +21,9 @@ public final class BlockCache {
   /** The uses after which a data block evicts others from the decoded tier. */
   private static final int ADMISSION_USE_COUNT = 4;
 
+  /** A block is not idle until long scans have decoded this many, which takes about a second. */
+  static final int MIN_IDLE_TICK_COUNT = 1 << 16;
+
   private final MissRateMonitor missRate;
   private final DecodedBlockCache decodedBlocks;
   private final CompressedBlockCache compressedBlocks;
@@ -93,10 +96,23 @@ public final class BlockCache {
     byte kind = BlockCodec.getKind(hit.array(), hit.offset());
     if ((kind != BlockCodec.DATA_KIND && kind != BlockCodec.VALUE_KIND)
         || decodedBlocks.hasFreeSpace(block)
-        || (countsAsUse && hit.useCount() >= ADMISSION_USE_COUNT)) {
+        || (countsAsUse
+            ? hit.useCount() >= ADMISSION_USE_COUNT
+            : tryAdmitScannedBlock(id, block))) {
       decodedBlocks.addBlock(id, block);
     }
     return block;
+  }
+
+  /**
+   * A repeated scan displaces the blocks that have been idle since its last pass, such as those of
+   * deleted files. A scan that exceeds the tier does not displace its own blocks.
+   */
+  private boolean tryAdmitScannedBlock(BlockId id, Cacheable block) {
+    long tick = decodedBlocks.advanceScanTick();
+    long previousTick = compressedBlocks.exchangeScanTick(id.fileId(), id.offset(), tick);
+    long idleSinceTick = Math.min(previousTick, tick - MIN_IDLE_TICK_COUNT);
+    return idleSinceTick > 0 && decodedBlocks.tryEvictIdleEntries(block, idleSinceTick);
   }
 
   public void addDecodedBlock(BlockId id, Cacheable block) {

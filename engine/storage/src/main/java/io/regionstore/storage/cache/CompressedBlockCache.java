@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * slab   = record*
- * record = fileId:8 fileOffset:8 useCount:4 blockLength:4 block
+ * record = fileId:8 fileOffset:8 useCount:4 blockLength:4 scanTick:8 block
  * slot   = hashTag:16 slabIndex:24 recordOffset:24
  * </pre>
  *
@@ -25,7 +25,8 @@ final class CompressedBlockCache {
   private static final int FILE_OFFSET_OFFSET = 8;
   private static final int USE_COUNT_OFFSET = 16;
   private static final int BLOCK_LENGTH_OFFSET = 20;
-  private static final int RECORD_HEADER_BYTES = 24;
+  private static final int SCAN_TICK_OFFSET = 24;
+  private static final int RECORD_HEADER_BYTES = 32;
 
   private static final int SLOTS_PER_BUCKET = 8;
   private static final int CAPACITY_BYTES_PER_BUCKET = 4 << 10;
@@ -85,6 +86,16 @@ final class CompressedBlockCache {
     return new Hit(nativeBlockCopy, 0, useCount);
   }
 
+  /** Stores {@code scanTick} with a cached block, and returns its previous one, or 0. */
+  long exchangeScanTick(long fileId, long fileOffset, long scanTick) {
+    long slot = slots[findSlotIndex(fileId, fileOffset)];
+    ByteBuffer slab = slabs.getSlab(getSlabIndex(slot));
+    int tickOffset = getRecordOffset(slot) + SCAN_TICK_OFFSET;
+    long previousTick = slab.getLong(tickOffset);
+    slab.putLong(tickOffset, scanTick);
+    return previousTick;
+  }
+
   /** Copies the verified block at {@code array[offset]}, or returns false if it is too large. */
   boolean addBlock(long fileId, BlockHandle handle, byte[] array, int offset) {
     int slabBytes = getCurrentSlab().capacity();
@@ -106,6 +117,7 @@ final class CompressedBlockCache {
         .putLong(handle.offset())
         .putInt(0)
         .putInt(handle.length())
+        .putLong(0)
         .put(array, offset, handle.length());
     return true;
   }

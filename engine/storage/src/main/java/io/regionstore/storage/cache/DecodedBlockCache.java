@@ -17,6 +17,9 @@ public final class DecodedBlockCache {
   private final ArrayDeque<Entry> evictionQueue = new ArrayDeque<>();
   private long sizeBytes;
 
+  /** A logical clock, which counts the blocks that long scans have decoded. */
+  private long scanTick;
+
   DecodedBlockCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
     this.buckets = new Entry[Math.toIntExact(1 + capacityBytes / CAPACITY_BYTES_PER_BUCKET)];
@@ -55,6 +58,26 @@ public final class DecodedBlockCache {
     sizeBytes += getEntryBytes(block);
   }
 
+  long advanceScanTick() {
+    return ++scanTick;
+  }
+
+  /**
+   * Makes space for {@code block} by evicting entries that have had no lookup since {@code tick}.
+   * Returns false at the first other entry, which the next call passes over.
+   */
+  boolean tryEvictIdleEntries(Cacheable block, long tick) {
+    while (!hasFreeSpace(block) && !evictionQueue.isEmpty()) {
+      Entry entry = evictionQueue.remove();
+      if (entry.lookupTick >= tick) {
+        evictionQueue.add(entry);
+        break;
+      }
+      evictEntry(entry);
+    }
+    return hasFreeSpace(block);
+  }
+
   void evictAll() {
     while (!evictionQueue.isEmpty()) {
       evictOrRequeueEntry();
@@ -66,8 +89,12 @@ public final class DecodedBlockCache {
     if (entry.isUsed) {
       entry.isUsed = false;
       evictionQueue.add(entry);
-      return;
+    } else {
+      evictEntry(entry);
     }
+  }
+
+  private void evictEntry(Entry entry) {
     sizeBytes -= entry.sizeBytes;
     int bucketIndex = getBucketIndex(entry.fileId, entry.offset);
     if (buckets[bucketIndex] == entry) {
@@ -91,13 +118,14 @@ public final class DecodedBlockCache {
   }
 
   /** A cached block. A reference to the entry needs no lookup, and does not prevent eviction. */
-  public static final class Entry {
+  public final class Entry {
     private final long fileId;
     private final long offset;
     private final long sizeBytes;
     private @Nullable Cacheable block;
     private @Nullable Entry next;
     private boolean isUsed;
+    private long lookupTick = scanTick;
 
     private Entry(BlockId id, Cacheable block, @Nullable Entry next) {
       this.fileId = id.fileId();
@@ -114,6 +142,7 @@ public final class DecodedBlockCache {
     /** Returns null after the eviction. */
     public @Nullable Cacheable getBlock(boolean countsAsUse) {
       isUsed |= countsAsUse;
+      lookupTick = scanTick;
       return block;
     }
   }
