@@ -77,6 +77,42 @@ class LargeRowTest {
   }
 
   @Test
+  void readsAndCompactionsLoadNoOverwrittenValue() {
+    Cell newestCell = null;
+    for (int count = 0; count < 4; count++) {
+      newestCell = writeValue("row", "q");
+      region.flushMemtables();
+      fixture.changeRule(1, TestData.limitVersions(2 + count));
+    }
+
+    restartEngine();
+    assertThat(region.readRow("row")).containsExactly(newestCell);
+    assertThat(fixture.fileAccess.readBytes).isLessThan(2L * VALUE_BYTES);
+
+    restartEngine();
+    region.compactFiles(0, region.files.size());
+    // A compaction also reads the first 896 KiB of each file.
+    assertThat(fixture.fileAccess.readBytes).isLessThan(2L * VALUE_BYTES + 4 * (896 << 10));
+    assertThat(region.readRow("row")).containsExactly(newestCell);
+  }
+
+  @Test
+  void readOfASmallColumnLoadsNoLargeValueOfAnotherSource() {
+    writeValue("row", "large");
+    region.flushMemtables();
+    var smallCell = new Cell(1, "small", 1, "v");
+    region.writeRow("row", smallCell);
+    region.flushMemtables();
+    CellSelection.Builder selection = CellSelection.newBuilder();
+    selection.addColumnsBuilder().setFamilyId(1).setQualifier(TestData.toByteString("small"));
+
+    restartEngine();
+
+    assertThat(region.readRow("row", selection.build())).containsExactly(smallCell);
+    assertThat(fixture.fileAccess.readBytes).isLessThan(VALUE_BYTES / 10);
+  }
+
+  @Test
   void boundsTheDeletesOfARow() {
     for (int index = 0; index < 1000; index++) {
       fixture.runForOneSecond();

@@ -1,24 +1,36 @@
 package io.regionstore.storage.file;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.storage.cache.BlockId;
 import io.regionstore.storage.cache.Cacheable;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.CellIndex;
+import io.regionstore.storage.row.RetentionVersions;
+import io.regionstore.storage.row.RowOutlines;
 import io.regionstore.storage.row.Slice;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A large delta or result that has a block of its own, and is loaded only when it is needed. A
  * cursor that passes it, or that waits at it for other cursors, therefore holds only its pointer.
  *
  * <pre>
- * pointer = 0xff hasRowDelete:1 blockOffset:8 blockLength:4 valueLength:4
+ * pointer = 0xff hasRowDelete:1 blockOffset:8 blockLength:4 valueLength:4 outline?
  * </pre>
  *
  * <p>The pointer takes the value's position in the data block. A value that looks like a pointer is
  * always external.
+ *
+ * @param outline the delta's {@link RowOutlines outline}. Results, deltas of many mutations and
+ *     files of format version 1 have none
  */
-public record ExternalValue(long fileId, BlockHandle handle, int length, boolean hasRowDelete) {
+public record ExternalValue(
+    long fileId,
+    BlockHandle handle,
+    int length,
+    boolean hasRowDelete,
+    @Nullable ByteString outline) {
   private static final byte TAG = (byte) 0xff;
   private static final int HANDLE_OFFSET = 2;
   private static final int LENGTH_OFFSET = HANDLE_OFFSET + BlockHandle.ENCODED_BYTES;
@@ -40,27 +52,37 @@ public record ExternalValue(long fileId, BlockHandle handle, int length, boolean
   }
 
   public static boolean isPointer(Slice value) {
-    return value.getLength() == POINTER_BYTES && value.getArray()[value.getOffset()] == TAG;
+    return value.getLength() >= POINTER_BYTES && value.getArray()[value.getOffset()] == TAG;
   }
 
-  static Slice encodePointer(BlockHandle handle, int length, boolean hasRowDelete) {
+  /**
+   * {@code value} is stored at {@code handle}. It is a delta if {@code isRow}, or else a result.
+   */
+  static Slice encodePointer(BlockHandle handle, Slice value, boolean isRow) {
+    Slice outline = isRow ? RowOutlines.createOutline(value) : null;
+    byte[] outlineBytes = outline == null ? Bytes.EMPTY : outline.toByteArray();
     return Slice.wrap(
-        ByteBuffer.allocate(POINTER_BYTES)
+        ByteBuffer.allocate(POINTER_BYTES + outlineBytes.length)
             .put(TAG)
-            .put((byte) (hasRowDelete ? 1 : 0))
+            .put((byte) (isRow && RetentionVersions.hasRowDelete(value) ? 1 : 0))
             .putLong(handle.offset())
             .putInt(handle.length())
-            .putInt(length)
+            .putInt(value.getLength())
+            .put(outlineBytes)
             .array());
   }
 
   static ExternalValue decodePointer(long fileId, Slice pointer) {
     byte[] array = pointer.getArray();
+    int outlineLength = pointer.getLength() - POINTER_BYTES;
     return new ExternalValue(
         fileId,
         BlockHandle.decode(array, pointer.getOffset() + HANDLE_OFFSET),
         Bytes.getInt(array, pointer.getOffset() + LENGTH_OFFSET),
-        array[pointer.getOffset() + 1] != 0);
+        array[pointer.getOffset() + 1] != 0,
+        outlineLength == 0
+            ? null
+            : ByteString.copyFrom(array, pointer.getOffset() + POINTER_BYTES, outlineLength));
   }
 
   public BlockId getBlockId() {

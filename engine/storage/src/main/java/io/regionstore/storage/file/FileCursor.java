@@ -297,7 +297,8 @@ public final class FileCursor extends SourceCursor {
   }
 
   private boolean mayHaveKeysInBounds(SortedBlock index, int childIndex) {
+    // A forward cursor starts at a child that reaches the start key.
     return index.hasEntry(childIndex)
-        && index.getKey(childIndex).compareTo(query.bounds().start()) >= 0;
+        && (!query.isReverse() || index.getKey(childIndex).compareTo(query.bounds().start()) >= 0);
   }
 }

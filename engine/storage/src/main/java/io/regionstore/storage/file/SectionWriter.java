@@ -34,11 +34,9 @@ final class SectionWriter {
   }
 
   /** The pointer ends its data block, so that block offsets still tell the size of a key range. */
-  void addExternalEntry(Slice key, Slice value, boolean hasRowDelete) {
+  void addExternalEntry(Slice key, Slice value, boolean isRow) {
     appendEntry(
-        key,
-        ExternalValue.encodePointer(
-            buffer.writeValue(valueCompressor, value), value.getLength(), hasRowDelete));
+        key, ExternalValue.encodePointer(buffer.writeValue(valueCompressor, value), value, isRow));
     finishFullBlock();
   }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.storage.row.Canonicalizer;
 import io.regionstore.storage.row.DeduplicationKeys;
-import io.regionstore.storage.row.RetentionVersions;
 import io.regionstore.storage.row.Slice;
 import java.util.List;
 import java.util.Optional;
@@ -62,7 +61,7 @@ public final class StoreFileWriter {
     }
     statistics.addRow(key, delta);
     if (rows.isExternal(delta)) {
-      rows.addExternalEntry(key, delta, RetentionVersions.hasRowDelete(delta));
+      rows.addExternalEntry(key, delta, /* isRow= */ true);
     } else {
       rows.addEntry(key, delta);
     }
@@ -77,7 +76,7 @@ public final class StoreFileWriter {
   public void addDeduplicationRecord(Slice deduplicationKey, Slice result) {
     statistics.addDeduplicationRecord(deduplicationKey);
     if (deduplicationRecords.isExternal(result)) {
-      deduplicationRecords.addExternalEntry(deduplicationKey, result, /* hasRowDelete= */ false);
+      deduplicationRecords.addExternalEntry(deduplicationKey, result, /* isRow= */ false);
     } else {
       deduplicationRecords.addEntry(deduplicationKey, result);
     }

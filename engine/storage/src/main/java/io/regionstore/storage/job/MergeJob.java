@@ -301,6 +301,7 @@ public final class MergeJob {
       if (merger.lacksExternalValue() || merger.getInputBytes() > maxInlineBytes) {
         StoredValues values = StoredValues.forRow();
         rows.emitValues(values);
+        values.omitUnusedValues(merger, this::mergeRow);
         largeEntry = new LargeEntry(values, contents -> writeLargeRow(values, contents));
       } else {
         Slice plainRow = merger.findPlainRow(input.filter());

@@ -6,10 +6,13 @@ import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.RetentionVersions;
+import io.regionstore.storage.row.RowOutlines;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +68,44 @@ public final class StoredValues implements ValueSink {
 
   public long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /**
+   * Replaces each external value of which {@code merge} would output no cell by its outline. The
+   * row is then valid only for that merge. It does nothing unless every value has an outline.
+   *
+   * @param merge returns the merge of the row in {@code merger}
+   */
+  public void omitUnusedValues(DeltaMerger merger, Supplier<Slice> merge) {
+    merger.clear();
+    var residentValues = new ArrayList<Slice>();
+    for (Value value : values) {
+      Slice bytes = findResidentBytes(value);
+      Slice tagged =
+          bytes == null ? null : RowOutlines.createTaggedOutline(bytes, residentValues.size());
+      if (bytes == null || tagged == null) {
+        return;
+      }
+      residentValues.add(bytes);
+      merger.addOlderValue(tagged, null);
+    }
+    BitSet usedIndexes = RowOutlines.collectSourceIndexes(merge.get());
+    for (int index = 0; index < values.size(); index++) {
+      if (values.get(index) instanceof External(var pointer) && !usedIndexes.get(index)) {
+        Slice outline = residentValues.get(index);
+        values.set(index, new Inline(outline, null));
+        sizeBytes -= pointer.length() - outline.getLength();
+      }
+    }
+  }
+
+  /** Returns an inline value's bytes, or an external value's outline if it has one. */
+  private static @Nullable Slice findResidentBytes(Value value) {
+    return switch (value) {
+      case Inline inline -> inline.bytes();
+      case External(var pointer) ->
+          pointer.outline() == null ? null : Slice.wrap(pointer.outline().toByteArray());
+    };
   }
 
   public List<ExternalValue> listExternalValues() {

@@ -4,6 +4,7 @@ import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
+import java.util.function.Consumer;
 
 /**
  * Keeps cells expired after a change to their retention rule.
@@ -80,6 +81,21 @@ public final class RetentionVersions {
       deltaWriter.run();
     } else {
       writeRetentionVersion(output, retentionVersion, deltaWriter);
+    }
+  }
+
+  /** Appends {@code storedRow}, with each delta replaced by what {@code deltaWriter} appends. */
+  static void rewriteDeltas(Slice storedRow, ByteWriter output, Consumer<Slice> deltaWriter) {
+    if (!hasHeader(storedRow)) {
+      deltaWriter.accept(storedRow);
+      return;
+    }
+    var delta = new Slice();
+    for (int offset = storedRow.getOffset();
+        offset < storedRow.getEndOffset();
+        offset = delta.getEndOffset()) {
+      int retentionVersion = readRetentionVersion(storedRow.getArray(), offset, delta);
+      writeRetentionVersion(output, retentionVersion, () -> deltaWriter.accept(delta));
     }
   }
 
