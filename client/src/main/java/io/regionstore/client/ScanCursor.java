@@ -9,6 +9,7 @@ import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -107,10 +108,12 @@ final class ScanCursor {
     return remainingRowCount > Integer.MAX_VALUE ? 0 : (int) remainingRowCount;
   }
 
-  private static List<Row> decodeRows(Schema schema, byte[] buffer) {
+  @SuppressWarnings("ByteBufferBackingArray") // The array offset is 0.
+  private static List<Row> decodeRows(Schema schema, ByteBuffer page) {
+    byte[] buffer = page.array();
     var rows = new ArrayList<Row>();
     var reader = new ByteReader();
-    reader.reset(buffer, 0, buffer.length);
+    reader.reset(buffer, page.position(), page.remaining());
     while (reader.hasRemaining()) {
       int keyLength = reader.readVarint();
       int keyOffset = reader.skipBytes(keyLength);

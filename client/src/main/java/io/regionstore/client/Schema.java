@@ -123,7 +123,9 @@ final class Schema {
     return encoded.build();
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // The array offset is 0.
   Row decodeRow(byte[] key, ByteString packedCells) {
-    return new Row(key, BackingArray.getOrCopy(packedCells), 0, packedCells.size(), this);
+    ByteBuffer cells = BackingArray.getOrCopy(packedCells);
+    return new Row(key, cells.array(), cells.position(), cells.remaining(), this);
   }
 }

@@ -17,12 +17,14 @@ final class BackingArrayTest {
   }
 
   @Test
-  void returnsAWholeArrayWithoutACopy() {
-    assertThat(BackingArray.getOrCopy(unsafeWrap(array))).isSameAs(array);
+  @SuppressWarnings("ByteBufferBackingArray") // The array offset is 0.
+  void sharesOnlyALargePartOfAnArray() {
+    assertThat(BackingArray.getOrCopy(unsafeWrap(array, 1, 125)).array()).isSameAs(array);
+    assertThat(BackingArray.getOrCopy(unsafeWrap(array, 1, 124)).array()).hasSize(124);
   }
 
   @Test
-  void copiesEveryOtherForm() {
+  void returnsTheContentOfEveryForm() {
     assertThat(
             List.of(
                 ByteString.EMPTY,
@@ -31,6 +33,7 @@ final class BackingArrayTest {
                 unsafeWrap(array).concat(unsafeWrap(array)),
                 unsafeWrap(ByteBuffer.allocateDirect(array.length).put(array).flip())))
         .allSatisfy(
-            bytes -> assertThat(BackingArray.getOrCopy(bytes)).isEqualTo(bytes.toByteArray()));
+            bytes ->
+                assertThat(BackingArray.getOrCopy(bytes)).isEqualTo(bytes.asReadOnlyByteBuffer()));
   }
 }

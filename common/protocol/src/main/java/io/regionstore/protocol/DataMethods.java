@@ -56,10 +56,17 @@ public final class DataMethods {
           UpdateRequest::getDescriptor,
           UpdateResponse.parser());
   public static final RpcMethod<GetRequest, GetResponse> GET =
-      defineMethod(5, "Get", GetRequest.parser(), GetRequest::getDescriptor, GetResponse.parser());
+      defineRead(
+          5,
+          "Get",
+          new FieldLimitCodec<>(GetRequest.parser(), GetRequest::getDescriptor),
+          GetResponse.parser());
   public static final RpcMethod<ScanRequest, ScanResponse> SCAN =
-      defineMethod(
-          6, "Scan", ScanRequest.parser(), ScanRequest::getDescriptor, ScanResponse.parser());
+      defineRead(
+          6,
+          "Scan",
+          new FieldLimitCodec<>(ScanRequest.parser(), ScanRequest::getDescriptor),
+          ScanResponse.parser());
 
   public static final RpcMethod<CompletedOperations, Empty> REPORT_COMPLETED_OPERATIONS =
       defineMethod(
@@ -70,14 +77,19 @@ public final class DataMethods {
           Empty.parser());
 
   public static final RpcMethod<MultiScanRequest, MultiScanResponse> MULTI_SCAN =
-      defineMethod(
+      defineRead(
           8,
           "MultiScan",
-          MultiScanRequest.parser(),
-          MultiScanRequest::getDescriptor,
+          new FieldLimitCodec<>(MultiScanRequest.parser(), MultiScanRequest::getDescriptor),
           MultiScanResponse.parser());
 
   private DataMethods() {}
+
+  private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineRead(
+      int id, String name, FieldLimitCodec<Q> requestCodec, Parser<R> responseParser) {
+    return new RpcMethod<>(
+        id, name, TrafficClass.DATA, requestCodec, Codec.forAliasedProtobuf(responseParser));
+  }
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
       int id,

@@ -26,6 +26,11 @@ public interface Codec<T> {
 
   /** Returns the codec of the protobuf message that {@code parser} parses. */
   static <T extends MessageLite> Codec<T> forProtobuf(Parser<T> parser) {
-    return new ProtobufCodec<>(parser);
+    return new ProtobufCodec<>(parser, /* aliasesInput= */ false);
+  }
+
+  /** Saves a copy of each field of type bytes, which then keeps its whole message reachable. */
+  static <T extends MessageLite> Codec<T> forAliasedProtobuf(Parser<T> parser) {
+    return new ProtobufCodec<>(parser, /* aliasesInput= */ true);
   }
 }

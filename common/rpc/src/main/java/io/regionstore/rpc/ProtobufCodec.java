@@ -1,17 +1,25 @@
 package io.regionstore.rpc;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** Serializes a protobuf message into a buffer's own memory, and parses it from there. */
-record ProtobufCodec<T extends MessageLite>(Parser<T> parser) implements Codec<T> {
+/**
+ * Serializes a protobuf message into a buffer's own memory, and parses it from a copy in the heap.
+ *
+ * @param aliasesInput whether fields of type bytes refer to that copy, and are not copied again
+ */
+record ProtobufCodec<T extends MessageLite>(Parser<T> parser, boolean aliasesInput)
+    implements Codec<T> {
   @Override
   public void encode(T message, ByteBuf output) {
     int size = message.getSerializedSize();
@@ -32,7 +40,12 @@ record ProtobufCodec<T extends MessageLite>(Parser<T> parser) implements Codec<T
   @Override
   public T decode(ByteBuf input) {
     try {
-      return parser.parseFrom(input.nioBuffer());
+      CodedInputStream stream =
+          UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(input)).newCodedInput();
+      stream.enableAliasing(aliasesInput);
+      T message = parser.parseFrom(stream);
+      stream.checkLastTagWas(0);
+      return message;
     } catch (InvalidProtocolBufferException exception) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, "malformed message: " + exception.getMessage());
