@@ -197,7 +197,7 @@ final class CommitQueue {
 
   /** Unless their table was dropped, lost regions can serve again only after a fence of the log. */
   private void stopHostIfLost(List<Region> regions) {
-    if (regions.stream().anyMatch(region -> region.getState() == Region.State.LOST)) {
+    if (regions.stream().anyMatch(Region::isLost)) {
       host.log().abort();
     }
   }

@@ -87,7 +87,7 @@ final class Compactor {
 
   /** Rewrites every file of {@code region} or, if it has split, of its descendants. */
   private CompletableFuture<Void> compactAllFiles(Region region) {
-    if (region.getState() == Region.State.CLOSED) {
+    if (region.isClosed()) {
       List<Region> descendants =
           host.regions().listOverlapping(region.getTableId(), region.getRange());
       return Futures.awaitAll(descendants.stream().map(this::compactAllFiles).toList());

@@ -45,7 +45,7 @@ final class LoadSplitScheduler {
         sampledRegion == null ? List.of() : sampledRegion.getLoad().stopSampling();
     if (hotRegion == null || !hotRegion.equals(sampledRegion)) {
       keys = List.of();
-    } else if (hotRegion.getState() == Region.State.ONLINE && !previousKeys.isEmpty()) {
+    } else if (hotRegion.isOnline() && !previousKeys.isEmpty()) {
       splitIfDivided(hotRegion, previousKeys.get(previousKeys.size() / 2), keys);
     }
     previousKeys = keys;

@@ -25,22 +25,6 @@ import org.jspecify.annotations.Nullable;
  * running jobs.
  */
 final class Region {
-  /** A region's life on this host. Requests are served in the first two states only. */
-  enum State {
-    ONLINE,
-    /** Preparing a split or a move. */
-    ONLINE_IN_TRANSITION,
-    /** Recovering, or waiting for the commit of a split or a move. */
-    OFFLINE,
-    /**
-     * The metadata no longer lets this host change the region. Its record may still name this
-     * host's log, so its memtables go on pinning that log.
-     */
-    LOST,
-    /** Split, moved away or dropped. */
-    CLOSED
-  }
-
   /**
    * A memtable that no longer changes.
    *
@@ -58,8 +42,7 @@ final class Region {
   private final RegionLoad load = new RegionLoad();
   private final List<FrozenMemtable> frozenMemtables = new ArrayList<>();
   private RegionRecord record;
-  private State state = State.OFFLINE;
-  private RegionState reportedState = RegionState.OPENING;
+  private RegionLifecycle state;
   private Memtable activeMemtable;
   private long activeFirstLsn = NO_LSN;
   private long activeRowBytes;
@@ -74,32 +57,33 @@ final class Region {
 
   private Job lastFlush = Job.createEnded();
   private Job lastCompaction = Job.createEnded();
-  private Job lastTransition = Job.createEnded();
 
   /** When the region first rejected a request since it was last online. */
   private OptionalLong firstRejectionNanos = OptionalLong.empty();
 
   /**
-   * Creates an offline region. {@code activeMemtable} has no rows of an earlier ownership epoch
-   * here.
+   * Creates a region that {@code openJob} is opening. {@code activeMemtable} has no rows of an
+   * earlier ownership epoch here.
    */
   Region(
       StorageEngine engine,
       SharedFileUsage fileUsage,
       RegionRecord record,
-      Memtable activeMemtable) {
+      Memtable activeMemtable,
+      Job openJob) {
     this.engine = engine;
     this.fileUsage = fileUsage;
     this.range = KeyRange.of(record);
     this.record = record;
     this.activeMemtable = activeMemtable;
+    state = new RegionLifecycle.Opening(openJob);
     activeMemtable.retain();
     fileUsage.addRecord(record);
   }
 
   /** Returns an online daughter. It pins the log as this region does. */
   Region createDaughter(RegionRecord daughterRecord) {
-    var daughter = new Region(engine, fileUsage, daughterRecord, activeMemtable);
+    var daughter = new Region(engine, fileUsage, daughterRecord, activeMemtable, Job.createEnded());
     for (FrozenMemtable frozen : frozenMemtables) {
       frozen.memtable().retain();
       daughter.addFrozenMemtable(frozen.memtable(), frozen.firstLsn(), frozen.lastLsn());
@@ -137,7 +121,7 @@ final class Region {
 
   /** Installs a committed record. */
   void setRecord(RegionRecord committedRecord) {
-    if (state != State.CLOSED) {
+    if (!isClosed()) {
       fileUsage.addRecord(
           committedRecord); // First, so that the remaining files keep their counters.
       fileUsage.removeRecord(record);
@@ -174,38 +158,42 @@ final class Region {
     return store;
   }
 
-  State getState() {
-    return state;
+  /** Returns whether the region serves, and may start a transition. */
+  boolean isOnline() {
+    return state instanceof RegionLifecycle.Online;
   }
 
   boolean isServing() {
-    return state == State.ONLINE || state == State.ONLINE_IN_TRANSITION;
+    return state.isServing();
   }
 
   boolean isOpening() {
-    return state == State.OFFLINE && reportedState == RegionState.OPENING;
+    return state instanceof RegionLifecycle.Opening;
   }
 
-  /** Returns whether this host can still commit changes to the region. */
   boolean isOwned() {
-    return state != State.LOST && state != State.CLOSED;
+    return state.isOwned();
   }
 
-  /** Starts an open, a split or a move, which excludes any other until {@code transition} ends. */
+  boolean isLost() {
+    return state instanceof RegionLifecycle.Lost;
+  }
+
+  boolean isClosed() {
+    return state instanceof RegionLifecycle.Closed;
+  }
+
+  /** Starts a split or a move, which excludes any other until {@code transition} ends. */
   void beginTransition(RegionState kind, Job transition) {
-    reportedState = kind;
-    lastTransition = transition;
-    if (state == State.ONLINE) {
-      state = State.ONLINE_IN_TRANSITION;
-    }
+    state = state.transitionToPreparing(kind, transition);
   }
 
   Job getLastTransition() {
-    return lastTransition;
+    return state.getTransitionJob();
   }
 
   void markOffline() {
-    changeStateIfOwned(State.OFFLINE);
+    state = state.transitionToCommitting();
   }
 
   /** Notes a rejection, and returns the time since the first one of this offline period. */
@@ -216,25 +204,18 @@ final class Region {
 
   void markOnline() {
     firstRejectionNanos = OptionalLong.empty();
-    reportedState = RegionState.ONLINE;
-    changeStateIfOwned(State.ONLINE);
+    state = state.transitionToOnline();
   }
 
   void markLost() {
-    changeStateIfOwned(State.LOST);
+    state = state.transitionToLost();
   }
 
   /** Releases the memtables. */
   void close() {
-    state = State.CLOSED;
+    state = state.transitionToClosed();
     fileUsage.removeRecord(record);
     getMemtables().forEach(Memtable::release);
-  }
-
-  private void changeStateIfOwned(State newState) {
-    if (isOwned()) {
-      state = newState;
-    }
   }
 
   /** Takes note that the active memtable holds the current entry of {@code entry}. */
@@ -375,7 +356,7 @@ final class Region {
   RegionReport createReport() {
     return RegionReport.newBuilder()
         .setRegionId(getId())
-        .setState(reportedState)
+        .setState(state.getReportedState())
         .setSizeBytes(estimateSizeBytes())
         .setOperationCount(load.getOperationCount())
         .setRowCount(load.getRowCount())

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
-import io.regionstore.protocol.RegionState;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.TaskLimiter;
@@ -93,8 +92,7 @@ final class RegionOpener {
       // The range has moved away from here, and these rows would hide what was written since.
       flusher.freezeTable(record.getTableId());
     }
-    Region region = createRegion(record);
-    region.beginTransition(RegionState.OPENING, job);
+    Region region = createRegion(record, job);
     host.regions().add(region);
     return region;
   }
@@ -109,14 +107,15 @@ final class RegionOpener {
     }
   }
 
-  private Region createRegion(RegionRecord record) {
+  private Region createRegion(RegionRecord record, Job job) {
     Memtable sharedMemtable = host.regions().findActiveMemtable(record.getTableId());
     if (sharedMemtable != null) {
-      return new Region(host.engine(), host.regions().getSharedFileUsage(), record, sharedMemtable);
+      return new Region(
+          host.engine(), host.regions().getSharedFileUsage(), record, sharedMemtable, job);
     }
     Memtable firstMemtable = host.engine().createMemtable();
     var region =
-        new Region(host.engine(), host.regions().getSharedFileUsage(), record, firstMemtable);
+        new Region(host.engine(), host.regions().getSharedFileUsage(), record, firstMemtable, job);
     firstMemtable.release();
     return region;
   }

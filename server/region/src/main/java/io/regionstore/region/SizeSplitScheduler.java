@@ -38,7 +38,7 @@ final class SizeSplitScheduler {
   }
 
   private boolean isSplitDue(Region region) {
-    return region.getState() == Region.State.ONLINE
+    return region.isOnline()
         && region.estimateSizeBytes() > host.getSchema(region.getTableId()).getMaxRegionSizeBytes()
         && !postponedRegionIds.contains(region.getId());
   }

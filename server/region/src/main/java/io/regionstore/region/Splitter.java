@@ -184,7 +184,7 @@ final class Splitter {
 
   /** Step 8. The master resolves a record that is left behind. */
   private void deleteJournalRecord(Region parent, SplitInTransition split) {
-    if (parent.getState() != Region.State.LOST) {
+    if (!parent.isLost()) {
       Futures.logFailure(
           journal.delete(split).thenRun(() -> reachFailpoint(Failpoint.SPLIT_JOURNAL_DELETED)),
           "Deleting the split journal record of " + parent);

@@ -68,7 +68,8 @@ class RegionIndexTest {
 
   private void addRegion(KeyRange range) {
     RegionRecord record = RecordTransitions.createRegion(1, ++lastRegionId, range, 1);
-    index.add(new Region(engine, index.getSharedFileUsage(), record, engine.createMemtable()));
+    index.add(
+        new Region(engine, index.getSharedFileUsage(), record, engine.createMemtable(), new Job()));
   }
 
   private List<Region> listSorted() {
