@@ -152,8 +152,11 @@ record ClusterDefinition(
         : selectLoopCpus().stream().skip(regionServers.indexOf(process)).findFirst();
   }
 
-  /** Returns the cluster's CPUs, without those of other processes' event loops. */
+  /** Returns two CPUs for a lean server, or else all but those of other processes' event loops. */
   CpuList getCpus(ProcessDefinition process) {
+    if (ResourcePlan.createForMachine(this).isLean(process.role())) {
+      return cpuList.selectPair(process.number() - 1);
+    }
     List<Integer> loopCpus = selectLoopCpus();
     return cpuList.removeCpus(
         cpu -> loopCpus.contains(cpu) && !findLoopCpu(process).equals(Optional.of(cpu)));

@@ -2,6 +2,8 @@ package io.regionstore.launcher;
 
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -36,6 +38,22 @@ record CpuList(String text) {
   List<Integer> selectLoopCpus(int regionServerCount) {
     List<Integer> cpus = listCpus();
     return cpus.size() < 2 * regionServerCount + 2 ? List.of() : cpus.subList(0, regionServerCount);
+  }
+
+  /**
+   * Returns the two CPUs of the server at {@code serverIndex}, or all if the machine has no {@code
+   * taskset}. Linux would queue many servers on the CPU of the file server that wakes them.
+   */
+  CpuList selectPair(int serverIndex) {
+    if (text.isEmpty() && !Files.isExecutable(Path.of("/usr/bin/taskset"))) {
+      return this;
+    }
+    List<Integer> cpus =
+        text.isEmpty() ? SystemCalls.getAffinity().stream().boxed().toList() : listCpus();
+    return new CpuList(
+        cpus.get(2 * serverIndex % cpus.size())
+            + ","
+            + cpus.get((2 * serverIndex + 1) % cpus.size()));
   }
 
   CpuList removeCpus(Predicate<Integer> isRemoved) {

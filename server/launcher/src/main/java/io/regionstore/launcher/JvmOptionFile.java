@@ -13,6 +13,7 @@ enum JvmOptionFile {
   COMMON("common"),
   THREAD_PRIORITY("thread-priority"),
   REGION_SERVER("region-server"),
+  LEAN("lean"),
   SHENANDOAH("shenandoah"),
   G1("g1");
 

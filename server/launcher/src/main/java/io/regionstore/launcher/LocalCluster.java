@@ -202,6 +202,9 @@ public final class LocalCluster {
       List<LocalProcess> launchedProcesses)
       throws IOException {
     ResourcePlan plan = ResourcePlan.createForMachine(definition);
+    if (plan.isLean(Role.REGION_SERVER)) {
+      new AotCache(directory).recordIfStale();
+    }
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Credential credential =
         ServerSettings.usesTls(definition.settings())

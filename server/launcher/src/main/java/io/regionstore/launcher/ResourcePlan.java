@@ -129,7 +129,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
         switch (role) {
           case REGION_SERVER ->
               isLean(role)
-                  ? List.of("-XX:+UseSerialGC", "-Xmn32m", "-XX:TieredStopAtLevel=1")
+                  ? JvmOptionFile.LEAN.readOptions()
                   : getLowPauseCollectorOptions(heapBytes, REGION_SOFT_LIMIT_DIVISOR);
           // Queued appends can fill the heap in a burst. It returns to the smaller size afterwards.
           case FILE_SERVER ->
@@ -145,7 +145,9 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
       // At the nice value 12, background threads take an eighth of a pinned loop's CPU.
       options.add("-XX:JavaPriority1_To_OSPriority=19");
     }
-    if ((role == Role.FILE_SERVER || role == Role.REGION_SERVER) && hasTransparentHugePages()) {
+    if ((role == Role.FILE_SERVER || role == Role.REGION_SERVER)
+        && !isLean(role)
+        && hasTransparentHugePages()) {
       options.add("-XX:+UseTransparentHugePages");
     }
     if (role == Role.REGION_SERVER) {
@@ -154,7 +156,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     return options;
   }
 
-  private boolean isLean(Role role) {
+  boolean isLean(Role role) {
     return role == Role.REGION_SERVER && regionServerCount > MAX_FULL_SERVERS_PER_CPU * cpuCount;
   }
 

@@ -59,8 +59,7 @@ public final class ServerProcess {
     }
   }
 
-  private static void startRole(ServerConfiguration configuration, ProcessHooks hooks)
-      throws IOException {
+  static void startRole(ServerConfiguration configuration, ProcessHooks hooks) throws IOException {
     Settings settings = configuration.settings();
     LoggingConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
     checkHeapSize(configuration);

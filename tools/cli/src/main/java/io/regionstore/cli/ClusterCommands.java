@@ -2,6 +2,7 @@ package io.regionstore.cli;
 
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.commandsupport.ResultFormats;
+import io.regionstore.launcher.AotCache;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.ProcessStatus;
@@ -25,7 +26,8 @@ import picocli.CommandLine.Option;
     subcommands = {
       ClusterCommands.Start.class,
       ClusterCommands.Status.class,
-      ClusterCommands.Stop.class
+      ClusterCommands.Stop.class,
+      ClusterCommands.RecordAotCache.class
     })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class ClusterCommands {
@@ -89,6 +91,19 @@ final class ClusterCommands {
                       .map(address -> "\nexport BIGTABLE_EMULATOR_HOST=" + address)
                       .orElse(""));
       return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "record-aot-cache",
+      hidden = true,
+      description =
+          "Record DIRECTORY/region-server.aot for deploy/start-host, unless it is current.",
+      footer = "  regionstore cluster record-aot-cache --directory /srv/regionstore")
+  static final class RecordAotCache extends DirectoryCommand {
+    @Override
+    public Integer call() throws IOException {
+      return new AotCache(directory).recordIfStale() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }
 
