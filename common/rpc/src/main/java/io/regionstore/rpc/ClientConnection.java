@@ -34,7 +34,7 @@ final class ClientConnection extends Connection {
   static final int MAX_PENDING_CALLS = 1 << 16;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
-  private static final long NEVER = Long.MAX_VALUE;
+  private static final long NEVER = TimeoutClock.NEVER;
 
   /** Admits one retransmitted SYN, so that a new SYN leaves every second during a partition. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -131,8 +131,8 @@ final class ClientConnection extends Connection {
     }
     long deadlineNanos = nowNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), NEVER / 2);
     var result = new CompletableFuture<R>();
+    earliestDeadlineNanos = Math.min(isBusy() ? earliestDeadlineNanos : NEVER, deadlineNanos);
     callsById.put(callId, new PendingCall<>(method, timeout, deadlineNanos, result));
-    earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
     unresponsiveSinceNanos = Math.min(unresponsiveSinceNanos, nowNanos);
     idleSeconds = 0;
     return result;

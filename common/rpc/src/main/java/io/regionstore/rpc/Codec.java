@@ -33,4 +33,17 @@ public interface Codec<T> {
   static <T extends MessageLite> Codec<T> forAliasedProtobuf(Parser<T> parser) {
     return new ProtobufCodec<>(parser, /* aliasesInput= */ true);
   }
+
+  /** Returns the codec of a message without content, which needs no parser. */
+  static <T> Codec<T> forConstant(T constant) {
+    return new Codec<>() {
+      @Override
+      public void encode(T message, ByteBuf output) {}
+
+      @Override
+      public T decode(ByteBuf input) {
+        return constant;
+      }
+    };
+  }
 }

@@ -19,12 +19,14 @@ import org.slf4j.LoggerFactory;
 /** Real time, randomness and threads, around a Netty event loop. */
 final class NettyEnvironment implements Environment, EventLoop {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyEnvironment.class);
+  private static final long COALESCING_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
   private final EventExecutor loop;
   private final Executor backgroundExecutor;
   private final Executor recoveryExecutor;
   private final Executor logExecutor;
   private final Executor diskExecutor;
+  private final long startNanos = System.nanoTime();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   NettyEnvironment(
@@ -95,6 +97,22 @@ final class NettyEnvironment implements Environment, EventLoop {
         loop.schedule(
             () -> runTask(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public ScheduledTask scheduleCoalesced(Duration delay, Runnable task) {
+    return schedule(roundDelay(delay, getMonotonicNanos() - startNanos), task);
+  }
+
+  /** Moves the end of {@code delay} to the nearest multiple of the coalescing interval. */
+  static Duration roundDelay(Duration delay, long elapsedNanos) {
+    long delayNanos = TimeUnit.NANOSECONDS.convert(delay);
+    if (delayNanos % COALESCING_INTERVAL_NANOS != 0 || delayNanos == 0) {
+      return delay;
+    }
+    long halfIntervalNanos = COALESCING_INTERVAL_NANOS / 2;
+    return delay.plusNanos(
+        halfIntervalNanos - (elapsedNanos + halfIntervalNanos) % COALESCING_INTERVAL_NANOS);
   }
 
   @Override

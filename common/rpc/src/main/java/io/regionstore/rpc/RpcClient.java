@@ -68,7 +68,10 @@ final class RpcClient {
                 "cannot connect to " + address + ": " + exception.getMessage()));
       }
     }
-    return connection.sendCall(method, request, timeout, clock.getNanos());
+    long nowNanos = clock.getNanos();
+    CompletableFuture<R> result = connection.sendCall(method, request, timeout, nowNanos);
+    clock.scheduleTick(nowNanos, connection.getEarliestDeadlineNanos());
+    return result;
   }
 
   /** Makes the next call on the route of {@code connection} open a new connection. */
@@ -136,13 +139,17 @@ final class RpcClient {
         .close("the connection was evicted");
   }
 
-  /** Returns whether any deadline is still pending. */
-  private boolean expireCalls() {
+  /** Returns the earliest deadline that is still pending. */
+  private long expireCalls() {
     long nowNanos = clock.getNanos();
     connections.stream()
         .filter(connection -> connection.getEarliestDeadlineNanos() <= nowNanos)
         .toList()
         .forEach(connection -> connection.expireCalls(nowNanos));
-    return connections.stream().anyMatch(ClientConnection::isBusy);
+    return connections.stream()
+        .filter(ClientConnection::isBusy)
+        .mapToLong(ClientConnection::getEarliestDeadlineNanos)
+        .min()
+        .orElse(TimeoutClock.NEVER);
   }
 }

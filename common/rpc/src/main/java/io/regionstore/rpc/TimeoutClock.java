@@ -2,53 +2,75 @@ package io.regionstore.rpc;
 
 import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A clock that leaves out the event loop's own pauses, so that a response which arrived during a
- * pause is read before its call can time out. It never runs faster than real time, and it ticks
- * only while a deadline is pending.
+ * pause is read before its call can time out. It never runs faster than real time.
+ *
+ * <p>Each tick wakes the process, which is costly for a lightly loaded one. So the clock ticks only
+ * while a deadline is pending, after an eighth of the time that remains until the earliest.
  */
 final class TimeoutClock {
-  /** Each tick wakes the process, which is costly for a lightly loaded one. */
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(25);
+  static final long NEVER = Long.MAX_VALUE;
 
-  /** What exceeds this between two ticks is a pause. */
-  private static final long MAX_STEP_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int TICKS_PER_REMAINING_TIME = 8;
+  private static final long MIN_TICK_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long MAX_TICK_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** A tick's delay beyond this is a pause. */
+  private static final long MAX_TICK_DELAY_NANOS = Duration.ofMillis(25).toNanos();
 
   private final EventLoop loop;
-  private final BooleanSupplier tickListener;
-  private long nanosAtLastTick;
-  private long monotonicNanosAtLastTick;
-  private boolean isRunning;
+  private final LongSupplier tickListener;
+  private long pausedNanos;
+  private long nextTickNanos;
+  private EventLoop.@Nullable ScheduledTask nextTick;
 
-  /** {@code tickListener} returns whether the clock is still needed. */
-  TimeoutClock(EventLoop loop, BooleanSupplier tickListener) {
+  /** {@code tickListener} returns the earliest pending deadline, or {@link #NEVER}. */
+  TimeoutClock(EventLoop loop, LongSupplier tickListener) {
     this.loop = loop;
     this.tickListener = tickListener;
-    this.monotonicNanosAtLastTick = loop.getMonotonicNanos();
+    this.pausedNanos = loop.getMonotonicNanos();
   }
 
-  /** Returns the time, and resumes the ticks if they have stopped. */
   long getNanos() {
-    long monotonicNanos = loop.getMonotonicNanos();
-    if (!isRunning) {
-      isRunning = true;
-      // No deadline was pending, so the time without ticks is no pause.
-      nanosAtLastTick += monotonicNanos - monotonicNanosAtLastTick;
-      monotonicNanosAtLastTick = monotonicNanos;
-      loop.schedule(TICK_INTERVAL, this::runTick);
+    long nowNanos = loop.getMonotonicNanos() - pausedNanos;
+    if (nextTick == null || nowNanos <= nextTickNanos + MAX_TICK_DELAY_NANOS) {
+      return nowNanos;
     }
-    return nanosAtLastTick + Math.min(monotonicNanos - monotonicNanosAtLastTick, MAX_STEP_NANOS);
+    pausedNanos += nowNanos - (nextTickNanos + MAX_TICK_DELAY_NANOS);
+    return nextTickNanos + MAX_TICK_DELAY_NANOS;
+  }
+
+  /** Schedules a tick for {@code deadlineNanos}, unless an earlier one is scheduled. */
+  void scheduleTick(long nowNanos, long deadlineNanos) {
+    long intervalNanos =
+        Math.max(
+            MIN_TICK_INTERVAL_NANOS,
+            Math.min(
+                MAX_TICK_INTERVAL_NANOS, (deadlineNanos - nowNanos) / TICKS_PER_REMAINING_TIME));
+    if (nextTick != null) {
+      if (nextTickNanos <= nowNanos + intervalNanos) {
+        return;
+      }
+      nextTick.cancel();
+    }
+    nextTickNanos = nowNanos + intervalNanos;
+    nextTick = loop.schedule(Duration.ofNanos(intervalNanos), this::runTick);
   }
 
   private void runTick() {
-    nanosAtLastTick = getNanos();
-    monotonicNanosAtLastTick = loop.getMonotonicNanos();
-    EventLoop.ScheduledTask nextTick = loop.schedule(TICK_INTERVAL, this::runTick);
-    if (!tickListener.getAsBoolean()) {
-      nextTick.cancel();
-      isRunning = false;
+    long deadlineNanos = getNanos();
+    try {
+      deadlineNanos = tickListener.getAsLong();
+    } finally {
+      long nowNanos = getNanos();
+      nextTick = null;
+      if (deadlineNanos != NEVER) {
+        scheduleTick(nowNanos, deadlineNanos);
+      }
     }
   }
 }

@@ -17,6 +17,14 @@ public interface EventLoop extends Executor {
    */
   ScheduledTask schedule(Duration delay, Runnable task);
 
+  /**
+   * As {@link #schedule}, but the loop may shift a multiple of 50 ms by up to 25 ms either way, so
+   * that one wake-up serves several periodic tasks.
+   */
+  default ScheduledTask scheduleCoalesced(Duration delay, Runnable task) {
+    return schedule(delay, task);
+  }
+
   /** Returns the monotonic time. It is comparable only within this process. */
   long getMonotonicNanos();
 

@@ -15,7 +15,7 @@ public final class PeriodicTasks {
   /** Runs {@code task} after each {@code interval}, even if an earlier run has thrown. */
   public static void repeatAtInterval(
       EventLoop loop, Duration interval, BooleanSupplier isActive, Runnable task) {
-    loop.schedule(
+    loop.scheduleCoalesced(
         interval,
         () -> {
           if (isActive.getAsBoolean()) {

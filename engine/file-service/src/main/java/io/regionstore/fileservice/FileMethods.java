@@ -92,7 +92,7 @@ public final class FileMethods {
             "Append" + kindName,
             trafficClass,
             AppendRequest.CODEC,
-            Codec.forProtobuf(NoContent.parser())),
+            Codec.forConstant(NoContent.getDefaultInstance())),
         defineMethod(firstId + 2, "Confirm" + kindName, trafficClass, WriterRequest.parser()),
         defineMethod(firstId + 3, "Finish" + kindName, trafficClass, WriterRequest.parser()));
   }

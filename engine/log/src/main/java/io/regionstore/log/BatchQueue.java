@@ -65,7 +65,7 @@ final class BatchQueue {
   }
 
   long getSentBytes() {
-    return sentBatches.stream().mapToLong(Batch::getSizeBytes).sum();
+    return sentBatches.isEmpty() ? 0 : sentBatches.stream().mapToLong(Batch::getSizeBytes).sum();
   }
 
   boolean hasUnsent() {

@@ -36,8 +36,9 @@ final class Rejections {
   }
 
   boolean hasInvalidRow() {
-    return rowIndexesByRejection.keySet().stream()
-        .anyMatch(rejection -> rejection.getReason() == Rejection.Reason.INVALID);
+    return !rowIndexesByRejection.isEmpty()
+        && rowIndexesByRejection.keySet().stream()
+            .anyMatch(rejection -> rejection.getReason() == Rejection.Reason.INVALID);
   }
 
   List<Rejection> toList() {
