@@ -1,10 +1,9 @@
 package io.regionstore.bench;
 
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ParsingConverter;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.TypeConversionException;
 
 /** The picocli mixin that routes a benchmark's reads and writes through a gateway. */
 final class GatewayArguments {
@@ -15,14 +14,9 @@ final class GatewayArguments {
       description = "Read and write through this Bigtable gateway, over plaintext gRPC.")
   @Nullable Address address;
 
-  static final class ToAddress implements ITypeConverter<Address> {
-    @Override
-    public Address convert(String text) {
-      try {
-        return Address.parse(text);
-      } catch (IllegalArgumentException exception) {
-        throw new TypeConversionException(exception.getMessage());
-      }
+  static final class ToAddress extends ParsingConverter<Address> {
+    ToAddress() {
+      super(Address::parse);
     }
   }
 }

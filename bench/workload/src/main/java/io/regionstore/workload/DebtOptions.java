@@ -1,5 +1,6 @@
 package io.regionstore.workload;
 
+import io.regionstore.runtime.ParsingConverter;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -36,7 +37,7 @@ public final class DebtOptions extends TableOptions {
   @Option(
       names = "--duration",
       paramLabel = "TIME",
-      converter = RunOptions.PositiveDurationConverter.class,
+      converter = ParsingConverter.ToPositiveDuration.class,
       description = "Length of the warm-up and of each steady phase. Default: 30s.")
   Duration duration = Duration.ofSeconds(30);
 }

@@ -1,5 +1,6 @@
 package io.regionstore.workload;
 
+import io.regionstore.runtime.ParsingConverter;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -29,7 +30,7 @@ public final class MoveOptions extends TableOptions {
   @Option(
       names = "--warmup",
       paramLabel = "TIME",
-      converter = RunOptions.PositiveDurationConverter.class,
+      converter = ParsingConverter.ToPositiveDuration.class,
       description = "Load and moves before the measurement. Default: 20s.")
   Duration warmup = Duration.ofSeconds(20);
 }

@@ -1,5 +1,6 @@
 package io.regionstore.workload;
 
+import io.regionstore.runtime.ParsingConverter;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -34,14 +35,14 @@ public final class ScenarioOptions extends TableOptions {
   @Option(
       names = "--warmup",
       paramLabel = "TIME",
-      converter = RunOptions.DurationConverter.class,
+      converter = ParsingConverter.ToDuration.class,
       description = "Closed-loop load before capacity is measured. Default: 15s.")
   Duration warmup = Duration.ofSeconds(15);
 
   @Option(
       names = "--capacity-duration",
       paramLabel = "TIME",
-      converter = RunOptions.PositiveDurationConverter.class,
+      converter = ParsingConverter.ToPositiveDuration.class,
       description = "Length of the measurement of capacity, and of heavy work alone. Default: 8s.")
   Duration capacityDuration = Duration.ofSeconds(8);
 
@@ -87,7 +88,7 @@ public final class ScenarioOptions extends TableOptions {
   static final class SecondsConverter implements ITypeConverter<Integer> {
     @Override
     public Integer convert(String text) {
-      Duration duration = new RunOptions.PositiveDurationConverter().convert(text);
+      Duration duration = new ParsingConverter.ToPositiveDuration().convert(text);
       if (duration.toNanosPart() != 0 || duration.toSeconds() > 3600) {
         throw new TypeConversionException("expected whole seconds up to 1h, got '" + text + "'");
       }

@@ -55,6 +55,14 @@ public final class Units {
             "a duration such as 250ms, 60s, 10m, 12h or 100d"));
   }
 
+  public static Duration parsePositiveDuration(String text) {
+    Duration duration = parseDuration(text);
+    if (duration.isZero()) {
+      throw new IllegalArgumentException("expected a positive duration, got '" + text + "'");
+    }
+    return duration;
+  }
+
   public static boolean parseBoolean(String text) {
     return switch (text.strip().toLowerCase(Locale.ROOT)) {
       case "true" -> true;

@@ -73,16 +73,6 @@ public final class MasterSettings {
 
   private static Setting<Duration> definePositiveDuration(
       String key, String defaultText, String description) {
-    return new Setting<>(
-        key,
-        defaultText,
-        description,
-        text -> {
-          Duration duration = Units.parseDuration(text);
-          if (duration.isZero()) {
-            throw new IllegalArgumentException("expected a positive duration, got '" + text + "'");
-          }
-          return duration;
-        });
+    return new Setting<>(key, defaultText, description, Units::parsePositiveDuration);
   }
 }

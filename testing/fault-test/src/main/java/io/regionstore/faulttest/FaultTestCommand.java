@@ -9,7 +9,7 @@ import io.regionstore.faulttest.history.HistoryChecker;
 import io.regionstore.faulttest.history.Verdict;
 import io.regionstore.faulttest.injection.FaultPlan;
 import io.regionstore.rpc.Address;
-import io.regionstore.runtime.Units;
+import io.regionstore.runtime.ParsingConverter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +19,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -41,7 +40,7 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "TIME",
-      converter = DurationConverter.class,
+      converter = ParsingConverter.ToDuration.class,
       description = "How long faults are injected. Default: 60s.")
   private Duration duration = Duration.ofSeconds(60);
 
@@ -125,17 +124,9 @@ public final class FaultTestCommand implements Callable<Integer> {
     return verdict.isOk() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  static final class DurationConverter implements ITypeConverter<Duration> {
-    @Override
-    public Duration convert(String text) {
-      return Units.parseDuration(text);
-    }
-  }
-
-  static final class AddressConverter implements ITypeConverter<Address> {
-    @Override
-    public Address convert(String text) {
-      return Address.parse(text);
+  static final class AddressConverter extends ParsingConverter<Address> {
+    AddressConverter() {
+      super(Address::parse);
     }
   }
 }

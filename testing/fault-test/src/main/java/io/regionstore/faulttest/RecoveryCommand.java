@@ -12,8 +12,8 @@ import io.regionstore.launcher.Role;
 import io.regionstore.launcher.Signal;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.ParsingConverter;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.runtime.Units;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +29,6 @@ import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -85,14 +84,14 @@ final class RecoveryCommand implements Callable<Integer> {
   @Option(
       names = "--rate",
       paramLabel = "N",
-      converter = CountConverter.class,
+      converter = ParsingConverter.ToCount.class,
       description = "Background rows a second. Default: ${DEFAULT-VALUE}.")
   private int rowsPerSecond = 10_000;
 
   @Option(
       names = "--trials",
       paramLabel = "N",
-      converter = CountConverter.class,
+      converter = ParsingConverter.ToCount.class,
       description = "Trials per scenario. Default: ${DEFAULT-VALUE}.")
   private int trialCount = 5;
 
@@ -234,13 +233,6 @@ final class RecoveryCommand implements Callable<Integer> {
       } finally {
         spinners.forEach(Process::destroyForcibly);
       }
-    }
-  }
-
-  static final class CountConverter implements ITypeConverter<Integer> {
-    @Override
-    public Integer convert(String text) {
-      return Units.parseCount(text);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.regionstore.faulttest;
 
 import io.regionstore.client.Retention;
 import io.regionstore.commandsupport.OutputArguments;
-import io.regionstore.faulttest.FaultTestCommand.DurationConverter;
 import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.Verdict;
 import io.regionstore.faulttest.history.Workload;
@@ -10,6 +9,7 @@ import io.regionstore.faulttest.injection.JvmUsage;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
+import io.regionstore.runtime.ParsingConverter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,14 +58,14 @@ final class SoakCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "TIME",
-      converter = DurationConverter.class,
+      converter = ParsingConverter.ToDuration.class,
       description = "How long cycles are started. Default: 1h.")
   private Duration duration = Duration.ofHours(1);
 
   @Option(
       names = "--cycle",
       paramLabel = "TIME",
-      converter = DurationConverter.class,
+      converter = ParsingConverter.ToDuration.class,
       description =
           "How long faults are injected until a table is checked and dropped. Default: 2m.")
   private Duration cycleDuration = Duration.ofMinutes(2);
@@ -73,7 +73,7 @@ final class SoakCommand implements Callable<Integer> {
   @Option(
       names = "--rate",
       paramLabel = "N",
-      converter = RecoveryCommand.CountConverter.class,
+      converter = ParsingConverter.ToCount.class,
       description = "Rows a second for the expiring table. Default: ${DEFAULT-VALUE}.")
   private int rowsPerSecond = 1000;
 

@@ -1,6 +1,7 @@
 package io.regionstore.cli;
 
 import io.regionstore.launcher.ClusterOptions;
+import io.regionstore.runtime.ParsingConverter;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +15,7 @@ final class ClusterArguments {
   @Option(
       names = "--base-port",
       paramLabel = "PORT",
-      converter = Converters.ToCount.class,
+      converter = ParsingConverter.ToCount.class,
       description =
           "The first of the cluster's consecutive ports, of which the default cluster uses 33.")
   private @Nullable Integer basePort;
@@ -22,14 +23,14 @@ final class ClusterArguments {
   @Option(
       names = "--region-servers",
       paramLabel = "N",
-      converter = Converters.ToCount.class,
+      converter = ParsingConverter.ToCount.class,
       description = "The number of region servers. Default: 3.")
   private @Nullable Integer regionServerCount;
 
   @Option(
       names = "--file-servers",
       paramLabel = "N",
-      converter = Converters.ToCount.class,
+      converter = ParsingConverter.ToCount.class,
       description = "The number of file servers, at least 3. Default: 4.")
   private @Nullable Integer fileServerCount;
 
@@ -65,7 +66,7 @@ final class ClusterArguments {
   @Option(
       names = "--start-timeout",
       paramLabel = "DURATION",
-      converter = Converters.ToDuration.class,
+      converter = ParsingConverter.ToDuration.class,
       description = "How long to wait for the cluster to serve. Default: 2m.")
   private @Nullable Duration startTimeout;
 

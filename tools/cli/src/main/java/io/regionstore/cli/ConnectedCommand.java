@@ -3,6 +3,7 @@ package io.regionstore.cli;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.commandsupport.ClientArguments;
+import io.regionstore.runtime.ParsingConverter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -24,7 +25,7 @@ abstract class ConnectedCommand implements Callable<Integer> {
   @Option(
       names = "--timeout",
       paramLabel = "DURATION",
-      converter = Converters.ToDuration.class,
+      converter = ParsingConverter.ToDuration.class,
       description = "How long to retry an operation, up to 2m. Default: 30s.")
   private @Nullable Duration timeout;
 

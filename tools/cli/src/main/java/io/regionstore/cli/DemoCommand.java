@@ -4,6 +4,7 @@ import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.Signal;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ParsingConverter;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.workload.ProgressListener;
 import io.regionstore.workload.Report;
@@ -50,14 +51,14 @@ final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
-      converter = Converters.ToDuration.class,
+      converter = ParsingConverter.ToDuration.class,
       description = "The length of the workload. Default: 30s.")
   private Duration duration = Duration.ofSeconds(30);
 
   @Option(
       names = "--rate",
       paramLabel = "N",
-      converter = Converters.ToCount.class,
+      converter = ParsingConverter.ToCount.class,
       description = "Rows written per second. Default: 1000 per CPU, at most 20000.")
   private int rowsPerSecond =
       Math.min(

@@ -7,6 +7,7 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.runtime.ParsingConverter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +112,7 @@ final class ReadCommands {
     @Option(
         names = "--versions",
         paramLabel = "N",
-        converter = Converters.ToCount.class,
+        converter = ParsingConverter.ToCount.class,
         description = "The newest N versions of each column. Default: 1.")
     private int maxVersions = 1;
 

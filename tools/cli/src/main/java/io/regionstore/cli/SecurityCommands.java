@@ -5,6 +5,7 @@ import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.PemFile;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ParsingConverter;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.Grant;
 import io.regionstore.security.Policies;
@@ -64,7 +65,7 @@ final class SecurityCommands {
         names = "--valid-for",
         paramLabel = "DURATION",
         defaultValue = SecurityDirectory.DEFAULT_VALIDITY,
-        converter = Converters.ToDuration.class,
+        converter = ParsingConverter.ToDuration.class,
         description = "The time until the certificate expires. Default: ${DEFAULT-VALUE}.")
     Duration validity;
 
@@ -243,7 +244,7 @@ final class SecurityCommands {
     }
   }
 
-  static final class ToRight extends Converters.ParsingConverter<Right> {
+  static final class ToRight extends ParsingConverter<Right> {
     ToRight() {
       super(Policies::parseRight);
     }

@@ -7,6 +7,7 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ParsingConverter;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +56,7 @@ final class TableCommands {
     @Option(
         names = "--max-region-size",
         paramLabel = "SIZE",
-        converter = Converters.ToSize.class,
+        converter = ParsingConverter.ToSize.class,
         description = "The size at which a region splits. Default: 10GiB.")
     private long maxRegionSizeBytes;
 
@@ -68,7 +69,7 @@ final class TableCommands {
     @Option(
         names = "--series-prefix-length",
         paramLabel = "BYTES",
-        converter = Converters.ToCount.class,
+        converter = ParsingConverter.ToCount.class,
         description =
             "The number of leading key bytes that name a series, such as one vehicle. It speeds up"
                 + " scans within one series.")
@@ -147,7 +148,7 @@ final class TableCommands {
     @Option(
         names = "--max-region-size",
         paramLabel = "SIZE",
-        converter = Converters.ToSize.class,
+        converter = ParsingConverter.ToSize.class,
         description = "The size at which a region splits.")
     private @Nullable Long maxRegionSizeBytes;
 

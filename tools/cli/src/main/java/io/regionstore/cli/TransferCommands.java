@@ -9,6 +9,7 @@ import io.regionstore.importexport.Importer;
 import io.regionstore.importexport.Progress;
 import io.regionstore.importexport.TimestampColumn;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ParsingConverter;
 import io.regionstore.runtime.StoreException;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
@@ -104,7 +105,7 @@ final class TransferCommands {
     @Option(
         names = "--max-errors",
         paramLabel = "N",
-        converter = Converters.ToCount.class,
+        converter = ParsingConverter.ToCount.class,
         description = "Stop reading after N bad rows. Default: 100.")
     private int maxErrorCount = 100;
 
