@@ -23,6 +23,9 @@ public final class FileMethods {
   /** The size of bulk transfers: whole pages, and just below a humongous allocation in G1. */
   public static final int CHUNK_BYTES = 127 * Page.MAX_PAYLOAD_BYTES;
 
+  /** The most copies of one category that a master runs at once. Timeouts allow for that many. */
+  public static final int MAX_CONCURRENT_COPIES = 384;
+
   static final Codec<byte[]> BYTES_CODEC =
       new Codec<>() {
         @Override
@@ -68,6 +71,11 @@ public final class FileMethods {
   /** Has a connection and disk threads of its own, so that it queues behind no compaction. */
   public static final RpcMethod<RangeRequest, byte[]> READ_FOR_REPLAY =
       new RpcMethod<>(308, "ReadLogRange", TrafficClass.REPLAY, RangeRequest.CODEC, BYTES_CODEC);
+
+  /** A bulk read that the source throttles. */
+  public static final RpcMethod<RangeRequest, byte[]> READ_FOR_REPAIR =
+      new RpcMethod<>(
+          309, "ReadRangeForRepair", TrafficClass.BULK, RangeRequest.CODEC, BYTES_CODEC);
 
   public static final WriterMethods LOG_SEGMENT_WRITER =
       defineWriterMethods(310, "LogSegment", TrafficClass.DATA);

@@ -51,12 +51,18 @@ public final class FileServiceSettings {
       Setting.ofSize(
           "file-server.repair-rate",
           "64MiB",
-          "Bytes a second that a file server copies in repair.");
+          "Bytes a second that a file server receives in repair and rebalancing. It sends up to twice as many.");
   public static final Setting<Long> SCRUB_RATE =
       Setting.ofSize(
           "file-server.scrub-rate",
           "4MiB",
-          "Bytes a second that a file server reads in search of silent corruption.");
+          "The fewest bytes a second that a file server reads in search of silent corruption.");
+
+  public static final Setting<Duration> SCRUB_PERIOD =
+      Setting.ofDuration(
+          "file-server.scrub-period",
+          "14d",
+          "The time in which a file server reads all of its replicas. It exceeds `file-server.scrub-rate` as far as that requires.");
   public static final Setting<Long> MIN_REPLICA_RATE =
       Setting.ofSize(
           "file-service.min-replica-rate",
@@ -67,6 +73,13 @@ public final class FileServiceSettings {
           "file-service.repair-delay",
           "15s",
           "How long a file server may be unreachable before its replicas are copied elsewhere.");
+
+  public static final Setting<Optional<Duration>> REBALANCE_INTERVAL =
+      new Setting<>(
+          "file-service.rebalance-interval",
+          "10m",
+          "The length of a round in which the master moves replicas to emptier disks and into copysets: at least 1s, or `off`. A file moves only after it has existed that long.",
+          FileServiceSettings::parseRebalanceInterval);
 
   /**
    * Gains service without an operator when a file server and a log's writer fail together, the file
@@ -94,11 +107,24 @@ public final class FileServiceSettings {
           MAX_QUEUED_SIZE,
           REPAIR_RATE,
           SCRUB_RATE,
+          SCRUB_PERIOD,
           MIN_REPLICA_RATE,
           REPAIR_DELAY,
+          REBALANCE_INTERVAL,
           LOST_REPLICA_TIMEOUT);
 
   private FileServiceSettings() {}
+
+  private static Optional<Duration> parseRebalanceInterval(String text) {
+    if (text.equals("off")) {
+      return Optional.empty();
+    }
+    Duration interval = Units.parseDuration(text);
+    if (interval.toSeconds() < 1) {
+      throw new IllegalArgumentException("expected a duration of at least 1s, or off");
+    }
+    return Optional.of(interval);
+  }
 
   private static long parseJournalFileSize(String text) {
     long sizeBytes = Units.parseSize(text);

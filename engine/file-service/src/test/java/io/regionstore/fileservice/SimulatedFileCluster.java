@@ -194,7 +194,7 @@ public final class SimulatedFileCluster {
     return startClient("client-" + clientCount);
   }
 
-  Client startClient(String host) {
+  public Client startClient(String host) {
     String name = "client-" + clientCount++;
     SimulatedProcess process = simulation.startProcess(name, new Address(host, 2), clientSettings);
     var client = new Client(process, new FileServiceClient(process.getContext()));

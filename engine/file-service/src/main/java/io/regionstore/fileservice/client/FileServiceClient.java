@@ -68,7 +68,7 @@ public final class FileServiceClient implements FileService {
     this.catalog = new Catalog(context.coordinationStore());
     this.cache = new SealedFileCache(environment.getEventLoop(), catalog);
     this.directory = new ServerDirectory(context, catalog);
-    this.reader = new HedgedReader(context, directory);
+    this.reader = new HedgedReader(context, directory, cache);
     this.finalLengthRecorder = new FinalLengthRecorder(environment, catalog);
     this.awaitedServers = new AwaitedServers(environment.getEventLoop());
     this.deferredDeletions = new DeferredDeletions(environment.getEventLoop(), this::deleteFile);
@@ -217,8 +217,7 @@ public final class FileServiceClient implements FileService {
 
   private CompletableFuture<FileWriter> tryCreateFile(
       FileKind kind, long creatorId, long expectedLength) {
-    List<ServerStatus> servers =
-        directory.chooseServers(kind, FileRecords.REPLICA_COUNT, List.of());
+    List<ServerStatus> servers = directory.chooseReplicaSet(kind);
     if (servers.size() < FileRecords.WRITE_QUORUM) {
       String message =
           ("a new file needs file servers with free space in 2 failure domains, but there are %d"

@@ -34,6 +34,7 @@ final class HedgedReader {
 
   private final EventLoop loop;
   private final ServerDirectory directory;
+  private final SealedFileCache cache;
   private final ReadClass smallReads =
       new ReadClass(FileMethods.READ_SMALL, Duration.ofMillis(4), HEDGE_LATENCY_FACTOR);
   private final ReadClass bulkReads =
@@ -48,9 +49,10 @@ final class HedgedReader {
 
   private long logReadCount;
 
-  HedgedReader(ProcessContext context, ServerDirectory directory) {
+  HedgedReader(ProcessContext context, ServerDirectory directory, SealedFileCache cache) {
     this.loop = context.environment().getEventLoop();
     this.directory = directory;
+    this.cache = cache;
   }
 
   /** Fails with {@code CORRUPTED} if all replicas do, and otherwise with {@code UNAVAILABLE}. */
@@ -114,16 +116,24 @@ final class HedgedReader {
       long startNanos = loop.getMonotonicNanos();
       return server
           .call(readClass.method, range, READ_TIMEOUT)
-          .thenApply(
-              bytes -> {
-                if (!range.isSmall()) {
-                  server.reportBulkResponse();
+          .whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  recordResponse(server, startNanos);
+                } else if (StoreException.getCode(failure) == ErrorCode.NOT_FOUND) {
+                  // The replica may have moved. Later reads use the current replica set.
+                  var _ = cache.reloadFile(range.fileId());
                 }
-                if (!isDone()) {
-                  readClass.recordLatency(loop.getMonotonicNanos() - startNanos);
-                }
-                return bytes;
               });
+    }
+
+    private void recordResponse(RemoteServer server, long startNanos) {
+      if (!range.isSmall()) {
+        server.reportBulkResponse();
+      }
+      if (!isDone()) {
+        readClass.recordLatency(loop.getMonotonicNanos() - startNanos);
+      }
     }
 
     @Override

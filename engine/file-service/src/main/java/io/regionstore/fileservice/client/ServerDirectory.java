@@ -7,6 +7,8 @@ import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.catalog.Versioned;
+import io.regionstore.fileservice.placement.Copysets;
+import io.regionstore.fileservice.placement.ReplicaPlacement;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.NoContent;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /**
  * The file servers that one client knows, and the placement of replicas on them.
@@ -47,6 +50,8 @@ public final class ServerDirectory {
 
   private final ProcessContext context;
   private final Catalog catalog;
+  private final ReplicaPlacement logPlacement;
+  private final ReplicaPlacement storeFilePlacement;
   private final Map<String, RemoteServer> serversByName = new TreeMap<>();
   private final Queue<RemoteServer> probeOrder = new ArrayDeque<>();
   private final CompletableFuture<Void> discovery = new CompletableFuture<>();
@@ -57,6 +62,9 @@ public final class ServerDirectory {
   ServerDirectory(ProcessContext context, Catalog catalog) {
     this.context = context;
     this.catalog = catalog;
+    RandomGenerator random = context.environment().getRandom();
+    this.logPlacement = new ReplicaPlacement(FileKind.LOG_SEGMENT, random);
+    this.storeFilePlacement = new ReplicaPlacement(FileKind.STORE_FILE, random);
   }
 
   void start() {
@@ -119,22 +127,33 @@ public final class ServerDirectory {
   }
 
   /**
-   * Returns at most {@code maxCount} random servers that accept a file of {@code kind}, in failure
-   * domains that differ from each other and from those of {@code peers}. A server that has failed a
-   * write lately is the last choice. A new file's first replica is on this host if possible, so
-   * that one copy and the reads need no network.
+   * Returns the servers of a new file: a copyset, or else what is left of three failure domains.
    */
-  public List<ServerStatus> chooseServers(FileKind kind, int maxCount, List<RemoteServer> peers) {
+  List<ServerStatus> chooseReplicaSet(FileKind kind) {
+    return countHealthyDomains(kind) < FileRecords.REPLICA_COUNT
+        ? chooseServers(
+            kind, FileRecords.REPLICA_COUNT, List.of(), Comparator.comparing(it -> !it.isLocal()))
+        : getPlacement(kind)
+            .chooseReplicaSet(
+                listHealthyServers(kind), status -> getServer(status.getServerName()).isLocal());
+  }
+
+  /** Returns the copysets on which new store files are placed. */
+  public Copysets getCopysets() {
+    return storeFilePlacement.getCopysets(listHealthyServers(FileKind.STORE_FILE));
+  }
+
+  /**
+   * Returns at most {@code maxCount} servers that accept a file of {@code kind}, in failure domains
+   * that differ from each other and from those of {@code peers}. They are chosen by {@code
+   * preference}, and then at random. A server that has failed a write lately is the last choice.
+   */
+  public List<ServerStatus> chooseServers(
+      FileKind kind, int maxCount, List<RemoteServer> peers, Comparator<RemoteServer> preference) {
     var candidates = new ArrayList<>(serversByName.values());
     candidates.removeAll(peers);
     Collections.shuffle(candidates, context.environment().getRandom());
-    candidates.sort(Comparator.comparing(RemoteServer::hasWritePenalty));
-    if (peers.isEmpty()) {
-      candidates.stream()
-          .filter(server -> server.isLocal() && !server.hasWritePenalty())
-          .findFirst()
-          .ifPresent(local -> Collections.swap(candidates, 0, candidates.indexOf(local)));
-    }
+    candidates.sort(Comparator.comparing(RemoteServer::hasWritePenalty).thenComparing(preference));
     var usedDomains = new HashSet<String>();
     peers.forEach(peer -> peer.getFailureDomain().ifPresent(usedDomains::add));
     var chosen = new ArrayList<ServerStatus>();
@@ -149,15 +168,25 @@ public final class ServerDirectory {
     return chosen;
   }
 
+  List<ServerStatus> chooseServers(FileKind kind, int maxCount, List<RemoteServer> peers) {
+    return chooseServers(kind, maxCount, peers, (_, _) -> 0);
+  }
+
   /** Returns the number of failure domains with a server that is fit for a new file. */
   long countHealthyDomains(FileKind kind) {
+    return listHealthyServers(kind).stream().map(ServerStatus::getFailureDomain).distinct().count();
+  }
+
+  private List<ServerStatus> listHealthyServers(FileKind kind) {
     return serversByName.values().stream()
         .filter(server -> !server.hasWritePenalty())
         .flatMap(server -> server.getStatus().stream())
         .filter(status -> acceptsKind(status, kind))
-        .map(ServerStatus::getFailureDomain)
-        .distinct()
-        .count();
+        .toList();
+  }
+
+  private ReplicaPlacement getPlacement(FileKind kind) {
+    return kind == FileKind.LOG_SEGMENT ? logPlacement : storeFilePlacement;
   }
 
   /** Asks {@code target} to hold a file's first {@code length} bytes, read from {@code sources}. */

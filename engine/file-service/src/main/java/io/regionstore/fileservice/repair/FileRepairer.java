@@ -1,7 +1,5 @@
 package io.regionstore.fileservice.repair;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileMethods;
@@ -15,20 +13,16 @@ import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.ServerDirectory;
 import io.regionstore.fileservice.repair.RepairQueue.Category;
 import io.regionstore.fileservice.repair.RepairQueue.Task;
-import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
-import io.regionstore.fileservice.wire.NoContent;
-import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Environment;
-import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
-import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,9 +40,6 @@ import java.util.stream.Stream;
  *
  * <p>Inventories do not wait for repairs. Each replaces the waiting tasks of the {@link
  * RepairQueue}, and one starts early if a server of the last one has failed.
- *
- * <p>Several repairers may run at once. A server is listed before it receives a copy, and is
- * unlisted only by a compare-and-set on the version at which three others confirmed theirs.
  */
 public final class FileRepairer {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -57,10 +48,7 @@ public final class FileRepairer {
   /** Keeps the share of time spent on inventories constant as the catalog grows. */
   private static final Duration INVENTORY_INTERVAL_PER_FILE = Duration.ofNanos(100_000);
 
-  /** Three categories of tasks copy files, and may share one target's repair rate. */
-  private static final int MAX_CONCURRENT_COPIES = 3 * RepairQueue.MAX_RUNNING_PER_CATEGORY;
-
-  private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration DELETE_TIMEOUT = Duration.ofSeconds(10);
 
   /** A log leaves a degraded segment within a second, but a compaction finishes its file. */
   private static final Duration DEGRADED_OPEN_FILE_TIMEOUT = Duration.ofSeconds(45);
@@ -71,7 +59,8 @@ public final class FileRepairer {
   private final ServerDirectory directory;
   private final RepairQueue queue;
   private final Duration repairDelay;
-  private final long repairBytesPerSecond;
+  private final ReplicaMover mover;
+  private final Optional<Rebalancer> rebalancer;
 
   /** When each open file that the last inventory found degraded was first found so. */
   private final Map<Long, Long> degradedSinceNanosByFileId = new HashMap<>();
@@ -92,10 +81,16 @@ public final class FileRepairer {
     this.queue = new RepairQueue(environment.getEventLoop());
     this.nextInventoryNanos = environment.getEventLoop().getMonotonicNanos();
     this.repairDelay = context.settings().get(FileServiceSettings.REPAIR_DELAY);
-    this.repairBytesPerSecond = context.settings().get(FileServiceSettings.REPAIR_RATE);
+    this.mover = new ReplicaMover(context, client);
+    this.rebalancer =
+        context
+            .settings()
+            .get(FileServiceSettings.REBALANCE_INTERVAL)
+            .map(interval -> new Rebalancer(context, client, mover, queue, interval));
   }
 
   public void start() {
+    rebalancer.ifPresent(Rebalancer::start);
     PeriodicTasks.repeatWithDelay(
         environment.getEventLoop(),
         "repairing files",
@@ -107,6 +102,7 @@ public final class FileRepairer {
   /** Starts no further repair. */
   public void close() {
     isClosed = true;
+    rebalancer.ifPresent(Rebalancer::close);
     queue.replaceTasks(List.of());
   }
 
@@ -143,6 +139,7 @@ public final class FileRepairer {
   private CompletableFuture<Void> refreshTasks(ReplicaInventory inventory) {
     fileCount = inventory.getFileCount();
     inventoriedServerNames = inventory.getServerNames();
+    queue.setServerCount(inventoriedServerNames.size());
     failedTargetsByFileId.keySet().removeIf(fileId -> !inventory.containsFile(fileId));
     return Futures.computeInBackground(environment, () -> createReplicaTasks(inventory))
         .thenAcceptBoth(
@@ -174,24 +171,6 @@ public final class FileRepairer {
     return tasks;
   }
 
-  /** Fails {@code copy} once {@code target} has failed, because its timeout can be minutes long. */
-  private <T> CompletableFuture<T> abortOnServerFailure(
-      RemoteServer target, CompletableFuture<T> copy) {
-    PeriodicTasks.repeatAtInterval(
-        environment.getEventLoop(),
-        POLL_INTERVAL,
-        () -> !copy.isDone(),
-        () -> {
-          if (!target.isOperational()) {
-            copy.completeExceptionally(
-                new StoreException(
-                    ErrorCode.UNAVAILABLE,
-                    "file server %s failed during a copy".formatted(target.getName())));
-          }
-        });
-    return copy;
-  }
-
   private List<Long> selectOverdueFileIds(List<Long> degradedFileIds) {
     long nowNanos = environment.getEventLoop().getMonotonicNanos();
     degradedSinceNanosByFileId.keySet().retainAll(Set.copyOf(degradedFileIds));
@@ -213,7 +192,7 @@ public final class FileRepairer {
     FileRequest request = FileRequest.newBuilder().setFileId(replica.fileId()).build();
     return isClosed || !server.isResponsive()
         ? Futures.completedVoid()
-        : server.call(FileMethods.DELETE_IF_UNLISTED, request, MIN_CALL_TIMEOUT);
+        : server.call(FileMethods.DELETE_IF_UNLISTED, request, DELETE_TIMEOUT);
   }
 
   private CompletableFuture<Void> repairFile(
@@ -240,8 +219,6 @@ public final class FileRepairer {
     /** At most three servers: the listed ones that can stay, holders first, and then new ones. */
     private final List<RemoteServer> targets = new ArrayList<>();
 
-    private final List<ReplicaLocation> newLocations;
-
     Plan(ReplicaInventory inventory, long fileId, FileRecord file) {
       this.fileId = fileId;
       this.file = file;
@@ -255,14 +232,35 @@ public final class FileRepairer {
           .filter(server -> usedDomains.add(server.getFailureDomain()))
           .limit(FileRecords.REPLICA_COUNT)
           .forEach(targets::add);
-      this.newLocations =
+      // Last replicas are on few disks, which first send one copy of each.
+      int targetCount = holders.size() == 1 ? 2 : FileRecords.REPLICA_COUNT;
+      for (int count = targets.size(); count < targetCount; count++) {
+        directory
+            .chooseServers(FileKind.STORE_FILE, 1, targets, createTargetOrder())
+            .forEach(status -> targets.add(directory.getServer(status.getServerName())));
+      }
+    }
+
+    /** A file leaves the copysets rather than wait for a busy server. Rebalancing returns it. */
+    private Comparator<RemoteServer> createTargetOrder() {
+      List<String> completingNames =
           directory
-              .chooseServers(
-                  FileKind.STORE_FILE, FileRecords.REPLICA_COUNT - targets.size(), targets)
-              .stream()
-              .map(FileRecords::createLocation)
-              .toList();
-      newLocations.forEach(location -> targets.add(directory.getServer(location.getServerName())));
+              .getCopysets()
+              .findCompletions(targets.stream().map(RemoteServer::getName).toList());
+      return Comparator.comparing(this::hasFailedCopy)
+          .thenComparing(this::isBusy)
+          .thenComparing(server -> isBusy(server) || !completingNames.contains(server.getName()))
+          .thenComparingInt(mover::getIncomingCopyCount)
+          .thenComparingLong(
+              server -> -server.getStatus().map(ServerStatus::getFreeBytes).orElse(0L));
+    }
+
+    private boolean hasFailedCopy(RemoteServer server) {
+      return failedTargetsByFileId.getOrDefault(fileId, Set.of()).contains(server);
+    }
+
+    private boolean isBusy(RemoteServer server) {
+      return mover.getIncomingCopyCount(server) > RepairQueue.COPIES_PER_SERVER;
     }
 
     boolean hasWork() {
@@ -271,16 +269,12 @@ public final class FileRepairer {
     }
 
     CompletableFuture<Void> execute(int version) {
-      FileRecord.Builder extended = file.toBuilder();
-      newLocations.stream()
-          .filter(location -> !FileRecords.getServerNames(file).contains(location.getServerName()))
-          .forEach(extended::addReplicas);
-      // If this repair fails halfway, the next inventory must see the servers that it may have
-      // added.
-      client.getCache().putFile(fileId, extended.build());
-      return replaceRecord(new Versioned<>(file, version), extended.build())
-          .thenCompose(
-              listed -> copyToTargets().thenCompose(isComplete -> trimRecord(listed, isComplete)));
+      failedTargetsByFileId.remove(fileId);
+      return mover.applyChange(
+          new ReplicaMover.Change(fileId, holders, targets),
+          new Versioned<>(file, version),
+          target ->
+              failedTargetsByFileId.computeIfAbsent(fileId, _ -> new HashSet<>()).add(target));
     }
 
     private boolean canStay(RemoteServer server) {
@@ -294,55 +288,20 @@ public final class FileRepairer {
           ? server.isOperational() && !status.getIsDecommissioning()
           : status.getAcceptsStoreFiles()
               && !server.hasWritePenalty()
-              && !failedTargetsByFileId.getOrDefault(fileId, Set.of()).contains(server);
+              && !hasFailedCopy(server)
+              // Otherwise a replaced disk would receive all of its files at one server's rate.
+              && !(isBusy(server) && hasLostDisk(status));
+    }
+
+    private boolean hasLostDisk(ServerStatus status) {
+      return file.getReplicasList().stream()
+          .filter(replica -> replica.getServerName().equals(status.getServerName()))
+          .noneMatch(replica -> FileRecords.isCurrent(replica, status));
     }
 
     private boolean isComplete() {
       return targets.stream().filter(RemoteServer::isResponsive).count()
           == FileRecords.REPLICA_COUNT;
-    }
-
-    /** Has the responsive targets confirm or make their copy, and returns whether three did. */
-    private CompletableFuture<Boolean> copyToTargets() {
-      if (file.getSealedLength() == 0) {
-        return completedFuture(isComplete());
-      }
-      failedTargetsByFileId.remove(fileId);
-      return Futures.collectAll(
-              targets.stream().filter(RemoteServer::isResponsive).map(this::copyToTarget).toList())
-          .thenApply(copies -> copies.size() == FileRecords.REPLICA_COUNT);
-    }
-
-    private CompletableFuture<NoContent> copyToTarget(RemoteServer target) {
-      long length = file.getSealedLength();
-      List<RemoteServer> sources =
-          Stream.concat(holders.stream(), directory.getServers(file).stream()).distinct().toList();
-      Duration timeout =
-          MIN_CALL_TIMEOUT.plusSeconds(MAX_CONCURRENT_COPIES * length / repairBytesPerSecond);
-      CopyRequest.Builder request = CopyRequest.newBuilder().setFileId(fileId).setLength(length);
-      return abortOnServerFailure(target, directory.requestCopy(target, request, sources, timeout))
-          .whenComplete(
-              (_, failure) -> {
-                if (failure != null) {
-                  failedTargetsByFileId.computeIfAbsent(fileId, _ -> new HashSet<>()).add(target);
-                }
-              });
-    }
-
-    private CompletableFuture<Void> trimRecord(Versioned<FileRecord> listed, boolean isComplete) {
-      FileRecord.Builder trimmed = listed.value().toBuilder().clearReplicas();
-      listed.value().getReplicasList().stream()
-          .filter(it -> !isComplete || targets.contains(directory.getServer(it.getServerName())))
-          .forEach(trimmed::addReplicas);
-      return replaceRecord(listed, trimmed.build())
-          .thenAccept(replaced -> client.getCache().putFile(fileId, replaced.value()));
-    }
-
-    private CompletableFuture<Versioned<FileRecord>> replaceRecord(
-        Versioned<FileRecord> current, FileRecord next) {
-      return next.equals(current.value())
-          ? completedFuture(current)
-          : catalog.replaceFile(fileId, current.version(), next);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.repair;
 
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.util.ArrayDeque;
@@ -20,7 +21,10 @@ import java.util.stream.Collectors;
  * yields to {@code SINGLE_COPY}. Owned by the event loop.
  */
 final class RepairQueue {
-  static final int MAX_RUNNING_PER_CATEGORY = 8;
+  /** The mean number of copies that a server receives at once, which keeps its throttle busy. */
+  static final int COPIES_PER_SERVER = 3;
+
+  private static final int MIN_RUNNING_LIMIT = 8;
 
   enum Category {
     /** Copies a file that has one intact replica. */
@@ -40,9 +44,27 @@ final class RepairQueue {
   private final Map<Category, Queue<Task>> waitingTasks = new EnumMap<>(Category.class);
   private final Map<Object, Category> runningCategoriesByKey = new HashMap<>();
   private final Map<Object, Integer> failureCountsByKey = new HashMap<>();
+  private int copyLimit = MIN_RUNNING_LIMIT;
 
   RepairQueue(EventLoop loop) {
     this.loop = loop;
+  }
+
+  /** Makes the number of concurrent copies follow {@code serverCount}. */
+  void setServerCount(int serverCount) {
+    copyLimit =
+        Math.clamp(
+            (long) COPIES_PER_SERVER * serverCount,
+            MIN_RUNNING_LIMIT,
+            FileMethods.MAX_CONCURRENT_COPIES);
+  }
+
+  boolean isCopying() {
+    return runningCategoriesByKey.values().stream().anyMatch(RepairQueue::isCopy);
+  }
+
+  private static boolean isCopy(Category category) {
+    return category == Category.SINGLE_COPY || category == Category.REDUNDANT_COPY;
   }
 
   /**
@@ -82,7 +104,7 @@ final class RepairQueue {
       return false;
     }
     return Collections.frequency(runningCategoriesByKey.values(), category)
-        < MAX_RUNNING_PER_CATEGORY;
+        < (isCopy(category) ? copyLimit : MIN_RUNNING_LIMIT);
   }
 
   private void runTask(Task task) {

@@ -7,6 +7,7 @@ import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.SealedFileCache;
+import io.regionstore.fileservice.placement.RebalancePlanner;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.InventoryRequest;
 import io.regionstore.fileservice.wire.ReplicaLocation;
@@ -59,7 +60,7 @@ final class ReplicaInventory {
   private final Map<String, ServerInventory> inventories = new TreeMap<>();
   private final Set<String> failedDiskServerNames = new HashSet<>();
 
-  /** The files that were created or sealed after the catalog was listed. */
+  /** The files that were created, sealed or rebalanced after the catalog was listed. */
   private final Set<Long> newFileIds = new HashSet<>();
 
   /**
@@ -124,6 +125,10 @@ final class ReplicaInventory {
                   && findHolders(fileId, reloaded).isEmpty()
                   && !reloaded.getReplicasList().containsAll(listed.getReplicasList())) {
                 movedFileIds.add(fileId);
+              } else if (reloaded != null
+                  && isUnderReplicated(fileId, reloaded)
+                  && !isUnderReplicated(fileId, listed)) {
+                newFileIds.add(fileId);
               }
             });
   }
@@ -176,13 +181,38 @@ final class ReplicaInventory {
         (fileId, file) -> {
           if (file.hasSealedLength()
               && !isNewerThanInventories(fileId)
-              && (isUnderReplicated(fileId, file)
-                  || file.getReplicasCount() > FileRecords.REPLICA_COUNT)) {
+              && needsRepair(fileId, file)) {
             degradedFiles.add(new DegradedFile(fileId, file, findHolders(fileId, file).size()));
           }
         });
     degradedFiles.sort(Comparator.comparingInt(DegradedFile::copyCount));
     return degradedFiles;
+  }
+
+  /** Returns the sealed store files whose replica set is right. */
+  Map<Long, FileRecord> findHealthyStoreFiles() {
+    return files.entrySet().stream()
+        .filter(
+            entry -> !entry.getValue().getIsLogSegment() && entry.getValue().getSealedLength() > 0)
+        .filter(entry -> !isNewerThanInventories(entry.getKey()))
+        .filter(entry -> !needsRepair(entry.getKey(), entry.getValue()))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /** Returns the servers that keep replicas, in name order. */
+  List<RebalancePlanner.Server> summarizeServers() {
+    return inventories.values().stream()
+        .filter(inventory -> !inventory.status().getIsDecommissioning())
+        .map(
+            inventory ->
+                new RebalancePlanner.Server(
+                    inventory.status().getServerName(),
+                    inventory.status().getFailureDomain(),
+                    inventory.replicas().values().stream()
+                        .mapToLong(ReplicaSummary::getLength)
+                        .sum(),
+                    inventory.status().getFreeBytes()))
+        .toList();
   }
 
   List<UnlistedReplica> findUnlistedReplicas() {
@@ -248,6 +278,10 @@ final class ReplicaInventory {
 
   private boolean isNewerThanInventories(long fileId) {
     return newFileIds.contains(fileId) || movedFileIds.contains(fileId);
+  }
+
+  private boolean needsRepair(long fileId, FileRecord file) {
+    return isUnderReplicated(fileId, file) || file.getReplicasCount() > FileRecords.REPLICA_COUNT;
   }
 
   private boolean isUnderReplicated(long fileId, FileRecord file) {

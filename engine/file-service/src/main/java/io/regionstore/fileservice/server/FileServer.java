@@ -158,7 +158,7 @@ public final class FileServer implements Service {
     var service = new ReplicaService(context, catalog, registration, store, diskMonitor);
     stopActions.add(service::stop);
     service.start();
-    new Scrubber(context, store, diskMonitor).start(() -> !isStopped);
+    new Scrubber(context, disk, scheduler, store, diskMonitor).start(() -> !isStopped);
     startTask("measuring free disk space", SPACE_MEASUREMENT_INTERVAL, store::measureFreeSpace);
     var cleaner =
         new JournalCleaner(

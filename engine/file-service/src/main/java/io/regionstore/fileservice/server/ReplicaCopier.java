@@ -34,11 +34,16 @@ import java.util.function.Supplier;
 final class ReplicaCopier {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A server sends faster than it receives, because a lost disk has fewer sources than targets. */
+  private static final int SEND_RATE_FACTOR = 2;
+
   private final ProcessContext context;
   private final EventLoop loop;
   private final Catalog catalog;
   private final ReplicaStore store;
-  private final Throttle repairThrottle;
+  private final long sendBytesPerSecond;
+  private final Throttle receiveThrottle;
+  private final Throttle sendThrottle;
   private final Map<Long, CompletableFuture<Void>> lastTasksByFileId = new HashMap<>();
 
   ReplicaCopier(ProcessContext context, Catalog catalog, ReplicaStore store) {
@@ -46,8 +51,18 @@ final class ReplicaCopier {
     this.loop = context.environment().getEventLoop();
     this.catalog = catalog;
     this.store = store;
-    this.repairThrottle =
-        new Throttle(loop, context.settings().get(FileServiceSettings.REPAIR_RATE));
+    long receiveBytesPerSecond = context.settings().get(FileServiceSettings.REPAIR_RATE);
+    this.sendBytesPerSecond = SEND_RATE_FACTOR * receiveBytesPerSecond;
+    this.receiveThrottle = new Throttle(loop, receiveBytesPerSecond);
+    this.sendThrottle = new Throttle(loop, sendBytesPerSecond);
+  }
+
+  /** Reads a range for another server's copy. */
+  CompletableFuture<byte[]> readForRepair(RangeRequest range) {
+    Replica replica = store.getReplica(range.fileId());
+    return sendThrottle
+        .awaitPermit(range.length())
+        .thenCompose(_ -> replica.read(Priority.BULK_READ, range.offset(), range.length()));
   }
 
   /** Completes once this server holds the requested prefix durably, with no known damage. */
@@ -132,11 +147,20 @@ final class ReplicaCopier {
       CompletableFuture<Void> permit = Futures.completedVoid();
       if (!request.getIsRecovery()) {
         store.getSpace().claimSpace(false, length);
-        permit = repairThrottle.awaitPermit(length);
+        permit = receiveThrottle.awaitPermit(length);
       }
       return permit
           .thenCompose(_ -> readChunk(range, new ArrayList<>()))
           .thenCompose(bytes -> replica.appendCopy(priority, range.offset(), bytes));
+    }
+
+    private CompletableFuture<byte[]> callSource(Address source, RangeRequest range) {
+      if (request.getIsRecovery()) {
+        return context.transport().call(source, FileMethods.READ_BULK, range, READ_TIMEOUT);
+      }
+      long maxQueuedBytes = (long) FileMethods.MAX_CONCURRENT_COPIES * FileMethods.CHUNK_BYTES;
+      Duration timeout = READ_TIMEOUT.plusSeconds(maxQueuedBytes / sendBytesPerSecond);
+      return context.transport().call(source, FileMethods.READ_FOR_REPAIR, range, timeout);
     }
 
     /** Reads from the source that responded last, and then from each of the others. */
@@ -147,9 +171,7 @@ final class ReplicaCopier {
             ErrorCode.UNAVAILABLE, "no source could serve %s: %s".formatted(range, failures));
       }
       Address source = Address.parse(request.getSourceAddresses(sourceIndex));
-      return context
-          .transport()
-          .call(source, FileMethods.READ_BULK, range, READ_TIMEOUT)
+      return callSource(source, range)
           .exceptionallyCompose(
               failure -> {
                 failures.add(source + ": " + Futures.unwrap(failure).getMessage());

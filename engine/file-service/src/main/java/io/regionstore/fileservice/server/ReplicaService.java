@@ -88,6 +88,7 @@ final class ReplicaService {
     serve(FileMethods.READ_SMALL, request -> read(Priority.SMALL_READ, request));
     serve(FileMethods.READ_BULK, request -> read(Priority.BULK_READ, request));
     serve(FileMethods.READ_FOR_REPLAY, request -> read(Priority.REPLAY_READ, request));
+    serve(FileMethods.READ_FOR_REPAIR, copier::readForRepair);
     serveCommand(FileMethods.COPY, this::copyReplica);
     serveCommand(
         FileMethods.DELETE,
