@@ -46,6 +46,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -224,6 +225,14 @@ public final class LsmStorageEngine implements StorageEngine {
       TableSchema schema,
       long nowMicros) {
     return createPolicy(schema, nowMicros).planCompaction(files, isMostlyLive, isBusy());
+  }
+
+  @Override
+  public Optional<CompactionPlan> planRequestedRewrite(
+      List<FileReference> files, Set<Long> pendingFileIds, TableSchema schema, long nowMicros) {
+    CompactionPolicy policy = createPolicy(schema, nowMicros);
+    return new ReclaimPolicy(policy.retention(), policy.minOperationTimeNanos())
+        .planRequestedRewrite(files, pendingFileIds);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Throttle;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -63,6 +64,10 @@ public interface StorageEngine {
       Predicate<FileReference> isMostlyLive,
       TableSchema schema,
       long nowMicros);
+
+  /** Returns the next step of a rewrite of those {@code files} that have {@code pendingFileIds}. */
+  Optional<CompactionPlan> planRequestedRewrite(
+      List<FileReference> files, Set<Long> pendingFileIds, TableSchema schema, long nowMicros);
 
   /** Returns whether recent flushes wrote so much that deferrable compactions should wait. */
   boolean isBusy();

@@ -12,9 +12,11 @@ import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.CompactionPlan;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Rewrites a region's files and references. */
@@ -87,20 +89,50 @@ final class Compactor {
 
   /** Rewrites every file of {@code region} or, if it has split, of its descendants. */
   private CompletableFuture<Void> compactAllFiles(Region region) {
+    return runWhenIdle(
+        region,
+        idle ->
+            rewriteFiles(
+                idle,
+                idle.getRecord().getFilesList().stream()
+                    .map(FileReference::getFileId)
+                    .collect(Collectors.toSet())));
+  }
+
+  private CompletableFuture<Void> rewriteFiles(Region region, Set<Long> fileIds) {
+    return host.engine()
+        .planRequestedRewrite(
+            region.getRecord().getFilesList(),
+            fileIds,
+            host.getSchema(region.getTableId()),
+            host.cluster().getClusterTimeMicros())
+        .map(
+            plan -> {
+              var remainingIds = new HashSet<>(fileIds);
+              plan.inputs().forEach(input -> remainingIds.remove(input.getFileId()));
+              return startCompaction(region, plan)
+                  .thenCompose(
+                      _ ->
+                          remainingIds.isEmpty()
+                              ? Futures.completedVoid()
+                              : runWhenIdle(region, idle -> rewriteFiles(idle, remainingIds)));
+            })
+        .orElseGet(Futures::completedVoid);
+  }
+
+  /** Applies {@code action} to {@code region} or its descendants, once they can be compacted. */
+  private CompletableFuture<Void> runWhenIdle(
+      Region region, Function<Region, CompletableFuture<Void>> action) {
     if (region.isClosed()) {
       List<Region> descendants =
           host.regions().listOverlapping(region.getTableId(), region.getRange());
-      return Futures.awaitAll(descendants.stream().map(this::compactAllFiles).toList());
+      return Futures.awaitAll(descendants.stream().map(it -> runWhenIdle(it, action)).toList());
     }
     Job conflictingJob =
         region.isOpening() ? region.getLastTransition() : region.getLastCompaction();
-    if (conflictingJob.isRunning()) {
-      return conflictingJob.awaitEnd().thenCompose(_ -> compactAllFiles(region));
-    }
-    List<FileReference> files = region.getRecord().getFilesList();
-    return files.isEmpty()
-        ? Futures.completedVoid()
-        : startCompaction(region, new CompactionPlan(files, /* olderFiles= */ List.of(), 0));
+    return conflictingJob.isRunning()
+        ? conflictingJob.awaitEnd().thenCompose(_ -> runWhenIdle(region, action))
+        : action.apply(region);
   }
 
   /** Runs {@code plan}. No other compaction of {@code region} is running. */

@@ -10,6 +10,7 @@ import io.regionstore.storage.CompactionPlan;
 import io.regionstore.storage.row.Retention;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -43,6 +44,34 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
         .or(() -> planExpiredCellRemoval(files))
         .or(() -> planTombstoneRemoval(files))
         .or(() -> planFamilyRemoval(files));
+  }
+
+  /**
+   * Returns the next step of a requested rewrite of {@code pendingFileIds}. It keeps the {@link
+   * TimeWindows windows} apart, or the output would be rewritten again and again as it expires.
+   * Only deletes make it merge windows: they are resolved by a merge with all older files.
+   */
+  public Optional<CompactionPlan> planRequestedRewrite(
+      List<FileReference> files, Set<Long> pendingFileIds) {
+    int startIndex =
+        (int) files.stream().takeWhile(file -> !pendingFileIds.contains(file.getFileId())).count();
+    if (startIndex == files.size()) {
+      return Optional.empty();
+    }
+    int lastIndex =
+        IntStream.range(startIndex, files.size())
+            .filter(
+                index ->
+                    files.get(index).getHasDeletes()
+                        && pendingFileIds.contains(files.get(index).getFileId()))
+            .max()
+            .orElse(startIndex);
+    var windows = new TimeWindows(files, retention, Long.MAX_VALUE);
+    int endIndex = findJobEnd(files, lastIndex);
+    while (endIndex < files.size() && windows.fitsWindow(files.subList(startIndex, endIndex + 1))) {
+      endIndex++;
+    }
+    return Optional.of(createPlan(files, startIndex, endIndex, 0));
   }
 
   /**

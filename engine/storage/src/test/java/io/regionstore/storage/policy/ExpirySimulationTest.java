@@ -13,10 +13,12 @@ import io.regionstore.storage.file.FileStatistics;
 import io.regionstore.storage.file.TimestampSampler;
 import io.regionstore.storage.row.Retention;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,35 @@ final class ExpirySimulationTest {
     assertThat(peakSpaceRatio).isBetween(1.0, 1.15);
     assertThat((double) writtenBytes / flushedBytes).isLessThanOrEqualTo(4);
     assertThat(peakFileCount).isLessThan(80);
+  }
+
+  @Test
+  void keepsWindowsInRequestedRewrite() {
+    runDays(120, 3100, 50, Skew.NONE);
+    long requestedBytes = sumSizes(files);
+    Set<Long> fileIds = Set.copyOf(cellsByFileId.keySet());
+    var policy = new ReclaimPolicy(new Retention(schema, nowMicros), 0);
+
+    while (!Collections.disjoint(fileIds, cellsByFileId.keySet())) {
+      runCompaction(policy.planRequestedRewrite(files, fileIds).orElseThrow());
+    }
+    runDays(130, 3100, 50, Skew.NONE);
+
+    assertThat(peakSpaceRatio).isBetween(1.0, 1.15);
+    assertThat((double) (writtenBytes - requestedBytes) / flushedBytes).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void mergesWindowsUpToLastDeleteInRequestedRewrite() {
+    runDays(120, 3100, 50, Skew.NONE);
+    files.set(10, files.get(10).toBuilder().setHasDeletes(true).build());
+
+    CompactionPlan plan =
+        new ReclaimPolicy(new Retention(schema, nowMicros), 0)
+            .planRequestedRewrite(files, cellsByFileId.keySet())
+            .orElseThrow();
+
+    assertThat(plan.inputs()).isEqualTo(files.subList(0, 11));
   }
 
   @Test
