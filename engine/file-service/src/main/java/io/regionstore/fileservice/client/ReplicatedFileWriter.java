@@ -275,7 +275,7 @@ final class ReplicatedFileWriter implements FileWriter {
         replicas.stream().map(replica -> replica.getServer().getStoreFilePacer()).toList();
     // If all disks are slow, all pacers are suspended. Full windows would overflow the servers.
     boolean hasQuorumCapacity =
-        pacers.stream().filter(StoreFilePacer::hasCapacity).count() >= FileRecords.WRITE_QUORUM;
+        pacers.stream().filter(StoreFilePacer::isKeepingUp).count() >= FileRecords.WRITE_QUORUM;
     return awaitDurableLength(
         endOffset - (hasQuorumCapacity ? WINDOW_BYTES : FileMethods.CHUNK_BYTES),
         Futures.awaitAll(pacers.stream().map(pacer -> pacer.awaitPermit(length)).toList()));

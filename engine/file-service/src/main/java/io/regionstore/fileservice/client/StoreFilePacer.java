@@ -50,7 +50,12 @@ final class StoreFilePacer {
     this.minBytesPerInterval = minBytesPerSecond * INTERVAL.toSeconds();
   }
 
-  boolean hasCapacity() {
+  /** Returns whether the server keeps up. A suspended one has capacity after each large commit. */
+  boolean isKeepingUp() {
+    return state != State.SUSPENDED && hasCapacity();
+  }
+
+  private boolean hasCapacity() {
     return sentBytes - acknowledgedBytes <= MAX_BACKLOG_BYTES;
   }
 
