@@ -11,6 +11,7 @@ public enum Scenario {
   FIRST_READS(0.25, "reads start", "reads continue"),
   SERVER_RESTART(0.7, "kill a region server", "start the region server"),
   SLOW_SERVER(0.5, "slow down a region server", "restore the region server's speed"),
+  HALF_CPU(0.5, "halve a machine's CPU time", "restore the machine's CPU time"),
   MACHINE_LOSS(0.5, "power off or disconnect a machine", "restore the machine"),
   MACHINE_PAUSE(0.5, "pause a machine", "resume the machine"),
   CLUSTER_RESTART(0.9, "restart all machines", "leave the machines running");

@@ -83,7 +83,7 @@ public final class ScenarioBenchmark implements Benchmark {
         case OVERLOAD -> runOverload(run, capacity);
         case BACKFILL, LARGE_PUTS, REGEX_SCANS -> runHeavyWork(run, capacity);
         case FIRST_READS -> runFirstReads(run, capacity);
-        case SERVER_RESTART, SLOW_SERVER, MACHINE_LOSS, MACHINE_PAUSE, CLUSTER_RESTART ->
+        case SERVER_RESTART, SLOW_SERVER, HALF_CPU, MACHINE_LOSS, MACHINE_PAUSE, CLUSTER_RESTART ->
             runFault(run, capacity);
       }
       return run.auditTable();
