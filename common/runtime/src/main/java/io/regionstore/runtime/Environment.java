@@ -14,8 +14,8 @@ public interface Environment {
   Executor getBackgroundExecutor();
 
   /**
-   * As {@link #getBackgroundExecutor}, for tasks that an offline range waits for. They neither
-   * queue behind flushes and compactions nor share their low thread priority.
+   * As {@link #getBackgroundExecutor}, for tasks that an offline range or a move waits for. They
+   * neither queue behind flushes and compactions nor share their low thread priority.
    */
   Executor getRecoveryExecutor();
 

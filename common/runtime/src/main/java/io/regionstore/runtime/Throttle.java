@@ -25,6 +25,13 @@ public final class Throttle {
     return new Throttle(loop, () -> Double.POSITIVE_INFINITY);
   }
 
+  /**
+   * Returns whether the present rate is infinite, as it is while something waits for the transfers.
+   */
+  public boolean isUnlimited() {
+    return Double.isInfinite(bytesPerSecond.getAsDouble());
+  }
+
   /** Completes, in a later turn of the loop, when a transfer of {@code byteCount} may start. */
   public CompletableFuture<Void> awaitPermit(int byteCount) {
     long nowNanos = loop.getMonotonicNanos();

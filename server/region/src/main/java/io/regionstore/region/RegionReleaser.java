@@ -44,6 +44,10 @@ final class RegionReleaser {
   /** The target inserts this much in one turn of its event loop. */
   private static final int MAX_ENTRY_BYTES_PER_BATCH = 4 << 20;
 
+  // A longer flush admits more writes than the copy holds. Both limit the unflushed bytes.
+  private static final long MAX_FIRST_FLUSH_BYTES = 32 << 20;
+  private static final long MAX_LATER_FLUSH_BYTES = 8 << 20;
+
   /** A region that takes too many writes during each of these flushes then flushes offline. */
   private static final int MAX_ONLINE_FLUSH_COUNT = 2;
 
@@ -129,6 +133,12 @@ final class RegionReleaser {
 
   private CompletableFuture<Void> flushAndHandOver(List<Move> moves, int onlineFlushCount) {
     List<Region> regions = listRegions(moves);
+    long maxFlushBytes =
+        onlineFlushCount == MAX_ONLINE_FLUSH_COUNT ? MAX_FIRST_FLUSH_BYTES : MAX_LATER_FLUSH_BYTES;
+    if (moves.size() > 1
+        && regions.stream().mapToLong(Region::getUnflushedBytes).sum() > maxFlushBytes) {
+      return runHalves(moves, Math.max(1, onlineFlushCount));
+    }
     // The regions that remain for a further attempt are the busy ones, and get larger copies.
     regions.forEach(region -> region.startEntryCopy(MAX_ENTRY_BYTES_PER_BATCH / regions.size()));
     CompletableFuture<Void> preparation =
@@ -151,6 +161,13 @@ final class RegionReleaser {
                 selectPending(moves).isEmpty()
                     ? Futures.completedVoid()
                     : flushAndHandOver(selectPending(moves), Math.max(0, onlineFlushCount - 1)));
+  }
+
+  private CompletableFuture<Void> runHalves(List<Move> moves, int onlineFlushCount) {
+    int middleIndex = moves.size() / 2;
+    return flushAndHandOver(moves.subList(0, middleIndex), onlineFlushCount)
+        .thenCompose(
+            _ -> flushAndHandOver(moves.subList(middleIndex, moves.size()), onlineFlushCount));
   }
 
   private CompletableFuture<Void> flushOffline(List<Region> regions) {
@@ -196,17 +213,19 @@ final class RegionReleaser {
         .exceptionallyCompose(failure -> describeFailure(moves, failure));
   }
 
-  /**
-   * Leaves the moves pending if a region has rows that are neither in its files nor in its copy.
-   */
+  /** Leaves a move pending if its region has rows that are neither in its files nor in its copy. */
   private CompletableFuture<Void> handOverIfReady(List<Move> moves) {
     List<Region> regions = listRegions(moves);
     if (!host.isRunning() || !regions.stream().allMatch(Region::isOwned)) {
       return Futures.fail(ErrorCode.UNAVAILABLE, "one of " + regions + " was lost before its move");
     }
-    if (!regions.stream().allMatch(Region::hasCopyOfUnflushedEntries)) {
-      return Futures.completedVoid();
-    }
+    List<Move> readyMoves =
+        moves.stream().filter(move -> move.region.hasCopyOfUnflushedEntries()).toList();
+    return readyMoves.isEmpty() ? Futures.completedVoid() : handOver(readyMoves);
+  }
+
+  private CompletableFuture<Void> handOver(List<Move> moves) {
+    List<Region> regions = listRegions(moves);
     Target target = moves.getFirst().target;
     HandOverRequest request =
         HandOverRequest.newBuilder()

@@ -78,9 +78,15 @@ public final class MergeJob {
           outputBytes);
     }
 
-    /** Runs {@code step} on a background thread, and completes on the event loop. */
+    /**
+     * Runs {@code step} on another thread, and completes on the event loop. On busy CPUs, the low
+     * priority of background threads would delay an urgent flush by seconds.
+     */
     <T> CompletableFuture<T> runInBackground(Supplier<T> step) {
-      return Futures.computeInBackground(environment, step);
+      return throttle.isUnlimited()
+          ? CompletableFuture.supplyAsync(step, environment.getRecoveryExecutor())
+              .whenCompleteAsync((_, _) -> {}, environment.getEventLoop())
+          : Futures.computeInBackground(environment, step);
     }
   }
 
