@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -123,6 +124,13 @@ final class NettyEnvironment implements Environment, EventLoop {
   @Override
   public long getMonotonicNanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public OptionalLong getIdleNanos() {
+    return loop instanceof MeteredEventLoop meteredLoop
+        ? OptionalLong.of(meteredLoop.getIdleNanos())
+        : OptionalLong.empty();
   }
 
   private static void runTask(Runnable task) {

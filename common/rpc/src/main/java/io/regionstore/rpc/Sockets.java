@@ -10,7 +10,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -21,7 +20,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -107,12 +105,9 @@ final class Sockets {
   }
 
   private EventLoop createLoop(ThreadFactory threadFactory) {
-    return new SingleThreadIoEventLoop(
-        null,
+    return new MeteredEventLoop(
         threadFactory,
         usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-        Integer.MAX_VALUE,
-        RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
   }
 

@@ -1,6 +1,7 @@
 package io.regionstore.runtime;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 
 /**
@@ -27,6 +28,11 @@ public interface EventLoop extends Executor {
 
   /** Returns the monotonic time. It is comparable only within this process. */
   long getMonotonicNanos();
+
+  /** Returns the total time for which this loop has waited for work, if it measures that. */
+  default OptionalLong getIdleNanos() {
+    return OptionalLong.empty();
+  }
 
   /** Returns whether the calling thread runs this loop. May be called from any thread. */
   boolean isCurrentThread();

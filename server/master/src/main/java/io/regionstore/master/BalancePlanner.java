@@ -32,6 +32,10 @@ final class BalancePlanner {
   private static final double MIN_SIZE_BYTES = 256 << 20;
 
   private static final double TOLERANCE = 0.3;
+
+  /** For a saturated source, and for a target whose weight is rising. */
+  private static final double NARROW_TOLERANCE = 0.1;
+
   private static final double MAX_SHARE_OF_DIFFERENCE = 0.7;
 
   private static final double MAX_TARGET_UTILIZATION = 0.8;
@@ -51,7 +55,7 @@ final class BalancePlanner {
   record Move(long regionId, long sourceId, long targetId) {}
 
   /** What limits a server's load: its {@link ServerWeight}, and its present utilization. */
-  record Capacity(double weight, double utilization) {}
+  record Capacity(double weight, double utilization, boolean isSaturated) {}
 
   /** A server's cost after the moves that have been planned so far. */
   private record Projection(ServerLoad server, double cost, double maxCost) {
@@ -79,7 +83,7 @@ final class BalancePlanner {
   /** Moves one region at a time from the source that is then costliest to the cheapest target. */
   List<Move> planMoves(
       int maxMoveCount, LongPredicate isSource, LongPredicate isTarget, LongPredicate isMovable) {
-    double minDifference = TOLERANCE * getMean(this::getServerCost);
+    double meanCost = getMean(this::getServerCost);
     NavigableSet<Projection> sources = rankServers(isSource);
     NavigableSet<Projection> targets = rankServers(isTarget);
     var candidatesByServerId = new HashMap<Long, Deque<RegionLoad>>();
@@ -88,7 +92,9 @@ final class BalancePlanner {
       Projection source = sources.getLast();
       Projection target = targets.getFirst();
       double difference = source.cost() - target.cost();
-      if (difference <= minDifference) {
+      boolean isUrgent =
+          getWeight(target.server()) < 1 || getCapacity.apply(source.serverId()).isSaturated();
+      if (difference <= meanCost * (isUrgent ? NARROW_TOLERANCE : TOLERANCE)) {
         break;
       }
       Deque<RegionLoad> candidates =
@@ -121,14 +127,21 @@ final class BalancePlanner {
       int maxMoveCount, LongPredicate isSource, LongPredicate isTarget, LongPredicate isMovable) {
     NavigableSet<Projection> targets = rankServers(isTarget);
     targets.removeIf(target -> target.cost() >= target.maxCost());
+    double meanOperationsPerSecond = getMean(ServerLoad::operationsPerSecond);
     var moves = new ArrayList<Move>();
     for (Projection source : rankServers(isSource).reversed()) {
       double weight = getWeight(source.server());
       double excessCost = source.cost() - weight * fullCost;
       for (RegionLoad region : listCandidates(source.server(), isMovable)) {
         double regionCost = getRegionCost(region);
-        // A move must bring the source closer to its limit.
-        if (moves.size() >= maxMoveCount || (weight > 0 && regionCost >= 2 * excessCost)) {
+        // A move must bring the source closer to its limit, and a hot region would saturate any
+        // server.
+        boolean isUseful =
+            regionCost < 2 * excessCost && region.operationsPerSecond() <= meanOperationsPerSecond;
+        if (moves.size() >= maxMoveCount) {
+          return moves;
+        }
+        if (weight > 0 && !isUseful) {
           continue;
         }
         for (Projection target : targets) {

@@ -10,10 +10,19 @@ import java.util.function.ToDoubleFunction;
  *     session. It includes pauses and the wait in socket buffers, which a server cannot measure
  * @param readP90Millis the time of reads in the server, rounded up to a histogram bound
  * @param utilization the share of the time in which the event loop executed requests
+ * @param busyShare the share of the time in which the event loop was not waiting for work. It shows
+ *     saturation, but is not proportional to the load, because a busier loop has larger batches
+ * @param nanosPerRow the execution time of requests, per row read or written
  */
 record LatencySample(
-    double heartbeatDelayMillis, double readP90Millis, double writeP90Millis, double utilization) {
-  static final LatencySample EMPTY = new LatencySample(Double.NaN, Double.NaN, Double.NaN, 0);
+    double heartbeatDelayMillis,
+    double readP90Millis,
+    double writeP90Millis,
+    double utilization,
+    double busyShare,
+    double nanosPerRow) {
+  static final LatencySample EMPTY =
+      new LatencySample(Double.NaN, Double.NaN, Double.NaN, 0, 0, Double.NaN);
 
   // Latencies up to these thresholds are acceptable, whatever the other servers achieve.
   static final double HEARTBEAT_THRESHOLD_MILLIS = 10;
@@ -22,13 +31,25 @@ record LatencySample(
   /** An outlier has at least this multiple of the cluster's median latency. */
   private static final double OUTLIER_FACTOR = 4;
 
+  private static final double STALL_THRESHOLD_MILLIS = 50;
+
+  /** Above this, bursts of requests queue. */
+  private static final double HIGH_BUSY_SHARE = 0.75;
+
+  private static final double LOW_BUSY_SHARE = 0.5;
+  private static final double SATURATED_BUSY_SHARE = 0.9;
+  private static final double MIN_BUSY_SHARE_DIFFERENCE = 0.15;
+  private static final double MIN_NORMAL_SPEED = 0.75;
+
   /** Returns the lower median of each component, over the samples that have it. */
   static LatencySample computeMedian(Collection<LatencySample> samples) {
     return new LatencySample(
         computeMedian(samples, LatencySample::heartbeatDelayMillis),
         computeMedian(samples, LatencySample::readP90Millis),
         computeMedian(samples, LatencySample::writeP90Millis),
-        computeMedian(samples, LatencySample::utilization));
+        computeMedian(samples, LatencySample::utilization),
+        computeMedian(samples, sample -> sample.hasRequests() ? sample.busyShare : Double.NaN),
+        computeMedian(samples, LatencySample::nanosPerRow));
   }
 
   private static double computeMedian(
@@ -42,24 +63,59 @@ record LatencySample(
     return !Double.isNaN(readP90Millis) || !Double.isNaN(writeP90Millis);
   }
 
-  boolean exceedsThresholds() {
+  boolean isStalled() {
+    return heartbeatDelayMillis > STALL_THRESHOLD_MILLIS;
+  }
+
+  boolean isSaturated() {
+    return busyShare > SATURATED_BUSY_SHARE;
+  }
+
+  boolean lacksHeadroom() {
+    return busyShare > HIGH_BUSY_SHARE || exceedsThresholds();
+  }
+
+  /** Returns whether the event loop is busier than the median, and is not mostly idle. */
+  boolean isBusierThan(LatencySample median) {
+    return busyShare > Math.max(LOW_BUSY_SHARE, median.busyShare);
+  }
+
+  boolean isOutlier(LatencySample median) {
+    return isHeartbeatOutlier(median) || isRequestOutlier(median) || isSaturationOutlier(median);
+  }
+
+  double getRelativeSpeed(LatencySample median) {
+    return median.nanosPerRow / nanosPerRow;
+  }
+
+  boolean hasLowSpeed(LatencySample median) {
+    return getRelativeSpeed(median) < MIN_NORMAL_SPEED;
+  }
+
+  boolean isSaturationOutlier(LatencySample median) {
+    return busyShare > Math.max(SATURATED_BUSY_SHARE, median.busyShare + MIN_BUSY_SHARE_DIFFERENCE);
+  }
+
+  private boolean exceedsThresholds() {
     return heartbeatDelayMillis > HEARTBEAT_THRESHOLD_MILLIS
         || readP90Millis > REQUEST_THRESHOLD_MILLIS
         || writeP90Millis > REQUEST_THRESHOLD_MILLIS;
   }
 
   boolean isHeartbeatOutlier(LatencySample median) {
-    return isOutlier(heartbeatDelayMillis, median.heartbeatDelayMillis, HEARTBEAT_THRESHOLD_MILLIS);
+    return isLatencyOutlier(
+        heartbeatDelayMillis, median.heartbeatDelayMillis, HEARTBEAT_THRESHOLD_MILLIS);
   }
 
   /** In an overloaded cluster queue lengths differ widely, and moves would only add flushes. */
-  boolean isRequestOutlier(LatencySample median) {
+  private boolean isRequestOutlier(LatencySample median) {
     return !median.exceedsThresholds()
-        && (isOutlier(readP90Millis, median.readP90Millis, REQUEST_THRESHOLD_MILLIS)
-            || isOutlier(writeP90Millis, median.writeP90Millis, REQUEST_THRESHOLD_MILLIS));
+        && (isLatencyOutlier(readP90Millis, median.readP90Millis, REQUEST_THRESHOLD_MILLIS)
+            || isLatencyOutlier(writeP90Millis, median.writeP90Millis, REQUEST_THRESHOLD_MILLIS));
   }
 
-  private static boolean isOutlier(double millis, double medianMillis, double thresholdMillis) {
+  private static boolean isLatencyOutlier(
+      double millis, double medianMillis, double thresholdMillis) {
     return millis > thresholdMillis && millis >= OUTLIER_FACTOR * medianMillis;
   }
 }

@@ -10,6 +10,7 @@ import java.util.LongSummaryStatistics;
 final class LatencyTracker {
   private static final double[] BOUNDS_SECONDS = LatencyHistogram.getUpperBoundsSeconds();
   private static final int MIN_REQUEST_COUNT = 20;
+  private static final int GRACE_SAMPLE_COUNT = 10;
 
   private final long[] readCounts = new long[BOUNDS_SECONDS.length];
   private final long[] writeCounts = new long[BOUNDS_SECONDS.length];
@@ -17,6 +18,9 @@ final class LatencyTracker {
   private long minRoundTripNanos = Long.MAX_VALUE;
   private long reportedMillis;
   private long executionNanos;
+  private long busyNanos;
+  private long rowCount;
+  private int remainingGraceSampleCount;
   private LatencySample lastSample = LatencySample.EMPTY;
 
   void recordRoundTrip(long durationNanos) {
@@ -29,6 +33,18 @@ final class LatencyTracker {
     addCounts(writeCounts, report.getWrites());
     reportedMillis += report.getDurationMillis();
     executionNanos += report.getExecutionNanos();
+    busyNanos += report.getBusyNanos();
+    rowCount += report.getReads().getRowCount() + report.getWrites().getRowCount();
+  }
+
+  /** Notes work that is known to delay heartbeats, such as a replay or a large row. */
+  void beginGracePeriod() {
+    remainingGraceSampleCount = GRACE_SAMPLE_COUNT;
+  }
+
+  /** Returns whether the last heartbeats were very late, outside a grace period. */
+  boolean isStalled() {
+    return remainingGraceSampleCount == 0 && lastSample.isStalled();
   }
 
   LatencySample getLastSample() {
@@ -47,12 +63,17 @@ final class LatencyTracker {
             heartbeatDelayMillis,
             hasReport ? computeP90Millis(readCounts) : lastSample.readP90Millis(),
             hasReport ? computeP90Millis(writeCounts) : lastSample.writeP90Millis(),
-            hasReport ? executionNanos / 1e6 / reportedMillis : lastSample.utilization());
+            hasReport ? executionNanos / 1e6 / reportedMillis : lastSample.utilization(),
+            hasReport ? busyNanos / 1e6 / reportedMillis : lastSample.busyShare(),
+            hasReport ? (double) executionNanos / rowCount : lastSample.nanosPerRow());
     roundTripNanos = new LongSummaryStatistics();
     Arrays.fill(readCounts, 0);
     Arrays.fill(writeCounts, 0);
     reportedMillis = 0;
     executionNanos = 0;
+    busyNanos = 0;
+    rowCount = 0;
+    remainingGraceSampleCount = Math.max(0, remainingGraceSampleCount - 1);
     return lastSample;
   }
 

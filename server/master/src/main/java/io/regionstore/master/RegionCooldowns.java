@@ -2,7 +2,10 @@ package io.regionstore.master;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** Tracks how long each region stays on its server after a move. */
@@ -45,13 +48,21 @@ final class RegionCooldowns {
             startCooldown(Math.min(2 * previous.durationNanos, MAX_COOLDOWN.toNanos())));
   }
 
-  boolean canBalance(long regionId) {
-    return !balanceCooldownsByRegionId.containsKey(regionId) && canEvict(regionId);
+  /** Returns whether the region may move only by an eviction. */
+  boolean isPinned(long regionId) {
+    return balanceCooldownsByRegionId.containsKey(regionId);
   }
 
-  boolean canEvict(long regionId) {
-    Cooldown cooldown = evictionCooldownsByRegionId.get(regionId);
-    return cooldown == null || cooldown.getNanosSinceEnd(nanoClock.getAsLong()) >= 0;
+  Set<Long> listPinnedRegionIds() {
+    return new HashSet<>(balanceCooldownsByRegionId.keySet());
+  }
+
+  List<Long> listUnevictableRegionIds() {
+    long nowNanos = nanoClock.getAsLong();
+    return evictionCooldownsByRegionId.entrySet().stream()
+        .filter(entry -> entry.getValue().getNanosSinceEnd(nowNanos) < 0)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   void removeExpired() {

@@ -23,15 +23,34 @@ record ServerLoad(
 
   /** Returns the load after {@code reports}, which follow this load by {@code elapsedSeconds}. */
   ServerLoad advance(List<RegionReport> reports, double elapsedSeconds) {
+    List<RegionLoad> parents = listSplitParents(reports);
+    double operationsPerDaughter =
+        parents.stream().mapToDouble(RegionLoad::operationsPerSecond).average().orElse(0) / 2;
     return of(
-        serverId, reports.stream().map(report -> advanceRegion(report, elapsedSeconds)).toList());
+        serverId,
+        reports.stream()
+            .map(report -> advanceRegion(report, elapsedSeconds, operationsPerDaughter))
+            .toList());
   }
 
-  private RegionLoad advanceRegion(RegionReport report, double elapsedSeconds) {
+  /** Returns the regions that {@code reports} lack, if it has two new ones for each of them. */
+  private List<RegionLoad> listSplitParents(List<RegionReport> reports) {
+    if (reports.size() <= regionsById.size()) {
+      return List.of();
+    }
+    var absentRegionsById = new LinkedHashMap<>(regionsById);
+    reports.forEach(report -> absentRegionsById.remove(report.getRegionId()));
+    return reports.size() - regionsById.size() == absentRegionsById.size()
+        ? List.copyOf(absentRegionsById.values())
+        : List.of();
+  }
+
+  private RegionLoad advanceRegion(
+      RegionReport report, double elapsedSeconds, double initialOperationsPerSecond) {
     RegionLoad previous = regionsById.get(report.getRegionId());
     if (previous == null) {
       // The time over which the count accumulated is unknown until the next report.
-      return new RegionLoad(report, 0, 0);
+      return new RegionLoad(report, initialOperationsPerSecond, 0);
     }
     long operationCount = report.getOperationCount() - previous.report().getOperationCount();
     long rowCount = report.getRowCount() - previous.report().getRowCount();

@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.protocol.ClusterMethods;
@@ -17,6 +19,7 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +56,7 @@ final class ServerMonitor {
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
   private LongConsumer deathListener = _ -> {};
+  private final Map<Address, ServerWeight> fencedWeightsByAddress = new HashMap<>();
   private long lastJoinNanos;
 
   ServerMonitor(
@@ -160,6 +164,13 @@ final class ServerMonitor {
    */
   void extendTimeoutForReplay(long serverId) {
     detector.extendTimeout(serverId, heartbeatTimeout);
+    requireNonNull(findSession(serverId)).latency.beginGracePeriod();
+  }
+
+  /** Has the regions of a live server recovered as after its death. It then registers again. */
+  void fenceSlowServer(ServerSession session, String reason) {
+    fencedWeightsByAddress.put(session.address, session.weight);
+    declareDead(session.getId(), reason);
   }
 
   long getLastJoinNanos() {
@@ -231,6 +242,8 @@ final class ServerMonitor {
 
   private void addSession(ServerRecord server) {
     var session = new ServerSession(server, term.getNowNanos());
+    session.weight =
+        requireNonNullElse(fencedWeightsByAddress.remove(session.address), session.weight);
     sessionsById.put(session.getId(), session);
     detector.addPeer(session.getId(), server.getAddress(), mayBeServing(session));
   }
@@ -328,6 +341,7 @@ final class ServerMonitor {
     detector.recordResponse(session.getId(), session.logStall);
     clockVoters.recordHeartbeat(session.record, response, sendNanos);
     if (response.getTimeoutExtensionMillis() > 0) {
+      session.latency.beginGracePeriod();
       detector.extendTimeout(
           session.getId(), Duration.ofMillis(response.getTimeoutExtensionMillis()));
     }

@@ -19,7 +19,9 @@ final class ServerSession {
   final PendingFutures pendingCalls = new PendingFutures();
 
   final LatencyTracker latency = new LatencyTracker();
-  final ServerWeight weight = new ServerWeight();
+
+  /** A server that was fenced for being slow keeps it in its next session. */
+  ServerWeight weight = new ServerWeight();
 
   /** Whether the server has responded to a heartbeat of this term. */
   boolean hasResponded;

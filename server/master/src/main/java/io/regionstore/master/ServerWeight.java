@@ -2,8 +2,8 @@ package io.regionstore.master;
 
 /**
  * The share of an ordinary server's load, from 0 to 1, that one server may have. It falls
- * multiplicatively while the server is a latency outlier, and rises additively after a hold period.
- * Times are counted in samples, of which there is one per second. See journal/slow-servers.md.
+ * multiplicatively while the server is an outlier, and rises additively after a hold period. Times
+ * are counted in samples, of which there is one per second. See journal/slow-servers.md.
  */
 final class ServerWeight {
   /** A single pause that the failure detector tolerates affects at most two samples. */
@@ -20,7 +20,7 @@ final class ServerWeight {
   private static final double INCREMENT = 0.05;
 
   /** Overloaded servers lose more by keeping their load than a new one loses by taking it. */
-  private static final double OVERLOAD_INCREMENT = 0.2;
+  private static final double OVERLOAD_INCREMENT = 0.1;
 
   private static final int MIN_HOLD_SAMPLE_COUNT = 10;
   private static final int MAX_HOLD_SAMPLE_COUNT = 640;
@@ -28,6 +28,7 @@ final class ServerWeight {
   private double value = 1;
   private int slowScore;
   private boolean isOutlier;
+  private int saturatedSampleCount;
   private boolean isDemoted;
   private boolean hasRisenSinceDemotion;
 
@@ -40,9 +41,14 @@ final class ServerWeight {
     return value;
   }
 
-  /** Returns whether the last sample was an outlier. */
-  boolean isOutlier() {
-    return isOutlier;
+  /** Returns false for an outlier, and from a demotion until the weight rises again. */
+  boolean canTakeLoad() {
+    return !isOutlier && (!isDemoted || hasRisenSinceDemotion);
+  }
+
+  /** Returns whether the event loop has been saturated for some time, unlike the median one. */
+  boolean isSaturated() {
+    return saturatedSampleCount >= SLOW_SCORE_LIMIT;
   }
 
   /** Returns how much weight the server lacks for having been slow, as opposed to being new. */
@@ -63,13 +69,24 @@ final class ServerWeight {
   /**
    * Advances by one sample.
    *
+   * @param isMoving whether moves from or to the server are in progress. Until they end, the sample
+   *     says nothing about the present weight
    * @param maxDecrease the most weight that the other servers can take over
    */
-  void update(LatencySample sample, LatencySample median, boolean isWarmingUp, double maxDecrease) {
-    isOutlier = sample.isHeartbeatOutlier(median) || sample.isRequestOutlier(median);
+  void update(
+      LatencySample sample,
+      LatencySample median,
+      boolean isWarmingUp,
+      boolean isMoving,
+      double maxDecrease) {
+    isOutlier = sample.isOutlier(median);
+    boolean isSaturated = sample.isSaturationOutlier(median);
+    saturatedSampleCount = isSaturated ? saturatedSampleCount + 1 : 0;
     if (isOutlier) {
       healthySampleCount = Math.max(0, healthySampleCount - SLOW_SCORE_LIMIT);
-      if (!isWarmingUp && ++slowScore == SLOW_SCORE_LIMIT) {
+      // Ordinary balancing relieves a server that is saturated only because it has more load.
+      boolean isExempt = isMoving || (isSaturated && !sample.hasLowSpeed(median));
+      if (!isWarmingUp && (sample.isStalled() || !isExempt) && ++slowScore == SLOW_SCORE_LIMIT) {
         slowScore = 0;
         demoteTo(Math.max(computeReducedValue(sample, median), value - maxDecrease));
       }
@@ -81,20 +98,35 @@ final class ServerWeight {
       holdSampleCount = MIN_HOLD_SAMPLE_COUNT;
       hasRisenSinceDemotion = false;
     }
+    if (isMoving) {
+      return;
+    }
     if (isDemoted) {
-      if (healthySampleCount > holdSampleCount) {
+      if (healthySampleCount > holdSampleCount && !sample.isBusierThan(median)) {
         value = Math.min(1, value + INCREMENT);
         hasRisenSinceDemotion = true;
         isDemoted = value < 1;
       }
-    } else if (!isWarmingUp) {
-      value = Math.min(1, value + (median.exceedsThresholds() ? OVERLOAD_INCREMENT : INCREMENT));
+    } else if (canContinueSlowStart(sample, median, isWarmingUp)) {
+      value = Math.min(1, value + (median.lacksHeadroom() ? OVERLOAD_INCREMENT : INCREMENT));
     }
   }
 
+  /** A cold server delays its requests less than saturated ones do, whose backlog keeps growing. */
+  private static boolean canContinueSlowStart(
+      LatencySample sample, LatencySample median, boolean isWarmingUp) {
+    return (!isWarmingUp || median.isSaturated())
+        && !(sample.lacksHeadroom() && sample.isBusierThan(median));
+  }
+
   private double computeReducedValue(LatencySample sample, LatencySample median) {
-    if (!sample.isHeartbeatOutlier(median)) {
-      return Math.min(value, Math.max(MIN_REQUEST_OUTLIER_WEIGHT, value * REQUEST_OUTLIER_FACTOR));
+    boolean isSaturated = sample.isSaturationOutlier(median);
+    if (!sample.isHeartbeatOutlier(median) || (isSaturated && !sample.isStalled())) {
+      double maxValue =
+          isSaturated && sample.hasLowSpeed(median) ? sample.getRelativeSpeed(median) : 1;
+      return Math.min(
+          value,
+          Math.max(MIN_REQUEST_OUTLIER_WEIGHT, Math.min(maxValue, value * REQUEST_OUTLIER_FACTOR)));
     }
     double reducedValue =
         value / 2 * LatencySample.HEARTBEAT_THRESHOLD_MILLIS / sample.heartbeatDelayMillis();

@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import io.regionstore.runtime.MetricSink;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +24,7 @@ final class SlowServerDetector {
   }
 
   /** Must be called once per second. */
-  void updateWeights() {
+  void updateWeights(Set<Long> movingServerIds) {
     List<ServerSession> servers = monitor.listJoinedServers();
     // An idle cluster needs no slow start, because no request would wait for the cold process.
     if (median.hasRequests()) {
@@ -40,7 +41,12 @@ final class SlowServerDetector {
     for (ServerSession server : servers) {
       double previousWeight = server.weight.getValue();
       LatencySample sample = server.latency.getLastSample();
-      server.weight.update(sample, median, server.isWarmingUp, Math.max(0, maxDecrease));
+      server.weight.update(
+          sample,
+          median,
+          server.isWarmingUp,
+          movingServerIds.contains(server.getId()),
+          Math.max(0, maxDecrease));
       if (server.weight.getValue() < previousWeight) {
         maxDecrease -= previousWeight - server.weight.getValue();
         demotionCount++;

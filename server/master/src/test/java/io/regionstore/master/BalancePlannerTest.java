@@ -62,7 +62,7 @@ class BalancePlannerTest {
   void fillsNewServerOnlyUpToItsWeight() {
     var cluster = new Cluster(3);
     IntStream.range(0, 2).forEach(serverId -> cluster.addRegions(serverId, 46, GIB, 100));
-    cluster.capacitiesByServerId.put(2L, new Capacity(0.25, 0));
+    cluster.capacitiesByServerId.put(2L, new Capacity(0.25, 0, false));
     cluster.balance(regionId -> true);
     assertThat(cluster.countRegions()).containsExactly(41, 41, 10);
   }
@@ -75,7 +75,8 @@ class BalancePlannerTest {
     for (int serverId = 0; serverId < 3; serverId++) {
       cluster.addRegions(serverId, 40, GIB, 100);
       cluster.capacitiesByServerId.put(
-          (long) serverId, new Capacity(serverId == 0 ? sourceWeight : 1, targetUtilization));
+          (long) serverId,
+          new Capacity(serverId == 0 ? sourceWeight : 1, targetUtilization, false));
     }
     assertThat(cluster.planEvictionsFromFirstServer()).hasSize(expectedMoveCount);
   }
@@ -139,7 +140,8 @@ class BalancePlannerTest {
 
     BalancePlanner createPlanner() {
       return new BalancePlanner(
-          listLoads(), serverId -> capacitiesByServerId.getOrDefault(serverId, new Capacity(1, 0)));
+          listLoads(),
+          serverId -> capacitiesByServerId.getOrDefault(serverId, new Capacity(1, 0, false)));
     }
 
     List<Move> planEvictionsFromFirstServer() {

@@ -14,23 +14,71 @@ class ServerWeightTest {
   void fallsForSlowRequestsOnlyIfOtherServersAreFast(
       double p90Millis, double medianMillis, double expectedWeight) {
     for (int second = 0; second < 30; second++) {
-      weight.update(createSample(p90Millis), createSample(medianMillis), false, 1);
+      weight.update(createSample(p90Millis), createSample(medianMillis), false, false, 1);
     }
     assertThat(weight.getValue()).isEqualTo(expectedWeight);
   }
 
   @ParameterizedTest
-  @CsvSource({"8, 8, false, 0.2", "8, 128, false, 0.8", "8, 128, true, 0", "128, 8, false, 0"})
+  @CsvSource({"8, 8, false, 0.2", "8, 128, false, 0.4", "8, 128, true, 0", "128, 8, false, 0"})
   void risesAfterWarmupAsLatencyAllows(
       double p90Millis, double medianMillis, boolean isWarmingUp, double expectedWeight) {
     weight.beginSlowStart();
     for (int second = 0; second < 4; second++) {
-      weight.update(createSample(p90Millis), createSample(medianMillis), isWarmingUp, 1);
+      weight.update(createSample(p90Millis), createSample(medianMillis), isWarmingUp, false, 1);
     }
     assertThat(weight.getValue()).isCloseTo(expectedWeight, within(1e-9));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0.3, 0.6, false, 0.2",
+    "0.3, 0.8, false, 0.4",
+    "0.3, 0.8, true, 0",
+    "0.3, 0.98, true, 0.4",
+    "0.85, 0.8, false, 0"
+  })
+  void risesFasterBesideBusyServers(
+      double busyShare, double medianBusyShare, boolean isWarmingUp, double expectedWeight) {
+    weight.beginSlowStart();
+    for (int second = 0; second < 4; second++) {
+      weight.update(
+          createBusySample(busyShare, 1_000),
+          createBusySample(medianBusyShare, 1_000),
+          isWarmingUp,
+          false,
+          1);
+    }
+
+    assertThat(weight.getValue()).isCloseTo(expectedWeight, within(1e-9));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2000, 0.6, false, 0.5",
+    "1100, 0.6, false, 1",
+    "2000, 0.9, false, 1",
+    "2000, 0.6, true, 1"
+  })
+  void fallsToRelativeSpeedOfSaturatedServer(
+      double nanosPerRow, double medianBusyShare, boolean isMoving, double expectedWeight) {
+    for (int second = 0; second < 3; second++) {
+      weight.update(
+          createBusySample(1, nanosPerRow),
+          createBusySample(medianBusyShare, 1_000),
+          false,
+          isMoving,
+          1);
+    }
+
+    assertThat(weight.getValue()).isEqualTo(expectedWeight);
+  }
+
+  private static LatencySample createBusySample(double busyShare, double nanosPerRow) {
+    return new LatencySample(1, 8, 8, 0.5, busyShare, nanosPerRow);
+  }
+
   private static LatencySample createSample(double p90Millis) {
-    return new LatencySample(1, p90Millis, p90Millis, 0.5);
+    return new LatencySample(1, p90Millis, p90Millis, 0.5, 0.6, 1_000);
   }
 }

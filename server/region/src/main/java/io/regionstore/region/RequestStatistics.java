@@ -77,6 +77,7 @@ final class RequestStatistics {
   private @Nullable Interval interval;
 
   private long lastReportNanos;
+  private long lastIdleNanos;
   private long requestCount;
   private long stepRowCount;
   private int rowsUntilSample = ROWS_PER_SAMPLE;
@@ -85,6 +86,7 @@ final class RequestStatistics {
     this.loop = loop;
     random = new SplittableRandom(serverId);
     lastReportNanos = loop.getMonotonicNanos();
+    lastIdleNanos = loop.getIdleNanos().orElse(0);
   }
 
   /** Must be called before the RPC handler returns, while the caller is known. */
@@ -177,6 +179,12 @@ final class RequestStatistics {
     RequestReport.Builder report =
         RequestReport.newBuilder()
             .setDurationMillis(Duration.ofNanos(nowNanos - lastReportNanos).toMillis());
+    loop.getIdleNanos()
+        .ifPresent(
+            idleNanos -> {
+              report.setBusyNanos(nowNanos - lastReportNanos - (idleNanos - lastIdleNanos));
+              lastIdleNanos = idleNanos;
+            });
     lastReportNanos = nowNanos;
     if (interval != null) {
       report

@@ -9,6 +9,7 @@ import io.regionstore.runtime.Settings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +52,9 @@ public final class SimulatedProcess {
   private long diskLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
   private long backgroundLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
   private long nanosPerClockRead;
+  private double loopBusyShare;
+  private long idleNanos;
+  private long lastIdleUpdateNanos;
 
   SimulatedProcess(
       Simulation simulation,
@@ -59,6 +63,7 @@ public final class SimulatedProcess {
       Settings settings,
       RandomGenerator random) {
     this.simulation = simulation;
+    lastIdleUpdateNanos = simulation.getNowNanos();
     this.transport = new SimulatedTransport(simulation, this);
     this.context =
         new ProcessContext(
@@ -154,6 +159,18 @@ public final class SimulatedProcess {
    */
   public void setTimePerClockRead(Duration duration) {
     nanosPerClockRead = duration.toNanos();
+  }
+
+  /** Sets the share of the time in which the event loop reports being busy. It delays no task. */
+  public void setLoopBusyShare(double busyShare) {
+    updateIdleNanos();
+    loopBusyShare = busyShare;
+  }
+
+  private void updateIdleNanos() {
+    long nowNanos = simulation.getNowNanos();
+    idleNanos += Math.round((1 - loopBusyShare) * (nowNanos - lastIdleUpdateNanos));
+    lastIdleUpdateNanos = nowNanos;
   }
 
   /** Sets the least delay of a task on the background executor. */
@@ -288,6 +305,12 @@ public final class SimulatedProcess {
       var timer = new Timer(task);
       emitEffect(() -> simulation.schedule(delay, () -> deliverTask(timer)));
       return timer;
+    }
+
+    @Override
+    public OptionalLong getIdleNanos() {
+      updateIdleNanos();
+      return OptionalLong.of(idleNanos);
     }
 
     @Override

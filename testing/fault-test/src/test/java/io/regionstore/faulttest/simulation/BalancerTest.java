@@ -64,6 +64,70 @@ class BalancerTest {
   }
 
   @Test
+  void fencesStalledServerThatCannotFlush() {
+    startLoad(REGION_COUNT);
+    server.getProcess().setBackgroundLatency(Duration.ofMinutes(1));
+
+    pauseRepeatedly(List.of(server), 8);
+
+    assertThat(servers.subList(1, 4)).allMatch(node -> node.readGauge("hosted.regions") == 40);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+    pauseRepeatedly(List.of(server), 30);
+    assertThat(moves.getMatchCount()).isZero();
+    assertThat(script.cluster.getActiveMaster().readGauge("balancer.slow.shards")).isEqualTo(1);
+  }
+
+  @Test
+  void fencesNoServerWhoseEventLoopResponds() {
+    startLoad(REGION_COUNT);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
+    server.getProcess().setBackgroundLatency(Duration.ofMinutes(1));
+
+    runWithCapacities(15, 60, 20);
+
+    assertThat(moves.getMatchCount()).isPositive();
+    assertThat(registrations.getMatchCount()).isZero();
+  }
+
+  @Test
+  void relievesServerWithHalfItsCpuWithoutFlapping() {
+    startLoad(REGION_COUNT);
+
+    runWithCapacities(25, 50, 10);
+
+    assertThat(countRegions()).isBetween(12L, 22L);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+    runWithCapacities(25, 50, 90);
+    // The server may regain a region while it is less busy than the others.
+    assertThat(moves.getMatchCount()).isLessThanOrEqualTo(1);
+    runWithCapacities(50, 50, 20);
+    assertThat(countRegions()).isBetween(26L, 30L);
+  }
+
+  @Test
+  void movesNothingWhileAllServersAreSaturated() {
+    startLoad(REGION_COUNT);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+
+    runWithCapacities(25, 32, 30);
+
+    assertThat(moves.getMatchCount()).isZero();
+  }
+
+  @Test
+  void fillsRestartedServerQuicklyWhileOthersAreSaturated() {
+    startLoad(REGION_COUNT);
+    server.getProcess().kill();
+    runForSeconds(5);
+
+    server.start();
+    runWithCapacities(40, 40, 12);
+
+    assertThat(countRegions()).isBetween(24L, 30L);
+  }
+
+  @Test
   void movesNothingWhileAllServersAreSlow() {
     startLoad(REGION_COUNT);
     NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
@@ -168,7 +232,7 @@ class BalancerTest {
     NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
 
     server.stopGracefully();
-    runForSeconds(2);
+    simulation.runUntil(() -> !server.getProcess().isAlive(), Duration.ofSeconds(2));
 
     assertThat(server.getProcess().isAlive()).isFalse();
     assertThat(moves.getMatchCount()).isEqualTo(expectedMoveCount);
@@ -178,7 +242,7 @@ class BalancerTest {
     for (int second = 0; second < 40; second++) {
       long previousRegionCount = countRegions();
       runForSeconds(1);
-      assertThat(countRegions() - previousRegionCount).isBetween(0L, 10L);
+      assertThat(countRegions() - previousRegionCount).isBetween(0L, 4L);
     }
     assertThat(countRegions()).isBetween(23L, 30L);
   }
@@ -199,6 +263,19 @@ class BalancerTest {
       String key = "%04d-%d".formatted(writes.size() % regionCount, writes.size());
       writes.add(script.table.put(key, FAMILY, "q", "value"));
       simulation.schedule(WRITE_INTERVAL, () -> writeNextRow(regionCount));
+    }
+  }
+
+  /** Makes each event loop busy in proportion to its regions. A capacity is a count of regions. */
+  private void runWithCapacities(int firstCapacity, int otherCapacity, int durationSeconds) {
+    for (int second = 0; second < durationSeconds; second++) {
+      runForSeconds(1);
+      for (Node node : servers) {
+        double capacity = node.equals(server) ? firstCapacity : otherCapacity;
+        node.getProcess().setTimePerClockRead(Duration.ofNanos((long) (10_000 / capacity)));
+        node.getProcess()
+            .setLoopBusyShare(Math.min(1, node.readGauge("hosted.regions") / capacity));
+      }
     }
   }
 
