@@ -12,10 +12,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a list of keys, with one request per server. It fails as soon as one row does. */
 final class MultiGet {
-  private final class RowRead extends Operation {
+  final class RowRead extends Operation {
     private final int index;
 
     RowRead(byte[] key, int index, CallerScope scope) {
@@ -30,13 +31,28 @@ final class MultiGet {
 
     @Override
     void sendAttempt(Schema schema, Address owner) {
-      selection.columns.forEach(column -> schema.getFamilyId(column.family()));
-      grouper.add(schema, owner, this, key.length + ESTIMATED_ROW_BYTES);
+      schema.checkFamilies(selection);
+      int sizeBytes = key.length + ESTIMATED_ROW_BYTES;
+      if (rows.size() > 1
+          || !router.getCoalescer.tryAdd(schema, owner, selection, this, sizeBytes)) {
+        getGrouper().add(schema, owner, this, sizeBytes);
+      }
     }
 
     @Override
     void reportFailure(RegionStoreException failure) {
       result.completeExceptionally(failure);
+    }
+
+    private Selection getSelection() {
+      return selection;
+    }
+
+    private void acceptRow(Optional<Row> row) {
+      router.finish(this);
+      rows.set(index, row);
+      finishedCount++;
+      completeIfFinished();
     }
   }
 
@@ -45,15 +61,14 @@ final class MultiGet {
 
   private final TableRouter router;
   private final Selection selection;
-  private final RequestGrouper<RowRead> grouper;
   private final List<Optional<Row>> rows;
   private final CompletableFuture<List<Optional<Row>>> result = new CompletableFuture<>();
+  private @Nullable RequestGrouper<RowRead> grouper;
   private int finishedCount;
 
   private MultiGet(TableRouter router, Selection selection, int keyCount) {
     this.router = router;
     this.selection = selection;
-    this.grouper = new RequestGrouper<>(router.context.loop, this::sendRequest);
     this.rows = new ArrayList<>(Collections.nCopies(keyCount, Optional.empty()));
   }
 
@@ -67,27 +82,37 @@ final class MultiGet {
     return multiGet.result;
   }
 
-  private void sendRequest(Schema schema, Address server, List<RowRead> reads, int sizeBytes) {
-    router.calls.sendCall(
-        server,
-        DataMethods.GET,
-        reads,
-        sizeBytes,
-        liveReads -> encodeRequest(schema, liveReads),
-        (call, response) -> handleResponse(schema, call, response));
+  /** Returns a sender of reads that have the same selection, and may belong to several calls. */
+  static RequestGrouper.RequestSender<RowRead> createSender(TableRouter router) {
+    return (schema, server, reads, sizeBytes) ->
+        router.calls.sendCall(
+            server,
+            DataMethods.GET,
+            reads,
+            sizeBytes,
+            liveReads -> encodeRequest(schema, liveReads),
+            (call, response) -> handleResponse(router, schema, call, response));
   }
 
-  private GetRequest encodeRequest(Schema schema, List<RowRead> reads) {
+  private RequestGrouper<RowRead> getGrouper() {
+    if (grouper == null) {
+      grouper = new RequestGrouper<>(router.context.loop, createSender(router));
+    }
+    return grouper;
+  }
+
+  private static GetRequest encodeRequest(Schema schema, List<RowRead> reads) {
     GetRequest.Builder request =
         GetRequest.newBuilder()
             .setTableId(schema.getTableId())
             .setSchemaVersion(schema.getVersion())
-            .setSelection(schema.encodeSelection(selection));
+            .setSelection(schema.encodeSelection(reads.get(0).getSelection()));
     reads.forEach(read -> request.addKeys(UnsafeByteOperations.unsafeWrap(read.key)));
     return request.build();
   }
 
-  private void handleResponse(Schema schema, Call<RowRead> call, GetResponse response) {
+  private static void handleResponse(
+      TableRouter router, Schema schema, Call<RowRead> call, GetResponse response) {
     response
         .getRejectionsList()
         .forEach(rejection -> router.retryPolicy.handleRejection(call, rejection));
@@ -96,15 +121,12 @@ final class MultiGet {
       RowRead read = call.operations.get(index);
       ByteString cells = response.getRows(index);
       if (call.tryRelease(read)) {
-        router.finish(read);
-        finishedCount++;
-        if (!cells.isEmpty() || presentRowIndexes.contains(index)) {
-          rows.set(read.index, Optional.of(schema.decodeRow(read.key, cells)));
-        }
+        boolean isPresent = !cells.isEmpty() || presentRowIndexes.contains(index);
+        read.acceptRow(
+            isPresent ? Optional.of(schema.decodeRow(read.key, cells)) : Optional.empty());
       }
     }
     call.releaseRemaining().forEach(router::route);
-    completeIfFinished();
   }
 
   private void completeIfFinished() {

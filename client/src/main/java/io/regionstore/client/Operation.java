@@ -27,6 +27,9 @@ abstract class Operation {
   /** Whether an earlier attempt may have been executed. */
   boolean isAmbiguous;
 
+  /** Whether a {@link ReadCoalescer} has sent an attempt. */
+  boolean wasCoalesced;
+
   /** The schema of the latest attempt. */
   @Nullable Schema attemptSchema;
 

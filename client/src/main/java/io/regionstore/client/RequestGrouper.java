@@ -38,6 +38,7 @@ final class RequestGrouper<O extends Operation> {
   private final EventLoop loop;
   private final RequestSender<O> sender;
   private final ToLongFunction<Address> lingerNanosByServer;
+  private final int maxRequestBytes;
   private final Map<Address, Group> firstAttemptGroups = new LinkedHashMap<>();
   private final Map<Address, Group> retryGroups = new LinkedHashMap<>();
 
@@ -48,6 +49,15 @@ final class RequestGrouper<O extends Operation> {
   /** A small request first waits for {@code lingerNanosByServer}, and takes further operations. */
   RequestGrouper(
       EventLoop loop, RequestSender<O> sender, ToLongFunction<Address> lingerNanosByServer) {
+    this(loop, sender, lingerNanosByServer, MAX_REQUEST_BYTES);
+  }
+
+  RequestGrouper(
+      EventLoop loop,
+      RequestSender<O> sender,
+      ToLongFunction<Address> lingerNanosByServer,
+      int maxRequestBytes) {
+    this.maxRequestBytes = maxRequestBytes;
     this.lingerNanosByServer = lingerNanosByServer;
     this.loop = loop;
     this.sender = sender;
@@ -58,9 +68,7 @@ final class RequestGrouper<O extends Operation> {
     Map<Address, Group> openGroups =
         operation.retryCause == null ? firstAttemptGroups : retryGroups;
     Group group = openGroups.get(server);
-    if (group == null
-        || group.schema != schema
-        || group.sizeBytes + sizeBytes > MAX_REQUEST_BYTES) {
+    if (group == null || group.schema != schema || group.sizeBytes + sizeBytes > maxRequestBytes) {
       var newGroup = new Group(schema);
       openGroups.put(server, newGroup);
       loop.execute(() -> sendOrLinger(openGroups, server, newGroup));

@@ -60,8 +60,9 @@ final class RetryPolicy {
     for (Operation operation : call.releaseRemaining()) {
       operation.isAmbiguous |= Failures.isAmbiguous(code);
       operation.retryCause = cause;
+      boolean mayBeFailureOfOtherRead = operation.wasCoalesced && call.operations.size() > 1;
       // Only a lookup can tell whether the table is gone or just unknown to this server.
-      if (Failures.isRetryable(failure) || code == ErrorCode.NOT_FOUND) {
+      if (Failures.isRetryable(failure) || code == ErrorCode.NOT_FOUND || mayBeFailureOfOtherRead) {
         relocate(operation, call.server);
       } else {
         router.fail(operation, code, cause);

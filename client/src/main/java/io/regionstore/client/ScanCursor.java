@@ -2,8 +2,6 @@ package io.regionstore.client;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteReader;
-import io.regionstore.protocol.CellSelection;
-import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
@@ -23,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * row.
  */
 final class ScanCursor {
+  /** Bounds the scans of a request to about 500, as if it carried their rows too. */
+  private static final int ESTIMATED_PAGE_BYTES = 1 << 10;
+
+  /** A longer page costs much more than its request, and would delay the others in it. */
+  private static final int MAX_COALESCED_ROW_COUNT = 32;
+
   private final TableRouter router;
   private final Scan scan;
   private final CallerScope scope;
@@ -148,24 +152,16 @@ final class ScanCursor {
 
     @Override
     void sendAttempt(Schema schema, Address owner) {
-      CellSelection selection = schema.encodeSelection(scan.selection);
+      schema.checkFamilies(scan.selection);
+      int maxRowCount = getMaxPageRowCount();
+      boolean isShort = maxRowCount > 0 && maxRowCount <= MAX_COALESCED_ROW_COUNT;
       if (multiScan != null) {
-        multiScan.addRead(schema, owner, selection, this);
-        return;
+        multiScan.addRead(schema, owner, this);
+      } else if (!isShort
+          || !router.scanCoalescer.tryAdd(
+              schema, owner, scan.selection, this, estimateSizeBytes())) {
+        new ScanSender(router, /* maxPageBytes= */ 0).sendRead(schema, owner, this);
       }
-      ScanRequest request =
-          encodeRange()
-              .setTableId(schema.getTableId())
-              .setSchemaVersion(schema.getVersion())
-              .setSelection(selection)
-              .build();
-      router.calls.sendCall(
-          owner,
-          DataMethods.SCAN,
-          List.of(this),
-          request.getSerializedSize(),
-          unused -> request,
-          (call, response) -> handleResponse(schema, call, response));
     }
 
     @Override
@@ -173,12 +169,8 @@ final class ScanCursor {
       result.completeExceptionally(failure);
     }
 
-    private void handleResponse(Schema schema, Call<?> call, ScanResponse response) {
-      if (response.hasRejection()) {
-        router.retryPolicy.handleRejection(call, response.getRejection());
-      } else if (call.holds(this)) {
-        acceptPage(schema, response);
-      }
+    Selection getSelection() {
+      return scan.selection;
     }
 
     /** Returns a request without the table and the selection. */
@@ -190,8 +182,8 @@ final class ScanCursor {
           .setMaxRowCount(getMaxPageRowCount());
     }
 
-    int getRangeBytes() {
-      return remainingRange.start().size() + remainingRange.end().size();
+    int estimateSizeBytes() {
+      return ESTIMATED_PAGE_BYTES + remainingRange.start().size() + remainingRange.end().size();
     }
 
     /** Finishes this read, and starts the next one if the consumer needs it. */

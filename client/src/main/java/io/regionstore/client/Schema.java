@@ -102,6 +102,10 @@ final class Schema {
     return cursor.getArray();
   }
 
+  void checkFamilies(Selection selection) {
+    selection.columns.forEach(column -> getFamilyId(column.family()));
+  }
+
   CellSelection encodeSelection(Selection selection) {
     CellSelection.Builder encoded =
         CellSelection.newBuilder()

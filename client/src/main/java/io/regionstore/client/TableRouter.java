@@ -24,6 +24,8 @@ final class TableRouter {
   final TableLocator locator;
   final CallTracker calls;
   final RetryPolicy retryPolicy;
+  final ReadCoalescer<MultiGet.RowRead> getCoalescer;
+  final ReadCoalescer<ScanCursor.PageRead> scanCoalescer;
   final CompletionReporter completionReporter;
 
   private final OperationList unfinishedOperations = new OperationList();
@@ -38,6 +40,10 @@ final class TableRouter {
     this.locator = new TableLocator(context, this);
     this.calls = new CallTracker(context, this);
     this.retryPolicy = new RetryPolicy(context, this);
+    this.getCoalescer = new ReadCoalescer<>(context.loop, MultiGet.createSender(this));
+    this.scanCoalescer =
+        new ReadCoalescer<>(
+            context.loop, new ScanSender(this, /* maxPageBytes= */ 0)::sendCoalescedReads);
     this.completionReporter = new CompletionReporter(context);
   }
 

@@ -17,6 +17,7 @@ import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
+import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.Collections;
@@ -46,6 +47,17 @@ class MultiScanTest {
 
     assertLastRows(script.await(script.table.scanAll(createLastRowScans(3))));
     assertThat(requests.getMatchCount()).isEqualTo(2);
+  }
+
+  @Test
+  void concurrentShortScansShareRequests() {
+    writeRows(200 * ROWS_PER_VEHICLE, 1);
+    NetworkRule requests = delayRequests(Duration.ofMillis(1));
+
+    var scans = createLastRowScans(3).stream().map(script.table::scanToList).toList();
+
+    assertLastRows(script.await(Futures.collectAll(scans)));
+    assertThat(requests.getMatchCount()).isEqualTo(Math.ceilDiv(200, 15));
   }
 
   @Test
