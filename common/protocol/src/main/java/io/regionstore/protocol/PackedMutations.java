@@ -77,10 +77,17 @@ public final class PackedMutations {
 
   public static void writeSetCell(
       ByteWriter output, int familyId, byte[] qualifier, long timestampMicros, byte[] value) {
+    writeSetCellHeader(output, familyId, qualifier, timestampMicros, value.length);
+    output.writeBytes(value, 0, value.length);
+  }
+
+  /** Writes all of a cell that precedes the {@code valueLength} bytes of its value. */
+  public static void writeSetCellHeader(
+      ByteWriter output, int familyId, byte[] qualifier, long timestampMicros, int valueLength) {
     output.writeByte(SET_CELL_TAG);
     output.writeVarint(familyId);
     output.writeField(qualifier);
     output.writeLong(timestampMicros);
-    output.writeField(value);
+    output.writeVarint(valueLength);
   }
 }

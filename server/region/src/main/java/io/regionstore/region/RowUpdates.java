@@ -15,6 +15,7 @@ import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -29,7 +30,7 @@ final class RowUpdates {
           .thenComparing(ColumnSelector::getQualifier, KeyRange.KEY_ORDER);
 
   /** The packed mutations to apply, and the result as {@link UpdateResponse} defines it. */
-  record Effect(ByteWriter mutations, byte[] result) {}
+  record Effect(byte[] mutations, byte[] result) {}
 
   /** {@code value} is a rope, so an append does not copy it. */
   private record Cell(long timestampMicros, ByteString value) {}
@@ -67,9 +68,7 @@ final class RowUpdates {
     }
     byte[] chosen =
         (isMatched ? check.getMutationsIfTrue() : check.getMutationsIfFalse()).toByteArray();
-    var mutations = new ByteWriter(chosen.length);
-    mutations.writeBytes(chosen, 0, chosen.length);
-    return new Effect(mutations, new byte[] {(byte) (isMatched ? 1 : 0)});
+    return new Effect(chosen, new byte[] {(byte) (isMatched ? 1 : 0)});
   }
 
   private static Effect readModifyWrite(
@@ -103,16 +102,22 @@ final class RowUpdates {
                       Math.max(timestampMicros, cell.timestampMicros),
                       applyRule(rule, cell.value)));
     }
-    var mutations = new ByteWriter(64);
-    newestCells.forEach(
-        (column, cell) ->
-            PackedMutations.writeSetCell(
-                mutations,
-                column.getFamilyId(),
-                column.getQualifier().toByteArray(),
-                cell.timestampMicros,
-                cell.value.toByteArray()));
-    return new Effect(mutations, mutations.toByteArray());
+    var packedCells = new ArrayList<ByteString>();
+    newestCells.forEach((column, cell) -> packedCells.add(packCell(column, cell)));
+    byte[] mutations = ByteString.copyFrom(packedCells).toByteArray();
+    return new Effect(mutations, mutations);
+  }
+
+  /** Returns a rope, which shares the cell's value. */
+  private static ByteString packCell(ColumnSelector column, Cell cell) {
+    var header = new ByteWriter(32);
+    PackedMutations.writeSetCellHeader(
+        header,
+        column.getFamilyId(),
+        column.getQualifier().toByteArray(),
+        cell.timestampMicros,
+        cell.value.size());
+    return header.toByteString().concat(cell.value);
   }
 
   private static ByteString applyRule(ModifyRule rule, @Nullable ByteString oldValue) {

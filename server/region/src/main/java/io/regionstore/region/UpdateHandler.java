@@ -13,6 +13,7 @@ import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.UpdateResponse;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -129,14 +130,14 @@ final class UpdateHandler {
             selection -> region.getStore().readRow(key, selection, schema, nowMicros, context),
             () -> host.timestamps().assignTimestampMicros(schema));
     var encoded =
-        new ByteWriter(key.length + effect.result().length + effect.mutations().getLength() + 32);
+        new ByteWriter(key.length + effect.result().length + effect.mutations().length + 32);
     RowEntryCursor.writeEntry(
         encoded,
         key,
         request.getClientId(),
         request.getOperationTimeNanos(),
         effect.result(),
-        effect.mutations());
+        ByteBuffer.wrap(effect.mutations()));
     var entry = new RowEntryCursor();
     entry.reset(encoded.getArray(), 0, encoded.getLength());
     entry.advance();

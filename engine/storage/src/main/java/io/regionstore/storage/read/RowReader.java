@@ -248,7 +248,7 @@ public final class RowReader {
   /** A request that has begun to load large values is not deferred, since it would keep them. */
   private void loadLargeRow(
       StoredValues values, BlockLoader loader, CellFilter filter, RequestContext context) {
-    values.omitUnusedValues(merger, () -> merger.readCells(new ByteWriter(0), filter));
+    values.omitUnusedValues(merger, filter);
     if (values.getSizeBytes() > MIN_PACED_BYTES) {
       context.announceLongStep();
       if (filter.selectsEveryColumn() && !context.hasExternalValues()) {

@@ -1,8 +1,10 @@
 package io.regionstore.storage.read;
 
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.file.ExternalValue;
+import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.RetentionVersions;
@@ -97,6 +99,11 @@ public final class StoredValues implements ValueSink {
         sizeBytes -= pointer.length() - outline.getLength();
       }
     }
+  }
+
+  /** Omits the values that a read with {@code filter} does not use. */
+  public void omitUnusedValues(DeltaMerger merger, CellFilter filter) {
+    omitUnusedValues(merger, () -> merger.readCells(new ByteWriter(0), filter));
   }
 
   /** Returns an inline value's bytes, or an external value's outline if it has one. */

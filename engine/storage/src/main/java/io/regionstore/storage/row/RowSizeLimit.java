@@ -53,12 +53,13 @@ public final class RowSizeLimit {
     row.addOlderValue(new Canonicalizer().canonicalize(mutations), null);
     sources.emitRow(entry.copyKey(), row, context);
     boolean setsCell = setsCell(mutations);
-    if (row.getSizeBytes() <= maxRowBytes + (setsCell ? 0 : slackBytes)) {
+    long storedBytes = row.getSizeBytes();
+    if (storedBytes <= maxRowBytes + (setsCell ? 0 : slackBytes)) {
       return null;
     }
     ByteWriter replacement = mergeRow(row, sources, filter, context);
     if (!isExceededBy(replacement.getLength())) {
-      return row.getSizeBytes() - replacement.getLength() >= slackBytes ? replacement : null;
+      return storedBytes - replacement.getLength() >= slackBytes ? replacement : null;
     }
     if (setsCell) {
       throw new StoreException(
@@ -81,6 +82,7 @@ public final class RowSizeLimit {
     // again.
     pacer.rejectDuringPause();
     var merger = new DeltaMerger();
+    row.omitUnusedValues(merger, filter);
     row.loadInto(merger, sources.loader(), context);
     if (merger.isNewerThanSchema(filter)) {
       throw new StoreException(
