@@ -36,6 +36,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [compaction-pacing](compaction-pacing.md) | A pace that follows the backlog, and the three causes of slow seconds |
 | [other-workloads](other-workloads.md) | Large values, ascending keys, scans, and the main job through a gateway or with TLS |
 | [read-path](read-path.md) | The block cache, the collector and the JIT compiler on reads |
+| [read-coalescing](read-coalescing.md) | Concurrent gets and short scans that share requests |
 | [shards](shards.md) | Several event loops in one region server, against pipelining one loop's work |
 | [performance-0.1](performance-0.1.md) | The runs of the main job that led to the redesign of the write path |
 | [peak-rate](peak-rate.md) | Pinning, compaction pauses and large chunks, against the slow seconds at 400,000 rows/s |
