@@ -2,6 +2,7 @@ package io.regionstore.client;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
@@ -33,6 +34,7 @@ final class ScanCursor {
   private final @Nullable MultiScan multiScan;
   private KeyRange remainingRange;
   private long remainingRowCount;
+  private boolean isReadByPage;
   private CompletableFuture<Void> latestRead = Futures.completedVoid();
 
   /** The schema of the latest page. All pages come from the same table. */
@@ -72,6 +74,7 @@ final class ScanCursor {
 
   /** Reads exactly one page, unless the scan has ended. */
   CompletableFuture<ScanPage> readPage() {
+    isReadByPage = true;
     var rows = new ArrayList<Row>();
     return readPagesWhile(
             page -> {
@@ -103,6 +106,16 @@ final class ScanCursor {
         scan.isReverse
             ? new KeyRange(remainingRange.start(), resumeKey)
             : new KeyRange(resumeKey, remainingRange.end());
+  }
+
+  /**
+   * A caller that reads single pages bounds its memory by their count. One without a row limit may
+   * need only the first few rows.
+   */
+  private boolean allowsLongPage() {
+    int maxRowCount = getMaxPageRowCount();
+    return !isReadByPage
+        && (maxRowCount == 0 ? pageSchema != null : maxRowCount > DataMethods.MAX_SMALL_ROW_COUNT);
   }
 
   private int getMaxPageRowCount() {
@@ -179,6 +192,7 @@ final class ScanCursor {
           .setStartKey(remainingRange.start())
           .setEndKey(remainingRange.end())
           .setIsReverse(isReverse)
+          .setAllowsLongPage(allowsLongPage())
           .setMaxRowCount(getMaxPageRowCount());
     }
 

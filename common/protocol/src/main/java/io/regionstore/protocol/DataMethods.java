@@ -18,6 +18,9 @@ public final class DataMethods {
   /** A write request of this size is bulk work, which small operations do not wait behind. */
   public static final int LARGE_WRITE_BYTES = 128 << 10;
 
+  /** A read of more rows is bulk work. */
+  public static final int MAX_SMALL_ROW_COUNT = 256;
+
   /** Served by every region server and master, active or not. Also a probe for liveness. */
   public static final RpcMethod<Empty, ClusterInfo> GET_CLUSTER_INFO =
       defineMethod(1, "GetClusterInfo", Empty.parser(), Empty::getDescriptor, ClusterInfo.parser());

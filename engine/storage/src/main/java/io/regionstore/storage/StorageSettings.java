@@ -57,7 +57,7 @@ public final class StorageSettings {
       Setting.ofSize(
           "storage.scan-page-size",
           "256KiB",
-          "The size at which a scan page ends. It also bounds the rows that one page examines.");
+          "The size at which a scan page ends. It also bounds the rows that one page examines. A long scan of the Java client gets four times this size from a server that has no small requests.");
 
   public static final Setting<Duration> DEDUPLICATION_RETENTION =
       new Setting<>(

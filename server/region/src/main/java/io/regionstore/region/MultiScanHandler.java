@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.Rejection;
@@ -47,7 +48,7 @@ final class MultiScanHandler {
             : ReadHandler.getFirstBound(request.getScans(0));
     return runner.runScheduled(
         host.statistics().startTrace(SlowRequest.Kind.MULTI_SCAN, request.getTableId(), firstKey),
-        request.getScansCount() > ReadHandler.MAX_SMALL_ROW_COUNT
+        request.getScansCount() > DataMethods.MAX_SMALL_ROW_COUNT
             || request.getSelection().hasFilter(),
         request::getSerializedSize,
         rejection -> MultiScanResponse.newBuilder().addRejections(rejection).build(),

@@ -3,6 +3,7 @@ package io.regionstore.region;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.Rejection;
@@ -33,9 +34,6 @@ final class ReadHandler {
   private static final int GET_RESPONSE_TARGET_BYTES = 1 << 20;
   private static final int MAX_KEYS_PER_GET_RESPONSE = 1_000;
 
-  /** A read of more rows is bulk work. */
-  static final int MAX_SMALL_ROW_COUNT = 256;
-
   private final HostContext host;
   private final long maxHeldBytes;
   private final RequestRouter router;
@@ -54,7 +52,7 @@ final class ReadHandler {
     ByteString firstKey = request.getKeysCount() == 0 ? ByteString.EMPTY : request.getKeys(0);
     return runner.runScheduled(
         host.statistics().startTrace(SlowRequest.Kind.GET, request.getTableId(), firstKey),
-        request.getKeysCount() > MAX_SMALL_ROW_COUNT,
+        request.getKeysCount() > DataMethods.MAX_SMALL_ROW_COUNT,
         request::getSerializedSize,
         rejection -> GetResponse.newBuilder().addRejections(rejection).build(),
         context -> {
@@ -145,16 +143,33 @@ final class ReadHandler {
     ScanResponse page =
         region
             .getStore()
-            .scanPage(request, routes.getSchema(), host.cluster().getClusterTimeMicros(), context);
+            .scanPage(
+                restrictPageSize(request),
+                routes.getSchema(),
+                host.cluster().getClusterTimeMicros(),
+                context);
     region.getLoad().recordScanPage(firstBound, context.getPageRowCount());
     host.statistics().recordScanPage(request.getTableId(), page, context.getPageRowCount());
     return page;
   }
 
+  /**
+   * A long page saves requests and barriers. It would delay small requests, take long under a
+   * filter, and leave less of {@link #maxHeldBytes} to other scans.
+   */
+  private ScanRequest restrictPageSize(ScanRequest request) {
+    return request.getAllowsLongPage()
+            && (runner.isRunningBesideSmallRequests()
+                || request.getSelection().hasFilter()
+                || heldBytes > maxHeldBytes / 4)
+        ? request.toBuilder().clearAllowsLongPage().build()
+        : request;
+  }
+
   /** A filter can make a scan examine any number of rows, whatever its limit. */
   private static boolean isBulkScan(ScanRequest request) {
     return request.getMaxRowCount() <= 0
-        || request.getMaxRowCount() > MAX_SMALL_ROW_COUNT
+        || request.getMaxRowCount() > DataMethods.MAX_SMALL_ROW_COUNT
         || request.getSelection().hasFilter();
   }
 

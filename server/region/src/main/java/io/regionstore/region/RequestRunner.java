@@ -66,6 +66,11 @@ final class RequestRunner {
     return execution.result;
   }
 
+  /** Returns whether the running step is bulk work on a server that also has small requests. */
+  boolean isRunningBesideSmallRequests() {
+    return scheduler.isRunningBesideSmallRequests();
+  }
+
   /** Returns whether the running step of a scheduled request should end. */
   boolean isStepBudgetSpent() {
     return scheduler.isStepBudgetSpent();

@@ -198,10 +198,13 @@ final class RequestScheduler {
     return loop.getMonotonicNanos() - stepStartNanos >= stepBudgetNanos;
   }
 
+  boolean isRunningBesideSmallRequests() {
+    return isStepRunning && isYielding;
+  }
+
   /** Returns whether the running step is bulk work beside small requests, and has had its turn. */
   boolean shouldBulkStepYield() {
-    return isStepRunning
-        && isYielding
+    return isRunningBesideSmallRequests()
         && loop.getMonotonicNanos() - stepStartNanos >= BULK_BUDGET.toNanos();
   }
 

@@ -35,6 +35,7 @@ public final class RowReader {
    */
   private static final int MAX_REPEATED_COST_BYTES = 48 << 10;
 
+  private static final int LONG_PAGE_FACTOR = 4;
   private static final int MAX_PREFETCHED_ROW_COUNT = 1_000;
   private static final int LARGE_ROW_BYTES = 1 << 20;
   private static final int MIN_PACED_BYTES = ReadContext.LONG_STEP_BYTES;
@@ -112,10 +113,10 @@ public final class RowReader {
               filter.retention().schema().getSeriesPrefixLength(),
               maxRowCount,
               context);
-      long maxPageBytes =
-          request.getMaxPageBytes() > 0
-              ? Math.min(request.getMaxPageBytes(), pageBytes)
-              : pageBytes;
+      long maxPageBytes = request.getAllowsLongPage() ? LONG_PAGE_FACTOR * pageBytes : pageBytes;
+      if (request.getMaxPageBytes() > 0) {
+        maxPageBytes = Math.min(request.getMaxPageBytes(), maxPageBytes);
+      }
       if (!fillPage(rows, sources.loader(), maxRowCount, maxPageBytes, filter, context)) {
         resumeKey = isReverse ? lastKey.toByteArray() : lastKey.createSuccessor();
       }
