@@ -33,6 +33,9 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
    */
   private static final double MIN_GARBAGE_SHARE = 0.1;
 
+  /** A file with this share of expired bytes is rewritten however few the region has. */
+  private static final double MIN_CHEAP_REWRITE_SHARE = 0.75;
+
   /** A file that expires as a whole within the age limit divided by this is not rewritten. */
   private static final int DROP_DELAY_DIVISOR = 32;
 
@@ -161,6 +164,10 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
 
   /** Rewrites the oldest files that gain from it, once the region has too many expired bytes. */
   private Optional<CompactionPlan> planExpiredCellRemoval(List<FileReference> files) {
+    int firstIndex = (int) files.stream().takeWhile(file -> !hasExpiredCell(file)).count();
+    if (firstIndex < files.size() && isNearlyDroppable(files.get(firstIndex))) {
+      return Optional.of(createPlan(files, firstIndex, firstIndex + 1, RECLAIM_PRIORITY));
+    }
     double expiredBytes =
         files.stream()
             .mapToDouble(
@@ -171,7 +178,6 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
     if (expiredBytes <= MIN_GARBAGE_SHARE * sumSizes(files)) {
       return Optional.empty();
     }
-    int firstIndex = (int) files.stream().takeWhile(file -> !hasExpiredCell(file)).count();
     for (int index = firstIndex; index < files.size(); index++) {
       // Cells that are older than those of all older files can be removed without a merge.
       var policy =
@@ -190,6 +196,13 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether only a few cells keep {@code file}, and none of them expires soon. */
+  private boolean isNearlyDroppable(FileReference file) {
+    double expiredShare = estimateExpiredShare(file, /* isDelayed= */ false);
+    return expiredShare >= MIN_CHEAP_REWRITE_SHARE
+        && estimateExpiredShare(file, /* isDelayed= */ true) <= expiredShare;
   }
 
   private boolean isWorthRewriting(FileReference file) {

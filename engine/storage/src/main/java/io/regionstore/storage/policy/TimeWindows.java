@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class TimeWindows {
   /** A window spans at most the age limit divided by this, which bounds the expired bytes. */
-  private static final int MIN_WINDOW_COUNT = 12;
+  private static final int MIN_WINDOW_COUNT = 24;
 
   /** A run that has been merged this often is a window by itself, if it has the minimum span. */
   private static final int MAX_MERGE_COUNT = 3;

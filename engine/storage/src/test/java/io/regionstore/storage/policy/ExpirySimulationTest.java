@@ -96,7 +96,7 @@ final class ExpirySimulationTest {
 
     runDays(flushesPerDay > 50 ? 130 : 250, regionMegabytes, flushesPerDay, skew);
 
-    assertThat(peakSpaceRatio).isBetween(1.0, 1.15);
+    assertThat(peakSpaceRatio).isBetween(1.0, skew.share < 0.1 ? 1.05 : 1.15);
     assertThat((double) writtenBytes / flushedBytes).isLessThanOrEqualTo(4);
     assertThat(peakFileCount).isLessThan(80);
   }
