@@ -1,5 +1,6 @@
 package io.regionstore.coordination;
 
+import io.regionstore.runtime.Futures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,11 @@ public interface CoordinationStore {
 
   /** Returns the record at {@code path}, as of a moment after this call began. */
   CompletableFuture<Optional<VersionedRecord>> read(String path);
+
+  /** As {@link #read} of each of {@code paths}, which are up to about 1,000 small records. */
+  default CompletableFuture<List<Optional<VersionedRecord>>> readAll(List<String> paths) {
+    return Futures.collectAll(paths.stream().map(this::read).toList());
+  }
 
   /** Creates a record at version 0, and missing parents. Returns false if it exists. */
   CompletableFuture<Boolean> create(String path, byte[] value);

@@ -21,6 +21,7 @@ import java.util.function.Supplier;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.common.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,40 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
                                 Objects.requireNonNullElse(value, EMPTY_VALUE), stat.getVersion())),
                 null);
     return sendRead(path, request).thenApply(reply -> Optional.ofNullable(reply.value()));
+  }
+
+  /** Sends one request. Unlike a transaction, a multi-read continues after a missing node. */
+  @Override
+  public CompletableFuture<List<Optional<VersionedRecord>>> readAll(List<String> paths) {
+    if (paths.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    Request<List<OpResult>> request =
+        (client, callback) ->
+            client.multi(
+                paths.stream().map(Op::getData).toList(),
+                (code, _, _, results) -> callback.accept(code, results),
+                null);
+    return sendRead(paths.getFirst(), request)
+        .thenApply(
+            reply ->
+                Objects.requireNonNull(reply.value()).stream()
+                    .map(ZooKeeperStore::convertReadResult)
+                    .toList());
+  }
+
+  private static Optional<VersionedRecord> convertReadResult(OpResult result) {
+    if (result instanceof OpResult.GetDataResult found) {
+      return Optional.of(
+          new VersionedRecord(
+              Objects.requireNonNullElse(found.getData(), EMPTY_VALUE),
+              found.getStat().getVersion()));
+    }
+    Code code = Code.get(((OpResult.ErrorResult) result).getErr());
+    if (code != Code.NONODE) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, "ZooKeeper reported " + code);
+    }
+    return Optional.empty();
   }
 
   @Override

@@ -61,6 +61,19 @@ class ZooKeeperStoreTest {
   }
 
   @Test
+  void readsRecordsAfterMissingOne() {
+    assertResult(store -> store.create("/batch/first", FIRST_VALUE), true);
+    assertResult(store -> store.create("/batch/second", SECOND_VALUE), true);
+
+    assertResult(
+        store -> store.readAll(List.of("/batch/first", "/batch/missing", "/batch/second")),
+        List.of(
+            Optional.of(new VersionedRecord(FIRST_VALUE, 0)),
+            Optional.empty(),
+            Optional.of(new VersionedRecord(SECOND_VALUE, 0))));
+  }
+
+  @Test
   void listsChildrenInOrderBeyondOneMebibyte() {
     List<String> expectedNames =
         IntStream.range(100, 400).mapToObj(number -> number + "x".repeat(4_000)).toList();

@@ -63,7 +63,8 @@ final class ActiveMaster {
         new SnapshotCollector(
             term, store.getState(), monitor, splitResolver, fileService, repairer);
     checker =
-        new ConsistencyChecker(stores, recovery, splitResolver, fileService, logService, repairer);
+        new ConsistencyChecker(
+            term, stores, recovery, splitResolver, fileService, logService, repairer);
 
     new GarbageCollector(term, store, fileService, logService).start();
     clock.start();

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -38,6 +39,7 @@ final class ConsistencyChecker {
   private static final int MAX_REPORTED_VIOLATIONS = 1_000;
   private static final int MAX_GARBAGE_SAMPLE_COUNT = 10;
 
+  private final MasterTerm term;
   private final MetadataStore store;
   private final List<MetadataState> states;
   private final ServerRecovery recovery;
@@ -48,12 +50,14 @@ final class ConsistencyChecker {
 
   /** The first of {@code stores} is the metadata table, and the second is the root record. */
   ConsistencyChecker(
+      MasterTerm term,
       List<MetadataStore> stores,
       ServerRecovery recovery,
       SplitResolver splitResolver,
       FileService fileService,
       LogService logService,
       FileRepairer repairer) {
+    this.term = term;
     this.store = stores.getFirst();
     this.states = stores.stream().map(MetadataStore::getState).toList();
     this.recovery = recovery;
@@ -65,11 +69,11 @@ final class ConsistencyChecker {
 
   CompletableFuture<CheckReport> checkCluster() {
     return store
-        .read(this::checkSnapshot)
+        .read(this::takeSnapshot)
         .thenCompose(
             snapshot ->
                 collectStorageInventory()
-                    .thenCompose(inventory -> store.read(() -> createReport(snapshot, inventory))));
+                    .thenCompose(inventory -> checkSnapshot(snapshot, inventory)));
   }
 
   int countGarbage() {
@@ -84,10 +88,15 @@ final class ConsistencyChecker {
     var regionsByTableId = new TreeMap<Long, List<RegionRecord>>();
     Set<MetadataRow> garbageRows =
         state.getRows().stream().filter(MetadataRows::isGarbage).collect(Collectors.toSet());
+    Set<Long> garbageFileIds =
+        garbageRows.stream()
+            .filter(MetadataRow::hasGarbageFileId)
+            .map(MetadataRow::getGarbageFileId)
+            .collect(Collectors.toSet());
     for (RegionRecord region : listRegions(state)) {
       regionsByTableId.computeIfAbsent(region.getTableId(), id -> new ArrayList<>()).add(region);
       for (FileReference file : region.getFilesList()) {
-        if (garbageRows.contains(MetadataRows.ofGarbageFile(file.getFileId()))) {
+        if (garbageFileIds.contains(file.getFileId())) {
           violations.add(
               describe(
                   "LIVE_FILES", region, "names fileId=" + file.getFileId() + ", which is garbage"));
@@ -125,21 +134,36 @@ final class ConsistencyChecker {
     return violations;
   }
 
-  private Snapshot checkSnapshot() {
-    MetadataState state = store.getState();
+  private Snapshot takeSnapshot() {
+    return new Snapshot(
+        states.stream().map(MetadataState::prepareCopy).toList(),
+        recovery.listUnservedRegions(MAX_SETTLING_TIME));
+  }
+
+  /** The work that is linear in regions and files runs in the background. */
+  private CompletableFuture<CheckReport> checkSnapshot(Snapshot snapshot, Inventory inventory) {
+    return term.computeInBackground(() -> listFindings(snapshot, inventory))
+        .thenCompose(findings -> store.read(() -> createReport(findings, inventory)));
+  }
+
+  private static List<Finding> listFindings(Snapshot snapshot, Inventory inventory) {
+    List<MetadataState> copies = snapshot.states().stream().map(Supplier::get).toList();
+    MetadataState state = copies.getFirst();
     var violations =
         new ArrayList<>(
             findViolations(state, state.getTables().stream().map(TableRecord::getSchema).toList()));
-    violations.addAll(findViolations(states.getLast(), List.of(MetadataRegion.SCHEMA)));
-    for (RegionRecord region : recovery.listUnservedRegions(MAX_SETTLING_TIME)) {
+    violations.addAll(findViolations(copies.getLast(), List.of(MetadataRegion.SCHEMA)));
+    for (RegionRecord region : snapshot.unservedRegions()) {
       violations.add(
           describe(
               "SINGLE_OWNER",
               region,
               "has had no serving owner for over " + MAX_SETTLING_TIME.toSeconds() + " s"));
     }
-    return new Snapshot(
-        states.stream().flatMap(each -> listRegions(each).stream()).toList(), violations);
+    var findings = new ArrayList<Finding>();
+    violations.forEach(violation -> findings.add(new Finding(() -> violation, _ -> true)));
+    addStorageFindings(copies, inventory, findings);
+    return findings;
   }
 
   private CompletableFuture<Inventory> collectStorageInventory() {
@@ -155,9 +179,13 @@ final class ConsistencyChecker {
                     files.join(), health.join(), new HashSet<>(logIds.join()), splits.join()));
   }
 
-  private CheckReport createReport(Snapshot snapshot, Inventory inventory) {
-    var violations = new ArrayList<>(snapshot.violations());
-    addStorageViolations(snapshot.regions(), inventory, violations);
+  private CheckReport createReport(List<Finding> findings, Inventory inventory) {
+    List<String> violations =
+        findings.stream()
+            .filter(finding -> states.stream().anyMatch(finding.isViolatedIn()))
+            .limit(MAX_REPORTED_VIOLATIONS)
+            .map(finding -> finding.message().get())
+            .collect(Collectors.toCollection(ArrayList::new));
     for (SplitInTransition split : inventory.splits()) {
       Duration age = splitResolver.getAge(split);
       if (age.compareTo(MAX_SETTLING_TIME) > 0) {
@@ -180,8 +208,8 @@ final class ConsistencyChecker {
         .build();
   }
 
-  private void addStorageViolations(
-      List<RegionRecord> regions, Inventory inventory, List<String> violations) {
+  private static void addStorageFindings(
+      List<MetadataState> copies, Inventory inventory, List<Finding> findings) {
     Set<Long> existingFileIds =
         inventory.files().stream().map(FileSummary::fileId).collect(Collectors.toSet());
     var defectsByFileId = new HashMap<Long, String>();
@@ -196,37 +224,38 @@ final class ConsistencyChecker {
       if (defect != null
           && file.kind() == FileKind.LOG_SEGMENT
           && file.isSealed()
-          && isInAnyState(state -> state.isRevoked(file.creatorId()))) {
+          && copies.stream().anyMatch(state -> state.isRevoked(file.creatorId()))) {
         defectsByLogId.put(
             file.creatorId(), "has the segment fileId=" + file.fileId() + ", which " + defect);
       }
     }
-    for (RegionRecord region : regions) {
+    for (RegionRecord region : copies.stream().flatMap(it -> listRegions(it).stream()).toList()) {
       for (FileReference file : region.getFilesList()) {
         long fileId = file.getFileId();
         String defect =
             existingFileIds.contains(fileId) ? defectsByFileId.get(fileId) : "does not exist";
-        if (defect != null
-            && isInAnyState(state -> state.getReferenceCounts().isFileReferenced(fileId))) {
-          violations.add(
-              describe("LIVE_FILES", region, "names fileId=" + fileId + ", which " + defect));
+        if (defect != null) {
+          findings.add(
+              new Finding(
+                  () ->
+                      describe(
+                          "LIVE_FILES", region, "names fileId=" + fileId + ", which " + defect),
+                  state -> state.getReferenceCounts().isFileReferenced(fileId)));
         }
       }
       for (RedoPoint redo : region.getRedoPointsList()) {
         long logId = redo.getLogId();
         String defect =
             inventory.logIds().contains(logId) ? defectsByLogId.get(logId) : "does not exist";
-        if (defect != null
-            && isInAnyState(state -> state.getReferenceCounts().isLogReferenced(logId))) {
-          violations.add(
-              describe("LIVE_FILES", region, "names logId=" + logId + ", which " + defect));
+        if (defect != null) {
+          findings.add(
+              new Finding(
+                  () ->
+                      describe("LIVE_FILES", region, "names logId=" + logId + ", which " + defect),
+                  state -> state.getReferenceCounts().isLogReferenced(logId)));
         }
       }
     }
-  }
-
-  private boolean isInAnyState(Predicate<MetadataState> condition) {
-    return states.stream().anyMatch(condition);
   }
 
   private static List<RegionRecord> listRegions(MetadataState state) {
@@ -242,7 +271,11 @@ final class ConsistencyChecker {
             invariant, region.getRegionId(), region.getTableId(), KeyRange.of(region), finding);
   }
 
-  private record Snapshot(List<RegionRecord> regions, List<String> violations) {}
+  private record Snapshot(
+      List<Supplier<MetadataState>> states, List<RegionRecord> unservedRegions) {}
+
+  /** A violation, if {@code isViolatedIn} holds for one of the current states. */
+  private record Finding(Supplier<String> message, Predicate<MetadataState> isViolatedIn) {}
 
   private record Inventory(
       List<FileSummary> files,

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,16 @@ final class MetadataState {
   /** Creates an empty state that is responsible for the incarnations from {@code minServerId}. */
   MetadataState(long minServerId) {
     this.minServerId = minServerId;
+  }
+
+  /** Captures the present rows. The result indexes a copy of them, on any thread. */
+  Supplier<MetadataState> prepareCopy() {
+    List<MetadataRow> rows = List.copyOf(rowsByKey.values());
+    return () -> {
+      var copy = new MetadataState(minServerId);
+      rows.forEach(copy::loadRow);
+      return copy;
+    };
   }
 
   /** Adds a stored row. */

@@ -4,10 +4,13 @@ import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileService.FileSummary;
 import io.regionstore.log.LogService;
+import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 
 /**
  * Writes garbage rows for the files and logs that revoked incarnations created and never committed.
@@ -31,6 +34,8 @@ final class OrphanSweeper {
 
   /** Bounds one commit, and keeps the root record far below the coordination store's size limit. */
   private static final int MAX_ROWS_PER_SWEEP = 5_000;
+
+  private static final int FILES_PER_TURN = 5_000;
 
   private final MasterTerm term;
   private final List<MetadataStore> stores;
@@ -94,13 +99,30 @@ final class OrphanSweeper {
 
   private CompletableFuture<Void> sweepStores(List<Long> logIds, List<FileSummary> files) {
     fileCount = files.size();
-    return Futures.awaitAll(
-            stores.stream()
-                .map(
-                    store ->
-                        store.update(edit -> addGarbageRows(store.getState(), edit, logIds, files)))
-                .toList())
-        .thenCompose(_ -> logService.deleteUnlistedSegments(files));
+    var candidates = new ArrayList<FileSummary>();
+    return AsyncLoops.forEach(
+            term.getLoop(),
+            files.stream().gather(Gatherers.windowFixed(FILES_PER_TURN)).toList(),
+            1,
+            batch -> {
+              batch.stream().filter(this::isUnreferenced).forEach(candidates::add);
+              return Futures.completedVoid();
+            })
+        .thenCompose(
+            _ ->
+                Futures.awaitAll(
+                    stores.stream()
+                        .map(
+                            store ->
+                                store.update(
+                                    edit ->
+                                        addGarbageRows(store.getState(), edit, logIds, candidates)))
+                        .toList()))
+        .thenCompose(_ -> logService.deleteUnlistedSegments(candidates));
+  }
+
+  private boolean isUnreferenced(FileSummary file) {
+    return stores.stream().allMatch(store -> store.getState().isFileUnknown(file.fileId()));
   }
 
   private void addGarbageRows(

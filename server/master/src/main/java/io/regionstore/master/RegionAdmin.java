@@ -148,8 +148,8 @@ final class RegionAdmin {
                                     MAINTENANCE_TIMEOUT))
                         .toList()))
         .thenCompose(_ -> readRegions(tableId))
-        .thenCompose(
-            currentRecords -> maintainRegions(selectMoved(records, currentRecords), isCompaction));
+        .thenCompose(current -> term.computeInBackground(() -> selectMoved(records, current)))
+        .thenCompose(movedRecords -> maintainRegions(movedRecords, isCompaction));
   }
 
   /** Returns the current records that lie in the range of an old record with another owner. */

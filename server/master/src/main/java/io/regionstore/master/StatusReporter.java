@@ -43,13 +43,17 @@ final class StatusReporter {
                   .build());
     }
     return readWithFreshReports(
-        () -> {
-          long tableId = state.getTable(request.getTableName()).getSchema().getTableId();
-          return RegionList.newBuilder()
-              .addAllRegions(
-                  state.getTableRegions(tableId).stream().map(this::summarizeRegion).toList())
-              .build();
-        });
+            () -> {
+              long tableId = state.getTable(request.getTableName()).getSchema().getTableId();
+              return state.getTableRegions(tableId).stream().map(this::prepareSummary).toList();
+            })
+        .thenCompose(
+            summaries ->
+                term.computeInBackground(
+                    () ->
+                        RegionList.newBuilder()
+                            .addAllRegions(summaries.stream().map(Supplier::get).toList())
+                            .build()));
   }
 
   /** Returns the status, except the fields that concern files. */
@@ -83,18 +87,24 @@ final class StatusReporter {
     return monitor.refreshReports().thenCompose(_ -> store.read(query));
   }
 
-  private RegionSummary summarizeRegion(RegionRecord record) {
-    RegionSummary.Builder summary = summarizeRecord(record);
+  /** Captures the region's report. The result builds its summary, on any thread. */
+  private Supplier<RegionSummary> prepareSummary(RegionRecord record) {
     ServerSession owner = monitor.findSession(record.getOwnerId());
-    if (owner != null) {
-      summary.setServerName(owner.record.getName());
-      RegionLoad load = owner.load.regionsById().get(record.getRegionId());
-      summary.setState(RegionLoad.getState(record, load));
+    if (owner == null) {
+      return () -> summarizeRecord(record).build();
+    }
+    String serverName = owner.record.getName();
+    RegionLoad load = owner.load.regionsById().get(record.getRegionId());
+    return () -> {
+      RegionSummary.Builder summary =
+          summarizeRecord(record)
+              .setServerName(serverName)
+              .setState(RegionLoad.getState(record, load));
       if (load != null) {
         summary.setSizeBytes(load.report().getSizeBytes());
       }
-    }
-    return summary.build();
+      return summary.build();
+    };
   }
 
   private static RegionSummary.Builder summarizeRecord(RegionRecord record) {

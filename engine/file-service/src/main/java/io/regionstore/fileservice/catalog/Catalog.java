@@ -2,7 +2,6 @@ package io.regionstore.fileservice.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.Parser;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.wire.FileRecord;
@@ -11,11 +10,13 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToIntFunction;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The file service's records in the coordination store. No other class knows their paths, so the
@@ -56,11 +57,7 @@ public final class Catalog {
   }
 
   public CompletableFuture<Optional<Versioned<ServerRecord>>> readServer(String name) {
-    return readRecord(
-        SERVERS_PATH + "/" + name,
-        ServerRecord.parser(),
-        ServerRecord::getFormatVersion,
-        SERVER_FORMAT_VERSION);
+    return readRecord(SERVERS_PATH + "/" + name, Catalog::parseServer);
   }
 
   /**
@@ -87,11 +84,31 @@ public final class Catalog {
   }
 
   public CompletableFuture<Optional<Versioned<FileRecord>>> readFile(long fileId) {
-    return readRecord(
-        getFilePath(fileId),
-        FileRecord.parser(),
-        FileRecord::getFormatVersion,
-        FILE_FORMAT_VERSION);
+    return readRecord(getFilePath(fileId), Catalog::parseFile);
+  }
+
+  /** As {@link #readFile} of each of {@code fileIds}, in one request. */
+  public CompletableFuture<List<Optional<FileRecord>>> readFiles(List<Long> fileIds) {
+    List<String> paths = fileIds.stream().map(Catalog::getFilePath).toList();
+    return store
+        .readAll(paths)
+        .thenApply(
+            records ->
+                IntStream.range(0, paths.size())
+                    .mapToObj(
+                        index ->
+                            records.get(index).map(it -> parseFile(paths.get(index), it.value())))
+                    .toList());
+  }
+
+  private static FileRecord parseFile(String path, byte[] value) {
+    return StoredMessages.parseVersioned(
+        FileRecord.parser(), value, path, FileRecord::getFormatVersion, FILE_FORMAT_VERSION);
+  }
+
+  private static ServerRecord parseServer(String path, byte[] value) {
+    return StoredMessages.parseVersioned(
+        ServerRecord.parser(), value, path, ServerRecord::getFormatVersion, SERVER_FORMAT_VERSION);
   }
 
   /** As {@link #readFile}, but fails with {@code NOT_FOUND} if the file is absent. */
@@ -149,20 +166,19 @@ public final class Catalog {
   }
 
   private static String getFilePath(long fileId) {
-    return "%s/%02x/%016x".formatted(FILES_PATH, Math.floorMod(fileId, BUCKET_COUNT), fileId);
+    return String.join(
+        "/",
+        FILES_PATH,
+        HexFormat.of().toHexDigits(Math.floorMod(fileId, BUCKET_COUNT), 2),
+        HexFormat.of().toHexDigits(fileId));
   }
 
   private <T> CompletableFuture<Optional<Versioned<T>>> readRecord(
-      String path, Parser<T> parser, ToIntFunction<T> getFormatVersion, int maxFormatVersion) {
+      String path, BiFunction<String, byte[], T> parser) {
     return store
         .read(path)
         .thenApply(
             stored ->
-                stored.map(
-                    it ->
-                        new Versioned<>(
-                            StoredMessages.parseVersioned(
-                                parser, it.value(), path, getFormatVersion, maxFormatVersion),
-                            it.version())));
+                stored.map(it -> new Versioned<>(parser.apply(path, it.value()), it.version())));
   }
 }

@@ -5,12 +5,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.Versioned;
 import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.TaskLimiter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 
 /**
  * The records of sealed files that one client has read. A length never changes. A replica set may
@@ -30,7 +34,8 @@ public final class SealedFileCache {
   /** Concurrent reads share one quorum write, so a listing's duration falls with this number. */
   private static final int MAX_CONCURRENT_BUCKETS = 64;
 
-  private static final int MAX_CONCURRENT_READS_PER_BUCKET = 8;
+  private static final int RECORDS_PER_READ = 128;
+  private static final int MAX_INTERNED_LOCATION_COUNT = 10_000;
 
   /** The bound in a client that never lists the catalog. One that does keeps every record. */
   private static final int MIN_CAPACITY = 100_000;
@@ -42,6 +47,13 @@ public final class SealedFileCache {
   private final LinkedHashMap<Long, FileRecord> sealedFiles = new LinkedHashMap<>(16, 0.75f, true);
 
   private final Map<Long, CompletableFuture<FileRecord>> loadsByFileId = new HashMap<>();
+
+  /** Concurrent listings of an empty cache would each read every record. */
+  private final TaskLimiter listings = new TaskLimiter(1);
+
+  /** Locations would otherwise be most of a record's memory. */
+  private final Map<ReplicaLocation, ReplicaLocation> internedLocations = new HashMap<>();
+
   private int capacity = MIN_CAPACITY;
 
   /** The cached files that the last call of {@link #retainFiles} did not name. */
@@ -86,7 +98,7 @@ public final class SealedFileCache {
   /** Keeps {@code file} if it is sealed. */
   public void putFile(long fileId, FileRecord file) {
     if (file.hasSealedLength()) {
-      sealedFiles.put(fileId, file);
+      sealedFiles.put(fileId, internLocations(file));
       while (sealedFiles.size() > capacity) {
         sealedFiles.pollFirstEntry();
       }
@@ -113,7 +125,27 @@ public final class SealedFileCache {
 
   /** Returns every record in the catalog. Only new and open files cost a read. */
   public CompletableFuture<Map<Long, FileRecord>> listFiles() {
-    var files = new LinkedHashMap<Long, FileRecord>();
+    return listings.submit(this::readListing);
+  }
+
+  /** Returns batches for {@link #reloadInto}. */
+  public static List<List<Long>> splitIntoReads(Collection<Long> fileIds) {
+    return fileIds.stream().gather(Gatherers.windowFixed(RECORDS_PER_READ)).toList();
+  }
+
+  private FileRecord internLocations(FileRecord file) {
+    if (internedLocations.size() > MAX_INTERNED_LOCATION_COUNT) {
+      internedLocations.clear();
+    }
+    FileRecord.Builder interned = file.toBuilder().clearReplicas();
+    for (ReplicaLocation location : file.getReplicasList()) {
+      interned.addReplicas(internedLocations.computeIfAbsent(location, _ -> location));
+    }
+    return interned.build();
+  }
+
+  private CompletableFuture<Map<Long, FileRecord>> readListing() {
+    Map<Long, FileRecord> files = LinkedHashMap.newLinkedHashMap(sealedFiles.size());
     return catalog
         .listBuckets()
         .thenCompose(
@@ -138,7 +170,6 @@ public final class SealedFileCache {
   }
 
   private CompletableFuture<Void> loadInto(Map<Long, FileRecord> files, List<Long> fileIds) {
-    capacity = Math.max(capacity, MIN_CAPACITY + files.size());
     var uncachedIds = new ArrayList<Long>();
     for (long fileId : fileIds) {
       FileRecord file = sealedFiles.get(fileId);
@@ -149,21 +180,28 @@ public final class SealedFileCache {
       }
     }
     return AsyncLoops.forEach(
-        loop, uncachedIds, MAX_CONCURRENT_READS_PER_BUCKET, fileId -> reloadInto(files, fileId));
+        loop, splitIntoReads(uncachedIds), 1, batch -> reloadInto(files, batch));
   }
 
-  /** Replaces or removes the entry of {@code fileId} in {@code files}, as the catalog has it. */
-  public CompletableFuture<Void> reloadInto(Map<Long, FileRecord> files, long fileId) {
+  /**
+   * Replaces or removes the entries of {@code fileIds} in {@code files}, as the catalog has them.
+   */
+  public CompletableFuture<Void> reloadInto(Map<Long, FileRecord> files, List<Long> fileIds) {
     return catalog
-        .readFile(fileId)
+        .readFiles(fileIds)
         .thenAccept(
-            stored -> {
-              if (stored.isPresent()) {
-                files.put(fileId, stored.get().value());
-                putFile(fileId, stored.get().value());
-              } else {
-                files.remove(fileId);
-                removeFile(fileId);
+            records -> {
+              capacity = Math.max(capacity, MIN_CAPACITY + files.size());
+              for (int index = 0; index < fileIds.size(); index++) {
+                long fileId = fileIds.get(index);
+                FileRecord file = records.get(index).orElse(null);
+                if (file == null) {
+                  files.remove(fileId);
+                  removeFile(fileId);
+                } else {
+                  putFile(fileId, file);
+                  files.put(fileId, sealedFiles.getOrDefault(fileId, file));
+                }
               }
             });
   }

@@ -11,7 +11,6 @@ import io.regionstore.fileservice.placement.RebalancePlanner;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.InventoryRequest;
 import io.regionstore.fileservice.wire.ReplicaLocation;
-import io.regionstore.fileservice.wire.ReplicaSummary;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.Environment;
@@ -21,10 +20,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -46,9 +45,6 @@ final class ReplicaInventory {
   private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_CONCURRENT_CALLS = 32;
   private static final int MAX_SAMPLE_COUNT = 10;
-
-  /** One responsive server's replicas, by file id. */
-  private record ServerInventory(ServerStatus status, Map<Long, ReplicaSummary> replicas) {}
 
   /** A replica that the catalog does not list. */
   record UnlistedReplica(String serverName, long fileId) {}
@@ -106,31 +102,34 @@ final class ReplicaInventory {
             fileIds ->
                 AsyncLoops.forEach(
                     loop,
-                    fileIds,
+                    SealedFileCache.splitIntoReads(fileIds),
                     MAX_CONCURRENT_CALLS,
-                    fileId -> reloadFile(client.getCache(), fileId)))
+                    batch -> reloadFiles(client.getCache(), batch)))
         .thenApply(_ -> this);
   }
 
-  private CompletableFuture<Void> reloadFile(SealedFileCache cache, long fileId) {
-    FileRecord listed = files.getOrDefault(fileId, FileRecord.getDefaultInstance());
+  private CompletableFuture<Void> reloadFiles(SealedFileCache cache, List<Long> fileIds) {
+    var listedFiles = new HashMap<Long, FileRecord>();
+    fileIds.forEach(
+        id -> listedFiles.put(id, files.getOrDefault(id, FileRecord.getDefaultInstance())));
     return cache
-        .reloadInto(files, fileId)
-        .thenRun(
-            () -> {
-              FileRecord reloaded = files.get(fileId);
-              if (!listed.hasSealedLength()) {
-                newFileIds.add(fileId);
-              } else if (reloaded != null
-                  && findHolders(fileId, reloaded).isEmpty()
-                  && !reloaded.getReplicasList().containsAll(listed.getReplicasList())) {
-                movedFileIds.add(fileId);
-              } else if (reloaded != null
-                  && isUnderReplicated(fileId, reloaded)
-                  && !isUnderReplicated(fileId, listed)) {
-                newFileIds.add(fileId);
-              }
-            });
+        .reloadInto(files, fileIds)
+        .thenRun(() -> listedFiles.forEach(this::classifyChange));
+  }
+
+  private void classifyChange(long fileId, FileRecord listed) {
+    FileRecord reloaded = files.get(fileId);
+    if (!listed.hasSealedLength()) {
+      newFileIds.add(fileId);
+    } else if (reloaded != null
+        && findHolders(fileId, reloaded).isEmpty()
+        && !reloaded.getReplicasList().containsAll(listed.getReplicasList())) {
+      movedFileIds.add(fileId);
+    } else if (reloaded != null
+        && isUnderReplicated(fileId, reloaded)
+        && !isUnderReplicated(fileId, listed)) {
+      newFileIds.add(fileId);
+    }
   }
 
   /** Returns the names of the servers whose inventories were read. */
@@ -202,44 +201,39 @@ final class ReplicaInventory {
   /** Returns the servers that keep replicas, in name order. */
   List<RebalancePlanner.Server> summarizeServers() {
     return inventories.values().stream()
-        .filter(inventory -> !inventory.status().getIsDecommissioning())
+        .filter(inventory -> !inventory.getStatus().getIsDecommissioning())
         .map(
             inventory ->
                 new RebalancePlanner.Server(
-                    inventory.status().getServerName(),
-                    inventory.status().getFailureDomain(),
-                    inventory.replicas().values().stream()
-                        .mapToLong(ReplicaSummary::getLength)
-                        .sum(),
-                    inventory.status().getFreeBytes()))
+                    inventory.getStatus().getServerName(),
+                    inventory.getStatus().getFailureDomain(),
+                    inventory.sumIntactBytes(),
+                    inventory.getStatus().getFreeBytes()))
         .toList();
   }
 
   List<UnlistedReplica> findUnlistedReplicas() {
     var unlistedReplicas = new ArrayList<UnlistedReplica>();
     inventories.forEach(
-        (serverName, inventory) -> {
-          for (long fileId : inventory.replicas().keySet()) {
-            FileRecord file = files.get(fileId);
-            if (file == null || !FileRecords.getServerNames(file).contains(serverName)) {
-              unlistedReplicas.add(new UnlistedReplica(serverName, fileId));
-            }
-          }
-        });
+        (serverName, inventory) ->
+            inventory
+                .streamFileIds()
+                .filter(fileId -> !isListed(fileId, serverName))
+                .forEach(fileId -> unlistedReplicas.add(new UnlistedReplica(serverName, fileId))));
     return unlistedReplicas;
   }
 
   /** Returns the listed servers that hold all of a sealed file, with no known damage. */
   List<ServerStatus> findHolders(long fileId, FileRecord file) {
     return findInventories(file)
-        .filter(
-            inventory -> {
-              ReplicaSummary replica =
-                  inventory.replicas().getOrDefault(fileId, ReplicaSummary.getDefaultInstance());
-              return !replica.getIsDamaged() && replica.getLength() >= file.getSealedLength();
-            })
-        .map(ServerInventory::status)
+        .filter(inventory -> inventory.hasIntactReplica(fileId, file.getSealedLength()))
+        .map(ServerInventory::getStatus)
         .toList();
+  }
+
+  private boolean isListed(long fileId, String serverName) {
+    FileRecord file = files.get(fileId);
+    return file != null && FileRecords.getServerNames(file).contains(serverName);
   }
 
   private String describeFile(long fileId, FileRecord file) {
@@ -261,16 +255,16 @@ final class ReplicaInventory {
           ? "has a failed disk"
           : "does not respond";
     }
-    if (inventory.status().getIsDecommissioning()) {
+    if (inventory.getStatus().getIsDecommissioning()) {
       return "is decommissioning";
     }
     if (!file.hasSealedLength() && hasLostDisk(location)) {
       return "has lost its disk";
     }
-    if (!findHolders(fileId, file).contains(inventory.status())) {
+    if (!findHolders(fileId, file).contains(inventory.getStatus())) {
       return "has no intact copy";
     }
-    String domain = inventory.status().getFailureDomain();
+    String domain = inventory.getStatus().getFailureDomain();
     return Collections.frequency(listFailureDomains(file), domain) > 1
         ? "shares the failure domain '%s'".formatted(domain)
         : "has it";
@@ -309,18 +303,21 @@ final class ReplicaInventory {
   }
 
   private List<String> listFailureDomains(FileRecord file) {
-    return findInventories(file).map(inventory -> inventory.status().getFailureDomain()).toList();
+    return findInventories(file)
+        .map(inventory -> inventory.getStatus().getFailureDomain())
+        .toList();
   }
 
   private boolean isOnDecommissioningServer(FileRecord file) {
-    return findInventories(file).anyMatch(inventory -> inventory.status().getIsDecommissioning());
+    return findInventories(file)
+        .anyMatch(inventory -> inventory.getStatus().getIsDecommissioning());
   }
 
   private boolean hasLostDisk(ReplicaLocation replica) {
     ServerInventory inventory = inventories.get(replica.getServerName());
     return inventory == null
         ? failedDiskServerNames.contains(replica.getServerName())
-        : !FileRecords.isCurrent(replica, inventory.status());
+        : !FileRecords.isCurrent(replica, inventory.getStatus());
   }
 
   /** Returns the files whose cached record the inventories contradict, or cannot confirm. */
@@ -343,7 +340,7 @@ final class ReplicaInventory {
 
   /** Adds the inventory of {@code server}, unless it fails to respond or its disk has failed. */
   private CompletableFuture<Void> addInventory(EventLoop loop, RemoteServer server) {
-    var replicas = new TreeMap<Long, ReplicaSummary>();
+    var replicas = new ArrayList<ServerInventory.Batch>();
     var lastPage = new CompletableFuture<Void>();
     return server
         .probeStatus()
@@ -366,10 +363,8 @@ final class ReplicaInventory {
   }
 
   private static CompletableFuture<Void> readInventoryPage(
-      RemoteServer server,
-      NavigableMap<Long, ReplicaSummary> replicas,
-      CompletableFuture<Void> lastPage) {
-    long afterFileId = replicas.isEmpty() ? 0 : replicas.lastKey();
+      RemoteServer server, List<ServerInventory.Batch> replicas, CompletableFuture<Void> lastPage) {
+    long afterFileId = replicas.isEmpty() ? 0 : replicas.getLast().getLastFileId();
     return server
         .call(
             FileMethods.LIST_REPLICAS,
@@ -377,9 +372,10 @@ final class ReplicaInventory {
             INVENTORY_TIMEOUT)
         .thenAccept(
             page -> {
-              page.getReplicasList().forEach(replica -> replicas.put(replica.getFileId(), replica));
               if (page.getReplicasCount() == 0) {
                 lastPage.complete(null);
+              } else {
+                replicas.add(new ServerInventory.Batch(page.getReplicasList()));
               }
             });
   }
