@@ -2,21 +2,18 @@ package io.regionstore.fileservice.repair;
 
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
-import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.SealedFileCache;
 import io.regionstore.fileservice.placement.RebalancePlanner;
 import io.regionstore.fileservice.wire.FileRecord;
-import io.regionstore.fileservice.wire.InventoryRequest;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,7 +38,6 @@ import java.util.stream.Stream;
  * it, so such a file is left to the next inventory.
  */
 final class ReplicaInventory {
-  private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_CONCURRENT_CALLS = 32;
   private static final int MAX_SAMPLE_COUNT = 10;
 
@@ -63,6 +58,14 @@ final class ReplicaInventory {
    * The files without a complete replica whose reloaded record shows that a repair has completed.
    */
   private final Set<Long> movedFileIds = new HashSet<>();
+
+  /**
+   * All files but those that the first comparison found healthy. Later queries visit only these.
+   */
+  private final Set<Long> suspectFileIds = new TreeSet<>();
+
+  /** The replicas that were unlisted before the records were reloaded. */
+  private final List<UnlistedReplica> suspectReplicas = new ArrayList<>();
 
   private ReplicaInventory(Map<Long, FileRecord> files) {
     this.files = files;
@@ -97,7 +100,7 @@ final class ReplicaInventory {
             client.getDirectory().getServers(),
             MAX_CONCURRENT_CALLS,
             server -> addInventory(loop, server))
-        .thenCompose(_ -> Futures.computeInBackground(environment, this::findUnconfirmedFileIds))
+        .thenCompose(_ -> Futures.computeInBackground(environment, this::compareAllFiles))
         .thenCompose(
             fileIds ->
                 AsyncLoops.forEach(
@@ -149,7 +152,7 @@ final class ReplicaInventory {
     int underReplicatedCount = 0;
     var samples = new ArrayList<String>();
     var unavailableFiles = new ArrayList<UnavailableFile>();
-    for (Map.Entry<Long, FileRecord> entry : files.entrySet()) {
+    for (Map.Entry<Long, FileRecord> entry : listSuspectFiles()) {
       long fileId = entry.getKey();
       FileRecord file = entry.getValue();
       if (isUnderReplicated(fileId, file)) {
@@ -166,7 +169,7 @@ final class ReplicaInventory {
 
   /** Returns the open files that count as under-replicated. */
   List<Long> findDegradedOpenFileIds() {
-    return files.entrySet().stream()
+    return listSuspectFiles().stream()
         .filter(entry -> !entry.getValue().hasSealedLength())
         .filter(entry -> isUnderReplicated(entry.getKey(), entry.getValue()))
         .map(Map.Entry::getKey)
@@ -175,17 +178,16 @@ final class ReplicaInventory {
 
   /** Returns the sealed files whose replica set is not right, those with fewest copies first. */
   List<DegradedFile> findFilesToRepair() {
-    var degradedFiles = new ArrayList<DegradedFile>();
-    files.forEach(
-        (fileId, file) -> {
-          if (file.hasSealedLength()
-              && !isNewerThanInventories(fileId)
-              && needsRepair(fileId, file)) {
-            degradedFiles.add(new DegradedFile(fileId, file, findHolders(fileId, file).size()));
-          }
-        });
-    degradedFiles.sort(Comparator.comparingInt(DegradedFile::copyCount));
-    return degradedFiles;
+    return listSuspectFiles().stream()
+        .filter(
+            entry -> entry.getValue().hasSealedLength() && !isNewerThanInventories(entry.getKey()))
+        .filter(entry -> needsRepair(entry.getKey(), entry.getValue()))
+        .map(
+            it ->
+                new DegradedFile(
+                    it.getKey(), it.getValue(), findHolders(it.getKey(), it.getValue()).size()))
+        .sorted(Comparator.comparingInt(DegradedFile::copyCount))
+        .toList();
   }
 
   /** Returns the sealed store files whose replica set is right. */
@@ -213,14 +215,7 @@ final class ReplicaInventory {
   }
 
   List<UnlistedReplica> findUnlistedReplicas() {
-    var unlistedReplicas = new ArrayList<UnlistedReplica>();
-    inventories.forEach(
-        (serverName, inventory) ->
-            inventory
-                .streamFileIds()
-                .filter(fileId -> !isListed(fileId, serverName))
-                .forEach(fileId -> unlistedReplicas.add(new UnlistedReplica(serverName, fileId))));
-    return unlistedReplicas;
+    return suspectReplicas.stream().filter(it -> !isListed(it.fileId(), it.serverName())).toList();
   }
 
   /** Returns the listed servers that hold all of a sealed file, with no known damage. */
@@ -320,18 +315,38 @@ final class ReplicaInventory {
         : !FileRecords.isCurrent(replica, inventory.getStatus());
   }
 
-  /** Returns the files whose cached record the inventories contradict, or cannot confirm. */
-  private Set<Long> findUnconfirmedFileIds() {
-    var fileIds = new TreeSet<Long>();
-    findUnlistedReplicas().forEach(replica -> fileIds.add(replica.fileId()));
-    files.forEach(
-        (fileId, file) -> {
-          if (file.hasSealedLength()
-              && findHolders(fileId, file).size() < Math.max(1, findInventories(file).count())) {
-            fileIds.add(fileId);
-          }
-        });
-    return fileIds;
+  /** Finds the suspects, and returns those whose cached record the inventories do not confirm. */
+  private Set<Long> compareAllFiles() {
+    inventories.forEach(
+        (serverName, inventory) ->
+            inventory
+                .streamFileIds()
+                .filter(fileId -> !isListed(fileId, serverName))
+                .forEach(fileId -> suspectReplicas.add(new UnlistedReplica(serverName, fileId))));
+    // In id order, the searches of the inventories hit the processor's cache.
+    files.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .filter(
+            it -> it.getValue().getSealedLength() == 0 || needsRepair(it.getKey(), it.getValue()))
+        .forEach(it -> suspectFileIds.add(it.getKey()));
+    var unconfirmedIds = new TreeSet<Long>();
+    suspectReplicas.forEach(replica -> unconfirmedIds.add(replica.fileId()));
+    for (Map.Entry<Long, FileRecord> entry : listSuspectFiles()) {
+      FileRecord file = entry.getValue();
+      if (file.hasSealedLength()
+          && findHolders(entry.getKey(), file).size()
+              < Math.max(1, findInventories(file).count())) {
+        unconfirmedIds.add(entry.getKey());
+      }
+    }
+    suspectFileIds.addAll(unconfirmedIds);
+    return unconfirmedIds;
+  }
+
+  private List<Map.Entry<Long, FileRecord>> listSuspectFiles() {
+    return suspectFileIds.stream()
+        .flatMap(id -> Stream.ofNullable(files.get(id)).map(file -> Map.entry(id, file)))
+        .toList();
   }
 
   private Stream<ServerInventory> findInventories(FileRecord file) {
@@ -340,42 +355,13 @@ final class ReplicaInventory {
 
   /** Adds the inventory of {@code server}, unless it fails to respond or its disk has failed. */
   private CompletableFuture<Void> addInventory(EventLoop loop, RemoteServer server) {
-    var replicas = new ArrayList<ServerInventory.Batch>();
-    var lastPage = new CompletableFuture<Void>();
-    return server
-        .probeStatus()
-        .thenCompose(
-            _ ->
-                AsyncLoops.repeatWhile(
-                    loop,
-                    () -> server.isResponsive() && !lastPage.isDone(),
-                    () -> readInventoryPage(server, replicas, lastPage)))
-        .exceptionallyCompose(failure -> Futures.completedVoid())
-        .thenRun(
-            () -> {
-              Optional<ServerStatus> status = server.getStatus();
-              if (status.filter(FileRecords::hasFailedDisk).isPresent()) {
-                failedDiskServerNames.add(server.getName());
-              } else if (status.isPresent() && lastPage.isDone()) {
-                inventories.put(server.getName(), new ServerInventory(status.get(), replicas));
-              }
-            });
-  }
-
-  private static CompletableFuture<Void> readInventoryPage(
-      RemoteServer server, List<ServerInventory.Batch> replicas, CompletableFuture<Void> lastPage) {
-    long afterFileId = replicas.isEmpty() ? 0 : replicas.getLast().getLastFileId();
-    return server
-        .call(
-            FileMethods.LIST_REPLICAS,
-            InventoryRequest.newBuilder().setAfterFileId(afterFileId).build(),
-            INVENTORY_TIMEOUT)
+    return ServerInventory.fetchFrom(loop, server)
         .thenAccept(
-            page -> {
-              if (page.getReplicasCount() == 0) {
-                lastPage.complete(null);
+            inventory -> {
+              if (server.getStatus().filter(FileRecords::hasFailedDisk).isPresent()) {
+                failedDiskServerNames.add(server.getName());
               } else {
-                replicas.add(new ServerInventory.Batch(page.getReplicasList()));
+                inventory.ifPresent(it -> inventories.put(server.getName(), it));
               }
             });
   }

@@ -1,17 +1,27 @@
 package io.regionstore.fileservice.repair;
 
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.client.RemoteServer;
+import io.regionstore.fileservice.wire.InventoryRequest;
 import io.regionstore.fileservice.wire.ReplicaSummary;
 import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.AsyncLoops;
+import io.regionstore.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
 /** One responsive server's replicas, in 16 bytes each. Immutable. */
 final class ServerInventory {
   private static final long DAMAGED_LENGTH = -1;
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   /** The replicas of one response, in id order. It is not empty. */
-  static final class Batch {
+  private static final class Batch {
     private final long[] fileIds;
     private final long[] intactLengths;
 
@@ -32,10 +42,47 @@ final class ServerInventory {
   private final List<Batch> batches;
   private final long[] lastFileIds;
 
-  ServerInventory(ServerStatus status, List<Batch> batches) {
+  private ServerInventory(ServerStatus status, List<Batch> batches) {
     this.status = status;
     this.batches = batches;
     this.lastFileIds = batches.stream().mapToLong(Batch::getLastFileId).toArray();
+  }
+
+  /** Returns the inventory of {@code server}, or nothing if a call fails. */
+  static CompletableFuture<Optional<ServerInventory>> fetchFrom(
+      EventLoop loop, RemoteServer server) {
+    var batches = new ArrayList<Batch>();
+    var lastBatch = new CompletableFuture<Void>();
+    return server
+        .probeStatus()
+        .thenCompose(
+            _ ->
+                AsyncLoops.repeatWhile(
+                    loop,
+                    () -> server.isResponsive() && !lastBatch.isDone(),
+                    () -> fetchBatch(server, batches, lastBatch)))
+        .handle(
+            (_, _) ->
+                server
+                    .getStatus()
+                    .filter(_ -> lastBatch.isDone())
+                    .map(status -> new ServerInventory(status, batches)));
+  }
+
+  private static CompletableFuture<Void> fetchBatch(
+      RemoteServer server, List<Batch> batches, CompletableFuture<Void> lastBatch) {
+    long afterFileId = batches.isEmpty() ? 0 : batches.getLast().getLastFileId();
+    InventoryRequest request = InventoryRequest.newBuilder().setAfterFileId(afterFileId).build();
+    return server
+        .call(FileMethods.LIST_REPLICAS, request, CALL_TIMEOUT)
+        .thenAccept(
+            response -> {
+              if (response.getReplicasCount() == 0) {
+                lastBatch.complete(null);
+              } else {
+                batches.add(new Batch(response.getReplicasList()));
+              }
+            });
   }
 
   ServerStatus getStatus() {
