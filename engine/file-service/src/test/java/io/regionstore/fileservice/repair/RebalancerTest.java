@@ -65,10 +65,18 @@ class RebalancerTest {
   void keepsSourceIfCopyFails() {
     startClusterWithEmptyServers(1, 1);
     Node target = cluster.nodes.getLast();
+    // The timeout of a read is short only at a high repair rate.
+    target.restartWithSetting(FileServiceSettings.REPAIR_RATE, "1GiB");
     partitionFromSources(target);
 
     startMaster();
-    runAndCheckReplicas(30_000);
+    for (int second = 0; second < 60; second++) {
+      runAndCheckReplicas(1000);
+      for (long fileId : fileIds) {
+        assertThat(cluster.getReplicaNodes(client, fileId))
+            .containsAll(cluster.nodes.subList(0, 3));
+      }
+    }
     assertThat(cluster.listReplicas(client, target)).isEmpty();
 
     cluster.simulation.getNetwork().healAll();
