@@ -59,6 +59,10 @@ public final class Admin {
     caller.awaitWrite(() -> admin.moveRegion(regionId, serverName));
   }
 
+  public void mergeRegions(long firstRegionId, long secondRegionId) {
+    caller.awaitWrite(() -> admin.mergeRegions(firstRegionId, secondRegionId));
+  }
+
   public ClusterSummary getClusterStatus() {
     return caller.awaitRead(admin::getClusterStatus);
   }

@@ -41,6 +41,9 @@ public interface AsyncAdmin {
   /** Completes when the server named {@code serverName} serves the region. */
   CompletableFuture<Void> moveRegion(long regionId, String serverName);
 
+  /** Merges two adjacent regions, in either order. Completes when the merged region serves. */
+  CompletableFuture<Void> mergeRegions(long firstRegionId, long secondRegionId);
+
   CompletableFuture<ClusterSummary> getClusterStatus();
 
   /**

@@ -9,6 +9,7 @@ import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.MergeRegionsRequest;
 import io.regionstore.protocol.MoveRegionRequest;
 import io.regionstore.protocol.SplitRegionRequest;
 import io.regionstore.protocol.TableRequest;
@@ -123,6 +124,16 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   public CompletableFuture<Void> moveRegion(long regionId, String serverName) {
     var request = MoveRegionRequest.newBuilder().setRegionId(regionId).setServerName(serverName);
     return submitCall(Kind.WRITE, AdminMethods.MOVE_REGION, request::build)
+        .thenAccept(unused -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> mergeRegions(long firstRegionId, long secondRegionId) {
+    var request =
+        MergeRegionsRequest.newBuilder()
+            .setFirstRegionId(firstRegionId)
+            .setSecondRegionId(secondRegionId);
+    return submitCall(Kind.WRITE, AdminMethods.MERGE_REGIONS, request::build)
         .thenAccept(unused -> {});
   }
 

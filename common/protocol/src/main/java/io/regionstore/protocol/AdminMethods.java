@@ -35,6 +35,8 @@ public final class AdminMethods {
       defineMethod(110, "GetClusterStatus", Empty.parser(), ClusterStatus.parser());
   public static final RpcMethod<Empty, CheckReport> CHECK =
       defineMethod(111, "Check", Empty.parser(), CheckReport.parser());
+  public static final RpcMethod<MergeRegionsRequest, Empty> MERGE_REGIONS =
+      defineMethod(112, "MergeRegions", MergeRegionsRequest.parser(), Empty.parser());
 
   // Every master and region server serves these, also without an active master or a quorum.
   public static final RpcMethod<Empty, NodeList> LIST_NODES =

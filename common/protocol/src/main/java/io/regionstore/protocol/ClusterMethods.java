@@ -32,6 +32,8 @@ public final class ClusterMethods {
       defineMethod(215, "PrefetchRegions", PrefetchRegionsRequest.parser(), Empty.parser());
   public static final RpcMethod<HandOverRequest, Empty> HAND_OVER =
       defineMethod(216, "HandOver", HandOverRequest.parser(), Empty.parser());
+  public static final RpcMethod<MergeRegionsRequest, Empty> MERGE_HOSTED =
+      defineMethod(230, "MergeHosted", MergeRegionsRequest.parser(), Empty.parser());
 
   private ClusterMethods() {}
 

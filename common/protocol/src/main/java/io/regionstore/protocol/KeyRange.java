@@ -43,6 +43,10 @@ public record KeyRange(ByteString start, ByteString end) {
     return KEY_ORDER.compare(key, start) >= 0 && isBelowEnd(key);
   }
 
+  public boolean encloses(KeyRange other) {
+    return intersect(other).equals(other);
+  }
+
   public boolean overlaps(KeyRange other) {
     return !intersect(other).isEmpty();
   }

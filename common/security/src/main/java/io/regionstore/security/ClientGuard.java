@@ -64,6 +64,7 @@ final class ClientGuard implements CallGuard {
           requireAdmin(AdminMethods.COMPACT_TABLE, TableRequest::getTableName),
           requireAdmin(AdminMethods.SPLIT_REGION, SplitRegionRequest::getTableName),
           requireAdmin(AdminMethods.MOVE_REGION, _ -> ALL_TABLES),
+          requireAdmin(AdminMethods.MERGE_REGIONS, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.GET_CLUSTER_STATUS, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.CHECK, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.LIST_NODES, _ -> ALL_TABLES),

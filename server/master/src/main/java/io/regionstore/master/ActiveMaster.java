@@ -29,6 +29,7 @@ final class ActiveMaster {
   final Balancer balancer;
   final TableAdmin tableAdmin;
   final RegionAdmin regionAdmin;
+  final MergeCoordinator merges;
   final StatusReporter statusReporter;
   final ConsistencyChecker checker;
   final SnapshotCollector snapshotCollector;
@@ -57,6 +58,7 @@ final class ActiveMaster {
     var repairer = new FileRepairer(term.getContext(), fileService);
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
     regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer);
+    merges = new MergeCoordinator(term, store, monitor, reconciler, balancer, regionAdmin);
     tableAdmin = new TableAdmin(store, monitor, clock, regionAdmin);
     statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
     snapshotCollector =
@@ -64,7 +66,7 @@ final class ActiveMaster {
             term, store.getState(), monitor, splitResolver, fileService, repairer);
     checker =
         new ConsistencyChecker(
-            term, stores, recovery, splitResolver, fileService, logService, repairer);
+            term, stores, recovery, splitResolver, merges, fileService, logService, repairer);
 
     new GarbageCollector(term, store, fileService, logService).start();
     clock.start();
@@ -72,6 +74,7 @@ final class ActiveMaster {
     monitor.start();
     reconciler.start();
     balancer.start();
+    merges.start(clock);
     splitResolver.start();
     new OrphanSweeper(term, stores, fileService, logService).start();
     repairer.start();

@@ -64,10 +64,20 @@ final class Balancer {
    */
   CompletableFuture<Void> moveManually(RegionRecord record, long targetId) {
     regionCooldowns.recordManualMove(record.getRegionId());
+    return moveIfElsewhere(record, targetId, Reason.MANUAL);
+  }
+
+  /** Makes one attempt to move a region to the owner of the region that it is to merge with. */
+  CompletableFuture<Void> moveForMerge(RegionRecord record, long targetId) {
+    regionCooldowns.recordBalanceMove(record.getRegionId());
+    return moveIfElsewhere(record, targetId, Reason.MERGE);
+  }
+
+  private CompletableFuture<Void> moveIfElsewhere(
+      RegionRecord record, long targetId, Reason reason) {
     return record.getOwnerId() == targetId
         ? Futures.completedVoid()
-        : mover.moveRegion(
-            new Move(record.getRegionId(), record.getOwnerId(), targetId), Reason.MANUAL);
+        : mover.moveRegion(new Move(record.getRegionId(), record.getOwnerId(), targetId), reason);
   }
 
   void reportMetrics(MetricSink sink) {

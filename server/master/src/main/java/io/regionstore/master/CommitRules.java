@@ -61,7 +61,9 @@ final class CommitRules {
               && current.getVersion() == expected.getVersion()
               && (current.getOwnerId() == request.getCommitterId() || isMoveToCommitter);
     }
-    if (isMatch) {
+    if (isMatch && currentRecords.size() == 2 && request.getReplacementsCount() == 1) {
+      mergeRecords(currentRecords.getFirst(), currentRecords.getLast(), edit);
+    } else if (isMatch) {
       replaceRecords(currentRecords, edit);
     }
     Set<Long> introducedFileIds = isMatch ? listFileIds(request.getReplacementsList()) : Set.of();
@@ -92,6 +94,26 @@ final class CommitRules {
       }
     }
     return false;
+  }
+
+  /** The parents determine all of a merged record but its id. */
+  private void mergeRecords(RegionRecord lower, RegionRecord upper, MetadataEdit edit) {
+    RegionRecord merged = request.getReplacements(0);
+    checkRule(
+        RecordTransitions.canMerge(lower, upper),
+        merged,
+        "TILING: a merge needs adjacent regions whose only log is that of their common owner");
+    checkIdentity(lower, merged, /* changesRange= */ true);
+    checkRule(
+        merged.equals(
+            RecordTransitions.merge(lower, upper, merged.getRegionId()).toBuilder()
+                .setCommitId(request.getCommitId())
+                .build()),
+        merged,
+        "DURABLE: it is not the merge of the expected records");
+    edit.removeRow(MetadataRows.of(lower));
+    edit.removeRow(MetadataRows.of(upper));
+    edit.putRow(MetadataRows.of(merged));
   }
 
   private void replaceRecords(List<RegionRecord> predecessors, MetadataEdit edit) {
@@ -165,18 +187,19 @@ final class CommitRules {
     return !isFirst && nextKey.equals(range.end());
   }
 
-  private void checkIdentity(RegionRecord predecessor, RegionRecord successor, boolean isSplit) {
+  private void checkIdentity(
+      RegionRecord predecessor, RegionRecord successor, boolean changesRange) {
     checkRule(
         successor.getCommitId() == request.getCommitId(), successor, "it has another commit id");
     checkRule(
-        isSplit
+        changesRange
             ? state.findRegion(successor.getRegionId()) == null
             : successor.getRegionId() == predecessor.getRegionId(),
         successor,
-        "a daughter needs an unused id, and any other replacement keeps its id");
+        "a new range needs an unused id, and any other replacement keeps its id");
     checkRule(
         successor.getVersion() > predecessor.getVersion(), successor, "its version does not rise");
-    boolean needsNewEpoch = isSplit || successor.getOwnerId() != predecessor.getOwnerId();
+    boolean needsNewEpoch = changesRange || successor.getOwnerId() != predecessor.getOwnerId();
     checkRule(
         successor.getEpoch() >= predecessor.getEpoch() + (needsNewEpoch ? 1 : 0),
         successor,

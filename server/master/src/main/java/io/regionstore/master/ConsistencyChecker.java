@@ -44,6 +44,7 @@ final class ConsistencyChecker {
   private final List<MetadataState> states;
   private final ServerRecovery recovery;
   private final SplitResolver splitResolver;
+  private final MergeCoordinator merges;
   private final FileService fileService;
   private final LogService logService;
   private final FileRepairer repairer;
@@ -54,6 +55,7 @@ final class ConsistencyChecker {
       List<MetadataStore> stores,
       ServerRecovery recovery,
       SplitResolver splitResolver,
+      MergeCoordinator merges,
       FileService fileService,
       LogService logService,
       FileRepairer repairer) {
@@ -62,6 +64,7 @@ final class ConsistencyChecker {
     this.states = stores.stream().map(MetadataStore::getState).toList();
     this.recovery = recovery;
     this.splitResolver = splitResolver;
+    this.merges = merges;
     this.fileService = fileService;
     this.logService = logService;
     this.repairer = repairer;
@@ -96,6 +99,12 @@ final class ConsistencyChecker {
     for (RegionRecord region : listRegions(state)) {
       regionsByTableId.computeIfAbsent(region.getTableId(), id -> new ArrayList<>()).add(region);
       for (FileReference file : region.getFilesList()) {
+        // A merge would make the rows beyond the region's range visible.
+        KeyRange bounds = KeyRange.of(file);
+        if (!KeyRange.of(region).encloses(bounds)) {
+          String finding = "names fileId=" + file.getFileId() + " with the wider bounds " + bounds;
+          violations.add(describe("TILING", region, finding));
+        }
         if (garbageFileIds.contains(file.getFileId())) {
           violations.add(
               describe(
@@ -186,6 +195,7 @@ final class ConsistencyChecker {
             .limit(MAX_REPORTED_VIOLATIONS)
             .map(finding -> finding.message().get())
             .collect(Collectors.toCollection(ArrayList::new));
+    violations.addAll(merges.findViolations(MAX_SETTLING_TIME));
     for (SplitInTransition split : inventory.splits()) {
       Duration age = splitResolver.getAge(split);
       if (age.compareTo(MAX_SETTLING_TIME) > 0) {

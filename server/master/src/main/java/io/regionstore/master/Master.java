@@ -73,6 +73,8 @@ public final class Master implements Service {
     serveIfActive(
         AdminMethods.MOVE_REGION, (master, request) -> master.regionAdmin.moveRegion(request));
     serveIfActive(
+        AdminMethods.MERGE_REGIONS, (master, request) -> master.merges.mergeRegions(request));
+    serveIfActive(
         AdminMethods.LIST_REGIONS, (master, request) -> master.statusReporter.listRegions(request));
     serveIfActive(AdminMethods.GET_CLUSTER_STATUS, (master, request) -> master.getClusterStatus());
     serveIfActive(AdminMethods.CHECK, (master, request) -> master.checker.checkCluster());

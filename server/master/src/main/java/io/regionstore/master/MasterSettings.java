@@ -43,12 +43,32 @@ public final class MasterSettings {
           "256",
           "The most moves that the balancer starts in a second, and has in progress, in the cluster.");
 
+  public static final Setting<Boolean> MERGE_ENABLED =
+      Setting.ofBoolean(
+          "master.merge-enabled",
+          "true",
+          "Whether adjacent regions that are small and quiet merge automatically.");
+  public static final Setting<Duration> MERGE_QUIET_TIME =
+      definePositiveDuration(
+          "master.merge-quiet-time",
+          "10m",
+          "Two regions merge once, for this long, they have held at most a quarter of the maximum"
+              + " region size, and have read or written at most 100 rows.");
+  public static final Setting<Duration> MERGE_BOUNDARY_AGE =
+      Setting.ofDuration(
+          "master.merge-boundary-age",
+          "7d",
+          "How long automatic merges keep the split keys of a new table, and requested splits.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           HEARTBEAT_INTERVAL,
           FAILURE_TIMEOUT,
           GARBAGE_DELAY,
           SWEEP_INTERVAL,
+          MERGE_ENABLED,
+          MERGE_QUIET_TIME,
+          MERGE_BOUNDARY_AGE,
           BALANCER_ENABLED,
           BALANCER_MAX_MOVES);
 

@@ -91,7 +91,8 @@ final class RegionAdmin {
                             .thenCompose(records -> maintainRegions(records, isCompaction))));
   }
 
-  private CompletableFuture<Empty> runToCompletion(Supplier<CompletableFuture<Void>> attempt) {
+  /** Repeats {@code attempt} after transient failures, and then waits for the cluster map. */
+  CompletableFuture<Empty> runToCompletion(Supplier<CompletableFuture<Void>> attempt) {
     return term.retryFor(RETRY_TIMEOUT, attempt)
         .thenCompose(_ -> monitor.awaitMapPropagated())
         .thenApply(_ -> Empty.getDefaultInstance());
@@ -152,7 +153,7 @@ final class RegionAdmin {
         .thenCompose(movedRecords -> maintainRegions(movedRecords, isCompaction));
   }
 
-  /** Returns the current records that lie in the range of an old record with another owner. */
+  /** Returns the current records whose range has moved or merged, which ends its compaction. */
   private static List<RegionRecord> selectMoved(
       List<RegionRecord> oldRecords, List<RegionRecord> currentRecords) {
     var oldRecordsByStartKey = new TreeMap<ByteString, RegionRecord>(KeyRange.KEY_ORDER);
@@ -160,11 +161,15 @@ final class RegionAdmin {
     return currentRecords.stream()
         .filter(
             record -> {
+              // The last old record that can overlap it.
               Map.Entry<ByteString, RegionRecord> old =
-                  oldRecordsByStartKey.floorEntry(record.getStartKey());
+                  record.getEndKey().isEmpty()
+                      ? oldRecordsByStartKey.lastEntry()
+                      : oldRecordsByStartKey.lowerEntry(record.getEndKey());
               return old != null
-                  && KeyRange.of(old.getValue()).contains(record.getStartKey())
-                  && old.getValue().getOwnerId() != record.getOwnerId();
+                  && KeyRange.of(old.getValue()).overlaps(KeyRange.of(record))
+                  && (old.getValue().getOwnerId() != record.getOwnerId()
+                      || !KeyRange.of(old.getValue()).encloses(KeyRange.of(record)));
             })
         .toList();
   }
@@ -178,7 +183,7 @@ final class RegionAdmin {
     return state.getTable(tableName).getSchema().getTableId();
   }
 
-  private RegionRecord getRegion(long regionId) {
+  RegionRecord getRegion(long regionId) {
     if (regionId == MetadataRegion.REGION_ID) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, "the metadata region stays on the active master");
@@ -186,7 +191,8 @@ final class RegionAdmin {
     RegionRecord record = state.findRegion(regionId);
     if (record == null) {
       throw new StoreException(
-          ErrorCode.NOT_FOUND, "region " + regionId + " does not exist; it may have split");
+          ErrorCode.NOT_FOUND,
+          "region " + regionId + " does not exist; it may have split or merged");
     }
     return record;
   }

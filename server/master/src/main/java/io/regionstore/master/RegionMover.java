@@ -35,6 +35,8 @@ final class RegionMover {
     EVICTION,
     /** Empties a stopping server. */
     DRAIN,
+    /** Gives two regions one owner. */
+    MERGE,
     MANUAL
   }
 

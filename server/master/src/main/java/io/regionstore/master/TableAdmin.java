@@ -33,7 +33,7 @@ final class TableAdmin {
     this.monitor = monitor;
     this.clock = clock;
     this.regionAdmin = regionAdmin;
-    creator = new TableCreator(store, monitor);
+    creator = new TableCreator(store, monitor, clock);
   }
 
   CompletableFuture<TableSchema> createTable(CreateTableRequest request) {

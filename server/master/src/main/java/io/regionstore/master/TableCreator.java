@@ -3,6 +3,7 @@ package io.regionstore.master;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.RegionIds;
@@ -30,14 +31,16 @@ final class TableCreator {
   private final MetadataStore store;
   private final MetadataState state;
   private final ServerMonitor monitor;
+  private final ClusterClock clock;
 
   /** The last running request for each name. Requests for one name run one after another. */
   private final Map<String, CompletableFuture<?>> lastRequestsByName = new HashMap<>();
 
-  TableCreator(MetadataStore store, ServerMonitor monitor) {
+  TableCreator(MetadataStore store, ServerMonitor monitor, ClusterClock clock) {
     this.store = store;
     this.state = store.getState();
     this.monitor = monitor;
+    this.clock = clock;
   }
 
   /** Completes when the table and all its regions are durable. */
@@ -65,6 +68,11 @@ final class TableCreator {
           ErrorCode.ALREADY_EXISTS, "table '" + schema.getName() + "' already exists");
     }
     var placement = new Placement(state, monitor.listAssignableServers());
+    RegionBoundary boundary =
+        RegionBoundary.newBuilder()
+            .setCause(RegionBoundary.Cause.REQUEST)
+            .setCreationTimeMicros(clock.isConfirmed() ? clock.getTimeMicros() : 0)
+            .build();
     // No server ever gets this incarnation id, so no daughter can get one of these region ids.
     long reservedId = counters.getLastServerId() + 1;
     edit.putRow(
@@ -80,6 +88,7 @@ final class TableCreator {
                         firstRegionId + index,
                         ranges.get(index),
                         placement.chooseServerId()))
+            .map(record -> record.toBuilder().setStartBoundary(boundary).build())
             .iterator();
     TableRecord table =
         TableRecord.newBuilder()

@@ -3,6 +3,7 @@ package io.regionstore.master;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.TableSchema;
 import java.util.List;
@@ -32,6 +33,16 @@ class ConsistencyCheckerTest {
   void reportsTakeoverFromLiveServer() {
     fixture.putRegion(RecordTransitions.takeOver(fixture.getFirstRegion(), 2));
     assertOnlyViolation("SINGLE_OWNER", "names logId=1 of another live server");
+  }
+
+  @Test
+  void reportsReferenceBeyondRangeOfRegion() {
+    fixture.replace(fixture.getFirstRegion(), fixture.split(fixture.getFirstRegion(), 5));
+    fixture.putRegion(
+        fixture.getFirstRegion().toBuilder()
+            .addFiles(FileReference.newBuilder().setFileId(7))
+            .build());
+    assertOnlyViolation("TILING", "names fileId=7 with the wider bounds [, )");
   }
 
   @Test

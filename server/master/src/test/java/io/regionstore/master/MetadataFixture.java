@@ -49,7 +49,7 @@ final class MetadataFixture {
   }
 
   static RegionRecord compact(RegionRecord record, long fileId) {
-    return RecordTransitions.compact(record, listFileIds(record), createOutput(fileId, false));
+    return RecordTransitions.compact(record, record.getFilesList(), createOutput(fileId, false));
   }
 
   static JobOutput createOutput(long fileId, boolean isPartial) {

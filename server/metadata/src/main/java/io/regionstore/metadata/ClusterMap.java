@@ -164,11 +164,18 @@ public final class ClusterMap {
     NavigableMap<ByteString, RegionLocation> locations =
         locationsByTableId.computeIfAbsent(
             location.getTableId(), _ -> new TreeMap<>(KeyRange.KEY_ORDER));
-    // Regions only divide, so a daughter replaces its parent, or its sibling has done so already.
+    // A lower daughter replaces its parent here, and a merged region its lower parent.
     RegionLocation replaced = locations.put(location.getStartKey(), location);
     digest ^= hashLocation(location) ^ hashLocation(replaced);
     invalidateCachedLocations(location);
     invalidateCachedLocations(replaced);
+    for (ByteString nextKey;
+        (nextKey = locations.higherKey(location.getStartKey())) != null
+            && KeyRange.of(location).contains(nextKey); ) {
+      RegionLocation upperParent = locations.remove(nextKey);
+      digest ^= hashLocation(upperParent);
+      invalidateCachedLocations(upperParent);
+    }
   }
 
   private void invalidateCachedLocations(@Nullable RegionLocation changed) {

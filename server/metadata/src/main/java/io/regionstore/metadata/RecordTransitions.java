@@ -1,5 +1,8 @@
 package io.regionstore.metadata;
 
+import static io.regionstore.protocol.FileReferences.interleaveByAge;
+import static io.regionstore.protocol.FileReferences.isPartOf;
+
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.FileReference;
@@ -8,9 +11,10 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SplitInTransition;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Every change to a {@link RegionRecord}, as a pure function. Each result has a higher version than
@@ -75,11 +79,11 @@ public final class RecordTransitions {
    * only some of the inputs; if it holds none, the output has no row for it.
    */
   public static RegionRecord compact(
-      RegionRecord record, Set<Long> inputFileIds, JobOutput output) {
+      RegionRecord record, List<FileReference> inputs, JobOutput output) {
     List<FileReference> files = record.getFilesList();
     int[] inputIndexes =
         IntStream.range(0, files.size())
-            .filter(index -> inputFileIds.contains(files.get(index).getFileId()))
+            .filter(index -> inputs.stream().anyMatch(input -> isPartOf(files.get(index), input)))
             .toArray();
     if (inputIndexes.length == 0) {
       return startNextVersion(record).build();
@@ -89,7 +93,7 @@ public final class RecordTransitions {
     checkArgument(
         endIndex - startIndex == inputIndexes.length,
         record,
-        "inputFileIds=" + inputFileIds + " are not adjacent");
+        "the inputs at indexes " + Arrays.toString(inputIndexes) + " are not adjacent");
     return startJobVersion(record, output)
         .clearFiles()
         .addAllFiles(files.subList(0, startIndex))
@@ -116,7 +120,50 @@ public final class RecordTransitions {
         startDaughter(parent, split.getLowerDaughterId(), lowerFiles).setEndKey(splitKey).build(),
         startDaughter(parent, split.getUpperDaughterId(), upperFiles)
             .setStartKey(splitKey)
+            .setStartBoundary(split.getBoundary())
             .build());
+  }
+
+  /** Returns whether {@code upper} directly follows {@code lower} in one table. */
+  public static boolean areAdjacent(RegionRecord lower, RegionRecord upper) {
+    return lower.getTableId() == upper.getTableId()
+        && !lower.getEndKey().isEmpty()
+        && lower.getEndKey().equals(upper.getStartKey());
+  }
+
+  /** Returns whether the regions are adjacent, have one owner, and need no other server's log. */
+  public static boolean canMerge(RegionRecord lower, RegionRecord upper) {
+    return areAdjacent(lower, upper)
+        && lower.getOwnerId() == upper.getOwnerId()
+        && Stream.of(lower, upper)
+            .allMatch(parent -> parent.getRedoPointsCount() == 1 && isOpenedByOwner(parent));
+  }
+
+  /**
+   * Returns the region that replaces two adjacent ones. It has the later redo point, through which
+   * the owner has flushed both. Its epoch exceeds both, so that it replaces them in every cache.
+   */
+  public static RegionRecord merge(RegionRecord lower, RegionRecord upper, long regionId) {
+    checkArgument(
+        canMerge(lower, upper), lower, "it cannot merge with regionId=" + upper.getRegionId());
+    long fromLsn =
+        Math.max(lower.getRedoPoints(0).getFromLsn(), upper.getRedoPoints(0).getFromLsn());
+    return lower.toBuilder()
+        .setRegionId(regionId)
+        .setEndKey(upper.getEndKey())
+        .setEpoch(Math.max(lower.getEpoch(), upper.getEpoch()) + 1)
+        .setVersion(Math.max(lower.getVersion(), upper.getVersion()) + 1)
+        .setMaxTimestampMicros(
+            Math.max(lower.getMaxTimestampMicros(), upper.getMaxTimestampMicros()))
+        .setDiscardedOperationTimeNanos(
+            Math.max(
+                lower.getDiscardedOperationTimeNanos(), upper.getDiscardedOperationTimeNanos()))
+        .clearFiles()
+        .addAllFiles(interleaveByAge(lower.getFilesList(), upper.getFilesList()))
+        .setRedoPoints(0, createRedoPoint(lower, fromLsn))
+        .clearMergeParentIds()
+        .addAllMergeParentIds(List.of(lower.getRegionId(), upper.getRegionId()))
+        .build();
   }
 
   /** Gives the region to a server whose log, after {@code fromLsn}, has all that the files lack. */

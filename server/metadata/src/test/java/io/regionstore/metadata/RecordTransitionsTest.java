@@ -13,11 +13,12 @@ import io.regionstore.protocol.SplitInTransition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies random transitions to a table's records, and checks what every transition must keep. */
 class RecordTransitionsTest {
@@ -105,11 +106,80 @@ class RecordTransitionsTest {
     }
     RegionRecord input = record;
 
-    assertThat(RecordTransitions.compact(input, Set.of(2L, 3L), createOutput(9, 0)).getFilesList())
+    assertThat(
+            RecordTransitions.compact(input, input.getFilesList().subList(1, 3), createOutput(9, 0))
+                .getFilesList())
         .extracting(FileReference::getFileId)
         .containsExactly(1L, 9L, 4L);
-    assertThatThrownBy(() -> RecordTransitions.compact(input, Set.of(1L, 3L), createOutput(9, 0)))
+    assertThatThrownBy(
+            () ->
+                RecordTransitions.compact(
+                    input, List.of(input.getFiles(0), input.getFiles(2)), createOutput(9, 0)))
         .hasMessageContaining("not adjacent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void givesMergedRegionTheHigherValuesOfEitherParent(int newerIndex) {
+    var parents = new ArrayList<>(createDaughters(List.of(), List.of()));
+    RegionRecord newer =
+        RecordTransitions.raiseEpoch(
+            RecordTransitions.flush(parents.get(newerIndex), createOutput(1, 30), 40, 50));
+    parents.set(newerIndex, newer);
+
+    RegionRecord merged = RecordTransitions.merge(parents.getFirst(), parents.getLast(), 9);
+
+    assertThat(KeyRange.of(merged)).isEqualTo(KeyRange.ALL);
+    assertThat(merged.getEpoch()).isGreaterThan(newer.getEpoch());
+    assertThat(merged.getVersion()).isGreaterThan(newer.getVersion());
+    assertThat(merged.getDiscardedOperationTimeNanos()).isEqualTo(30);
+    assertThat(merged.getRedoPointsList()).containsExactly(createRedoPoint(7, 40));
+    assertThat(merged.getMaxTimestampMicros()).isEqualTo(50);
+    assertThat(merged.getMergeParentIdsList()).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void interleavesFilesByAgeButKeepsOrderOfEachParent() {
+    // Each id is the file's flush time, which falls if cluster time is set back.
+    Function<List<Long>, List<FileReference>> createFiles =
+        times ->
+            times.stream()
+                .map(
+                    time ->
+                        FileReference.newBuilder()
+                            .setFileId(time)
+                            .setFirstFlushMicros(time)
+                            .build())
+                .toList();
+    List<RegionRecord> parents =
+        createDaughters(
+            createFiles.apply(List.of(20L, 50L, 5L)), createFiles.apply(List.of(10L, 30L, 60L)));
+
+    assertThat(RecordTransitions.merge(parents.getFirst(), parents.getLast(), 9).getFilesList())
+        .extracting(FileReference::getFileId)
+        .containsExactly(10L, 20L, 30L, 50L, 5L, 60L);
+  }
+
+  @Test
+  void keepsOtherReferenceToFileOfCompactionInput() {
+    ByteString splitKey = createSplit(5, 1).getSplitKey();
+    FileReference lowerHalf =
+        FileReference.newBuilder().setFileId(1).setUpperBound(splitKey).build();
+    FileReference upperHalf =
+        FileReference.newBuilder().setFileId(1).setLowerBound(splitKey).build();
+    List<RegionRecord> parents = createDaughters(List.of(lowerHalf), List.of(upperHalf));
+    RegionRecord merged = RecordTransitions.merge(parents.getFirst(), parents.getLast(), 9);
+    JobOutput output = createOutput(2, 0);
+
+    assertThat(RecordTransitions.compact(merged, List.of(lowerHalf), output).getFilesList())
+        .containsExactly(output.files().getFirst(), upperHalf);
+  }
+
+  private static List<RegionRecord> createDaughters(
+      List<FileReference> lowerFiles, List<FileReference> upperFiles) {
+    RegionRecord parent =
+        RecordTransitions.open(RecordTransitions.createRegion(1, 1, KeyRange.ALL, 7), 10);
+    return RecordTransitions.split(parent, createSplit(5, 1), lowerFiles, upperFiles);
   }
 
   private static List<RegionRecord> applyRandomTransition(
@@ -134,12 +204,7 @@ class RecordTransitionsTest {
       case 4 ->
           List.of(
               RecordTransitions.compact(
-                  record,
-                  record.getFilesList().stream()
-                      .limit(2)
-                      .map(FileReference::getFileId)
-                      .collect(Collectors.toSet()),
-                  output));
+                  record, record.getFilesList().stream().limit(2).toList(), output));
       default ->
           RecordTransitions.split(record, split, record.getFilesList(), record.getFilesList());
     };

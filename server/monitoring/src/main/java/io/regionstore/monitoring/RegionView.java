@@ -24,6 +24,8 @@ record RegionView(
   /** How a region matches a search, in the order of the results. */
   enum MatchKind {
     REGION_ID,
+    /** The searched id is that of a parent of the merge from which the region descends. */
+    MERGE_PARENT,
     SERVER,
     ROW_KEY
   }
@@ -54,6 +56,12 @@ record RegionView(
                 report,
                 MatchKind.REGION_ID,
                 (_, row) -> Long.toString(row.record().getRegionId()).equals(text)),
+            findMatches(
+                report,
+                MatchKind.MERGE_PARENT,
+                (_, row) ->
+                    row.record().getMergeParentIdsList().stream()
+                        .anyMatch(id -> id.toString().equals(text))),
             findMatches(report, MatchKind.SERVER, (_, row) -> row.serverName().equals(text)),
             findMatches(
                 report,

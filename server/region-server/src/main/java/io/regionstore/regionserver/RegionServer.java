@@ -127,6 +127,10 @@ public final class RegionServer implements Service {
         ClusterMethods.SPLIT_AT_KEY,
         (host, request) -> replyEmpty(host.splitAtKey(request.getTableId(), request.getKey())));
     serveOnHost(
+        ClusterMethods.MERGE_HOSTED,
+        (host, request) ->
+            replyEmpty(host.mergeRegions(request.getFirstRegionId(), request.getSecondRegionId())));
+    serveOnHost(
         ClusterMethods.MAINTAIN_TABLE,
         (host, request) ->
             replyEmpty(host.maintainTable(request.getTableId(), request.getIsCompaction())));

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import static io.regionstore.protocol.FileReferences.isPartOf;
 import static io.regionstore.protocol.FileReferences.sumSizes;
 
 import io.regionstore.metadata.RecordTransitions;
@@ -12,9 +13,7 @@ import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.CompactionPlan;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -89,33 +88,32 @@ final class Compactor {
 
   /** Rewrites every file of {@code region} or, if it has split, of its descendants. */
   private CompletableFuture<Void> compactAllFiles(Region region) {
-    return runWhenIdle(
-        region,
-        idle ->
-            rewriteFiles(
-                idle,
-                idle.getRecord().getFilesList().stream()
-                    .map(FileReference::getFileId)
-                    .collect(Collectors.toSet())));
+    return runWhenIdle(region, idle -> rewriteFiles(idle, idle.getRecord().getFilesList()));
   }
 
-  private CompletableFuture<Void> rewriteFiles(Region region, Set<Long> fileIds) {
+  /** Rewrites what {@code region} holds of {@code requestedFiles}. */
+  private CompletableFuture<Void> rewriteFiles(Region region, List<FileReference> requestedFiles) {
+    List<FileReference> files =
+        region.getRecord().getFilesList().stream()
+            .filter(
+                file -> requestedFiles.stream().anyMatch(requested -> isPartOf(file, requested)))
+            .toList();
     return host.engine()
         .planRequestedRewrite(
             region.getRecord().getFilesList(),
-            fileIds,
+            files.stream().map(FileReference::getFileId).collect(Collectors.toSet()),
             host.getSchema(region.getTableId()),
             host.cluster().getClusterTimeMicros())
         .map(
             plan -> {
-              var remainingIds = new HashSet<>(fileIds);
-              plan.inputs().forEach(input -> remainingIds.remove(input.getFileId()));
+              List<FileReference> remainingFiles =
+                  files.stream().filter(file -> !plan.inputs().contains(file)).toList();
               return startCompaction(region, plan)
                   .thenCompose(
                       _ ->
-                          remainingIds.isEmpty()
+                          remainingFiles.isEmpty()
                               ? Futures.completedVoid()
-                              : runWhenIdle(region, idle -> rewriteFiles(idle, remainingIds)));
+                              : runWhenIdle(region, idle -> rewriteFiles(idle, remainingFiles)));
             })
         .orElseGet(Futures::completedVoid);
   }
@@ -200,9 +198,7 @@ final class Compactor {
 
     @Override
     public RegionRecord createRecord(RegionRecord record, JobOutput outputInRange) {
-      Set<Long> inputFileIds =
-          plan.inputs().stream().map(FileReference::getFileId).collect(Collectors.toSet());
-      return RecordTransitions.compact(record, inputFileIds, outputInRange);
+      return RecordTransitions.compact(record, plan.inputs(), outputInRange);
     }
 
     @Override

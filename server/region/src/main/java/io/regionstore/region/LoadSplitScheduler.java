@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.HashMap;
@@ -61,7 +62,9 @@ final class LoadSplitScheduler {
     if (Math.min(lowerCount, keys.size() - lowerCount) > MIN_SHARE_OF_DAUGHTER * keys.size()
         && region.getRange().contains(splitKey)
         && !splitKey.equals(region.getRange().start())) {
-      Futures.logFailure(splitter.splitAtKey(region, splitKey), "The split of the hot " + region);
+      Futures.logFailure(
+          splitter.splitAtKey(region, splitKey, RegionBoundary.Cause.LOAD),
+          "The split of the hot " + region);
     }
   }
 

@@ -13,8 +13,11 @@ import io.regionstore.storage.RegionStore;
 import io.regionstore.storage.StorageEngine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All regions of a table on one host share their memtables, and each sees only its own key range
  * of them. A split replaces this object with two others, which inherit its memtables and its
- * running jobs.
+ * running jobs. A merge replaces two with one.
  */
 final class Region {
   /**
@@ -32,7 +35,13 @@ final class Region {
    * @param lastLsn the region has no entry through this LSN in any later memtable
    * @param rowBytes the size of the region's keys and mutations in it
    */
-  record FrozenMemtable(Memtable memtable, long firstLsn, long lastLsn, long rowBytes) {}
+  record FrozenMemtable(Memtable memtable, long firstLsn, long lastLsn, long rowBytes) {
+    /** Adds what another region has in the same memtable. */
+    FrozenMemtable addRows(FrozenMemtable other) {
+      return new FrozenMemtable(
+          memtable, Math.min(firstLsn, other.firstLsn), lastLsn, rowBytes + other.rowBytes);
+    }
+  }
 
   static final long NO_LSN = Long.MAX_VALUE;
 
@@ -94,6 +103,24 @@ final class Region {
     daughter.lastCompaction = lastCompaction;
     daughter.markOnline();
     return daughter;
+  }
+
+  /** Returns the online successor of two regions with no running flush. It pins what both do. */
+  static Region createMerged(Region lower, Region upper, RegionRecord mergedRecord) {
+    var merged =
+        new Region(
+            lower.engine, lower.fileUsage, mergedRecord, lower.activeMemtable, Job.createEnded());
+    var frozenByMemtable = new LinkedHashMap<Memtable, FrozenMemtable>();
+    Stream.concat(lower.frozenMemtables.stream(), upper.frozenMemtables.stream())
+        .sorted(Comparator.comparingLong(FrozenMemtable::lastLsn))
+        .forEach(
+            frozen -> frozenByMemtable.merge(frozen.memtable, frozen, FrozenMemtable::addRows));
+    frozenByMemtable.keySet().forEach(Memtable::retain);
+    merged.frozenMemtables.addAll(frozenByMemtable.values());
+    merged.activeFirstLsn = Math.min(lower.activeFirstLsn, upper.activeFirstLsn);
+    merged.activeRowBytes = lower.activeRowBytes + upper.activeRowBytes;
+    merged.markOnline();
+    return merged;
   }
 
   long getId() {
@@ -183,7 +210,7 @@ final class Region {
     return state instanceof RegionLifecycle.Closed;
   }
 
-  /** Starts a split or a move, which excludes any other until {@code transition} ends. */
+  /** Starts a split, merge or move, which excludes any other until {@code transition} ends. */
   void beginTransition(RegionState kind, Job transition) {
     state = state.transitionToPreparing(kind, transition);
   }

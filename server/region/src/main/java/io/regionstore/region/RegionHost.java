@@ -19,6 +19,7 @@ import io.regionstore.protocol.HandOverRequest;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
+import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionReport;
 import io.regionstore.protocol.ReleaseRegionRequest;
@@ -63,6 +64,7 @@ public final class RegionHost {
   private final RegionReleaser releaser;
   private final RegionAcceptor acceptor;
   private final Splitter splitter;
+  private final Merger merger;
   private final Flusher flusher;
   private final Compactor compactor;
   private final CompactionScheduler compactionScheduler;
@@ -109,7 +111,10 @@ public final class RegionHost {
     var jobCommitter = new JobCommitter(host, commitQueue);
     flusher = new Flusher(host, jobCommitter);
     compactor = new Compactor(host, jobCommitter);
-    splitter = new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue);
+    var idAllocator = new RegionIdAllocator(host);
+    splitter =
+        new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue, idAllocator);
+    merger = new Merger(host, flusher, commitQueue, idAllocator);
     opener =
         new RegionOpener(
             host,
@@ -210,7 +215,22 @@ public final class RegionHost {
         region ->
             region.getRange().start().equals(key)
                 ? Futures.completedVoid()
-                : splitter.splitAtKey(region, key));
+                : splitter.splitAtKey(region, key, RegionBoundary.Cause.REQUEST));
+  }
+
+  /** Merges two regions. Fails with {@code UNAVAILABLE} while either is in another transition. */
+  public CompletableFuture<Void> mergeRegions(long lowerRegionId, long upperRegionId) {
+    Region lower = host.regions().findById(lowerRegionId);
+    Region upper = host.regions().findById(upperRegionId);
+    return lower != null
+            && upper != null
+            && lower.isOnline()
+            && upper.isOnline()
+            && host.isRunning()
+        ? merger.mergeRegions(lower, upper)
+        : Futures.fail(
+            ErrorCode.UNAVAILABLE,
+            "regions %d and %d are not both online here".formatted(lowerRegionId, upperRegionId));
   }
 
   /** Flushes this host's regions of a table, and then compacts them if so asked. */
@@ -241,6 +261,7 @@ public final class RegionHost {
     return host.regions().listAll().stream()
         .filter(Region::isOwned)
         .map(Region::createReport)
+        .map(merger.getTracker()::addStall)
         .toList();
   }
 
@@ -284,6 +305,7 @@ public final class RegionHost {
     sink.addGauge("running.flushes", "Running flushes", flusher.getRunningCount());
     sink.addGauge("running.compactions", "Running compactions", compactor.getRunningCount());
     splitter.getTracker().reportMetrics(sink);
+    merger.getTracker().reportMetrics(sink);
     scheduler.reportMetrics(sink);
     host.statistics().reportMetrics(sink);
     host.engine().reportMetrics(sink);

@@ -8,7 +8,7 @@ import io.regionstore.protocol.RegionState;
  *
  * <pre>
  * Opening    -> Online      the region is claimed, and its logs are replayed
- * Online     -> Preparing   a split or a move starts
+ * Online     -> Preparing   a split, a merge or a move starts
  * Preparing  -> Committing  it takes the region offline; a move may repeat this
  * Preparing  -> Online      it fails before that
  * Committing -> Online      it is rolled back

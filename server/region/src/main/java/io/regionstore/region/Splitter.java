@@ -5,6 +5,8 @@ import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.metadata.SplitJournal;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RegionBoundary;
+import io.regionstore.protocol.RegionBoundary.Cause;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.SplitInTransition;
@@ -36,14 +38,19 @@ final class Splitter {
   private final HostContext host;
   private final SplitJournal journal;
   private final CommitQueue commitQueue;
+  private final RegionIdAllocator idAllocator;
   private final SplitTracker tracker;
-  private long daughterCount;
   private int runningCount;
 
-  Splitter(HostContext host, SplitJournal journal, CommitQueue commitQueue) {
+  Splitter(
+      HostContext host,
+      SplitJournal journal,
+      CommitQueue commitQueue,
+      RegionIdAllocator idAllocator) {
     this.host = host;
     this.journal = journal;
     this.commitQueue = commitQueue;
+    this.idAllocator = idAllocator;
     tracker = new SplitTracker(host.environment().getEventLoop());
   }
 
@@ -58,12 +65,12 @@ final class Splitter {
   /** Splits an online region near its size median. Fails if it has fewer than two rows. */
   CompletableFuture<Void> splitAtMedian(Region parent) {
     return runTransition(
-        parent, () -> chooseSplitKey(parent).thenCompose(key -> runSplit(parent, key)));
+        parent, () -> chooseSplitKey(parent).thenCompose(key -> runSplit(parent, key, Cause.SIZE)));
   }
 
   /** Splits an online region at a key above its start key. */
-  CompletableFuture<Void> splitAtKey(Region parent, ByteString splitKey) {
-    return runTransition(parent, () -> runSplit(parent, splitKey));
+  CompletableFuture<Void> splitAtKey(Region parent, ByteString splitKey, Cause cause) {
+    return runTransition(parent, () -> runSplit(parent, splitKey, cause));
   }
 
   /** Keeps {@code parent} out of any other transition while {@code protocol} runs. */
@@ -85,8 +92,8 @@ final class Splitter {
   }
 
   /** Steps 2 to 8. The probe keeps the parent online unless the master responds. */
-  private CompletableFuture<Void> runSplit(Region parent, ByteString splitKey) {
-    SplitInTransition split = describeSplit(parent, splitKey);
+  private CompletableFuture<Void> runSplit(Region parent, ByteString splitKey, Cause cause) {
+    SplitInTransition split = describeSplit(parent, splitKey, cause);
     return addJournalRecord(parent, split)
         .thenCompose(_ -> commitQueue.probe())
         .thenCompose(_ -> commitQueue.runExclusively(() -> replaceParent(parent, split)))
@@ -191,25 +198,20 @@ final class Splitter {
     }
   }
 
-  private SplitInTransition describeSplit(Region parent, ByteString splitKey) {
+  private SplitInTransition describeSplit(Region parent, ByteString splitKey, Cause cause) {
     return SplitInTransition.newBuilder()
         .setTableId(parent.getTableId())
         .setParentId(parent.getId())
         .setParentEpoch(parent.getRecord().getEpoch())
         .setSplitKey(splitKey)
-        .setLowerDaughterId(allocateDaughterId())
-        .setUpperDaughterId(allocateDaughterId())
+        .setLowerDaughterId(idAllocator.allocateId())
+        .setUpperDaughterId(idAllocator.allocateId())
         .setOwnerId(host.getServerId())
+        .setBoundary(
+            RegionBoundary.newBuilder()
+                .setCause(cause)
+                .setCreationTimeMicros(host.cluster().getClusterTimeMicros()))
         .build();
-  }
-
-  private long allocateDaughterId() {
-    if (++daughterCount > RegionIds.MAX_COUNTER) {
-      host.log().abort();
-      throw new StoreException(
-          ErrorCode.UNAVAILABLE, "this incarnation has used up its region ids");
-    }
-    return RegionIds.createId(host.getServerId(), daughterCount);
   }
 
   private static StoreException createRollbackError(Region parent) {

@@ -142,7 +142,9 @@ final class SoakCommand implements Callable<Integer> {
     }
   }
 
-  /** Regions never merge, so each cycle splits a table of its own. A violation keeps that table. */
+  /**
+   * Splits outnumber merges, so each cycle uses a table of its own. A violation keeps that table.
+   */
   private CycleResult runCycle(
       FaultyCluster cluster,
       FaultRun.Faults faults,

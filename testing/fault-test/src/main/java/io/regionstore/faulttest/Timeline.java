@@ -3,7 +3,7 @@ package io.regionstore.faulttest;
 import io.regionstore.faulttest.history.Event;
 import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.SplitAnalysis;
-import io.regionstore.faulttest.history.SplitAnalysis.Split;
+import io.regionstore.faulttest.history.SplitAnalysis.RangeChange;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -83,7 +83,7 @@ final class Timeline {
         (x, nanos) -> drawRectangle(x, getY(nanos), 1, PLOT_BOTTOM - getY(nanos), "#bbb", ""));
   }
 
-  private void drawSplit(Split split) {
+  private void drawSplit(RangeChange split) {
     svg.append(
         "<circle cx=\"%d\" cy=\"%d\" r=\"2\" fill=\"%s\"/>\n"
             .formatted(

@@ -27,6 +27,7 @@ class FaultTestCommandTest {
     Verdict verdict = HistoryChecker.checkHistory(History.readEvents(Path.of(historyFile)));
     assertThat(verdict.faultCount()).isPositive();
     assertThat(verdict.splitCount()).isPositive();
+    assertThat(verdict.mergeCount()).isPositive();
     assertThat(verdict.scanCount()).isPositive();
     assertThat(directory.resolve("timeline.svg")).content().contains("<circle");
     assertSuccess("verify", historyFile);

@@ -9,12 +9,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "region",
-    description = "List, split and move regions.",
+    description = "List, split, merge and move regions.",
     footerHeading = "%nExample:%n",
     footer = "  regionstore region list vehicles",
     subcommands = {
       RegionCommands.ListRegions.class,
       RegionCommands.Split.class,
+      RegionCommands.Merge.class,
       RegionCommands.Move.class
     })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
@@ -48,6 +49,26 @@ final class RegionCommands {
     @Override
     void execute(RegionStoreClient client) {
       client.getAdmin().splitRegion(tableName, ByteText.parse(splitKey));
+    }
+  }
+
+  @Command(
+      name = "merge",
+      description = "Merge two adjacent regions, and wait until the merged region serves.",
+      footer = "  regionstore region merge 42 43")
+  static final class Merge extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "ID", description = "A region's id, from 'region list'.")
+    private long firstRegionId;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "ADJACENT_ID",
+        description = "The id of the region before or after it.")
+    private long secondRegionId;
+
+    @Override
+    void execute(RegionStoreClient client) {
+      client.getAdmin().mergeRegions(firstRegionId, secondRegionId);
     }
   }
 

@@ -229,6 +229,17 @@ class ClientCommandsTest {
   }
 
   @Test
+  void mergesAdjacentRegions() {
+    run("table create merged --family f --split-key h --split-key q");
+    List.of("a", "n", "z").forEach(key -> run("put merged " + key + " f:q=v"));
+    List<String> ids = cluster.queryField("region list merged", "id");
+    cluster.execute("region merge " + ids.get(0) + " " + ids.get(2)).expectError(1, "not adjacent");
+    run("region merge " + ids.get(0) + " " + ids.get(1));
+    assertThat(cluster.queryField("region list merged", "start_key")).containsExactly("", "q");
+    assertThat(cluster.queryField("scan merged", "key")).containsExactly("a", "n", "z");
+  }
+
+  @Test
   void splitsMovesAndCompactsRegions() {
     run("table create regions --family f");
     List.of("a", "n", "z").forEach(key -> run("put regions " + key + " f:q=v"));

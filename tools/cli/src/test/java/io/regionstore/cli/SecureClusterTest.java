@@ -90,7 +90,8 @@ class SecureClusterTest {
       cluster.executeAs("reader", commandLine).expectError(1, "'reader' has no right on table");
     }
     for (String commandLine :
-        List.of("check", "security rights", "security grant reader private read")) {
+        List.of(
+            "check", "region merge 1 2", "security rights", "security grant reader private read")) {
       cluster
           .executeAs("reader", commandLine)
           .expectError(1, "lacks the admin right on all tables");

@@ -1,6 +1,8 @@
 package io.regionstore.faulttest.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** One entry of a {@link History}. Rows are named by their index in the key space. */
@@ -43,12 +45,24 @@ public sealed interface Event {
   record ScannedRow(int key, RowState state) {}
 
   /** One snapshot of the table's regions. */
-  record Listing(Interval time, List<ListedRegion> regions) implements Event {}
+  record Listing(Interval time, List<ListedRegion> regions) implements Event {
+    boolean hasBoundary(String key) {
+      return Collections.binarySearch(
+              regions,
+              new ListedRegion(0, key, "", 0),
+              Comparator.comparing(ListedRegion::startKey))
+          >= 0;
+    }
+  }
 
   /** The keys are decoded as ISO 8859-1, which preserves their order. Empty means unbounded. */
   record ListedRegion(long id, String startKey, String endKey, long epoch) {}
 
   record SplitRequest(Interval time, int key, boolean isAcknowledged) implements Event {}
+
+  /** A merge that is not acknowledged may take effect at any later time. */
+  record MergeRequest(Interval time, ListedRegion lower, ListedRegion upper, boolean isAcknowledged)
+      implements Event {}
 
   /** An acknowledged move. */
   record Move(Interval time, long regionId, String serverName) implements Event {}

@@ -6,14 +6,14 @@ import io.regionstore.faulttest.history.Event.Outcome;
 import io.regionstore.faulttest.history.Event.RangeScan;
 import io.regionstore.faulttest.history.Event.RowOperation;
 import io.regionstore.faulttest.history.Event.ScannedRow;
-import io.regionstore.faulttest.history.SplitAnalysis.Split;
+import io.regionstore.faulttest.history.SplitAnalysis.RangeChange;
+import io.regionstore.master.MasterSettings;
+import io.regionstore.runtime.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -37,10 +37,6 @@ public final class HistoryChecker {
 
   private final Set<String> violations = new LinkedHashSet<>();
   private final Map<Integer, List<RowOperation>> operationsByKey = new TreeMap<>();
-  // By the time at which a client learned them: region boundaries, which never disappear.
-  private final NavigableMap<Long, List<String>> newBoundaries = new TreeMap<>();
-  private final Set<String> knownBoundaries = new HashSet<>();
-
   // From the latest check. A file or quorum returns with its servers; a lost one never does.
   private final List<String> outageViolations = new ArrayList<>();
 
@@ -52,8 +48,15 @@ public final class HistoryChecker {
 
   /** {@code events} are in the order in which they ended. */
   public static Verdict checkHistory(List<Event> events) {
+    return checkHistory(events, new Settings(Map.of()));
+  }
+
+  /** Checks the history of a cluster that runs with {@code settings}. */
+  public static Verdict checkHistory(List<Event> events, Settings settings) {
     var checker = new HistoryChecker(new ExpiryRules(events));
     events.forEach(checker::checkEvent);
+    BoundaryChecker.findViolations(events, settings.get(MasterSettings.MERGE_QUIET_TIME))
+        .forEach(checker::addViolation);
     checker.outageViolations.forEach(checker::addViolation);
     checker.operationsByKey.values().stream()
         .map(operations -> RowLinearizer.findViolation(operations, checker.expiryRules))
@@ -67,11 +70,6 @@ public final class HistoryChecker {
       case RowOperation operation -> addOperation(operation);
       case RangeScan scan -> checkScan(scan);
       case Listing listing -> checkListing(listing);
-      case Event.SplitRequest(var time, int key, boolean isAcknowledged) -> {
-        if (isAcknowledged) {
-          addBoundary(time, RowFormat.formatKey(key));
-        }
-      }
       case Event.ClusterCheck check -> {
         outageViolations.clear();
         for (String violation : check.violations()) {
@@ -93,7 +91,11 @@ public final class HistoryChecker {
           addViolation("ANOMALY: at %d ms, %s".formatted(time.endNanos() / 1_000_000, description));
       case Event.ExpiryCheck check ->
           expiryRules.findViolation(check).ifPresent(text -> addViolation("EXPIRY: " + text));
-      case Event.Move _, Event.Fault _, Event.WrongClocks _ -> {}
+      case Event.SplitRequest _,
+          Event.MergeRequest _,
+          Event.Move _,
+          Event.Fault _,
+          Event.WrongClocks _ -> {}
     }
   }
 
@@ -134,18 +136,6 @@ public final class HistoryChecker {
     if (!isTiling(listing.regions())) {
       addViolation("TILING: the regions do not cover each key once in %s".formatted(listing));
     }
-    List<String> startKeys = listing.regions().stream().map(ListedRegion::startKey).toList();
-    var listedKeys = new HashSet<>(startKeys);
-    newBoundaries.headMap(listing.time().startNanos()).values().stream()
-        .flatMap(List::stream)
-        .filter(key -> !listedKeys.contains(key))
-        .findFirst()
-        .ifPresent(
-            key ->
-                addViolation(
-                    "ATOMIC_SPLIT: the completed split at '%s' is missing from the listing at %s"
-                        .formatted(key, listing.time())));
-    startKeys.forEach(key -> addBoundary(listing.time(), key));
   }
 
   private static boolean isTiling(List<ListedRegion> regions) {
@@ -164,21 +154,22 @@ public final class HistoryChecker {
     return !regions.isEmpty();
   }
 
-  private void addBoundary(Event.Interval time, String key) {
-    if (knownBoundaries.add(key)) {
-      newBoundaries.computeIfAbsent(time.endNanos(), _ -> new ArrayList<>()).add(key);
-    }
-  }
-
-  private Verdict createVerdict(List<Event> events) {
-    List<Split> splits = SplitAnalysis.findSplits(events);
-    Distribution unavailability = summarizeSplits(splits.stream());
+  private Distribution checkAvailability(String invariant, List<RangeChange> changes) {
+    Distribution unavailability = summarizeChanges(changes.stream());
     if (unavailability.count() >= MIN_SPLITS_FOR_P99
         && unavailability.p99Ms() >= MAX_SPLIT_P99_MILLIS) {
       addViolation(
-          "SPLIT_AVAILABILITY: expected a p99 under %.0f ms, got %s"
-              .formatted(MAX_SPLIT_P99_MILLIS, unavailability));
+          "%s: expected a p99 under %.0f ms, got %s"
+              .formatted(invariant, MAX_SPLIT_P99_MILLIS, unavailability));
     }
+    return unavailability;
+  }
+
+  private Verdict createVerdict(List<Event> events) {
+    List<RangeChange> splits = SplitAnalysis.findSplits(events);
+    List<RangeChange> merges = SplitAnalysis.findMerges(events);
+    Distribution splitUnavailability = checkAvailability("SPLIT_AVAILABILITY", splits);
+    Distribution mergeUnavailability = checkAvailability("MERGE_AVAILABILITY", merges);
     Map<Outcome, Long> outcomeCounts =
         History.selectEvents(events, RowOperation.class).stream()
             .collect(Collectors.groupingBy(RowOperation::outcome, Collectors.counting()));
@@ -196,19 +187,22 @@ public final class HistoryChecker {
         History.selectEvents(events, Listing.class).size(),
         History.selectEvents(events, Event.Move.class).size(),
         splits.size(),
+        merges.size(),
         faults.size(),
         faults.stream()
             .collect(Collectors.groupingBy(Event.Fault::kind, TreeMap::new, Collectors.counting())),
-        unavailability,
-        summarizeSplits(splits.stream().filter(Split::isHitByFault)),
+        splitUnavailability,
+        summarizeChanges(splits.stream().filter(RangeChange::isHitByFault)),
+        mergeUnavailability,
+        summarizeChanges(merges.stream().filter(RangeChange::isHitByFault)),
         Distribution.summarizeNanos(
             History.selectEvents(events, Event.Settling.class).stream()
                 .mapToLong(settling -> settling.time().getDurationNanos())));
   }
 
-  private static Distribution summarizeSplits(Stream<Split> splits) {
+  private static Distribution summarizeChanges(Stream<RangeChange> splits) {
     return Distribution.summarizeNanos(
-        splits.mapToLong(Split::unavailableNanos).filter(nanos -> nanos > 0));
+        splits.mapToLong(RangeChange::unavailableNanos).filter(nanos -> nanos > 0));
   }
 
   private void addViolation(String description) {

@@ -16,11 +16,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
-/** Splits, moves, listings and checks. Each adds its result to the history, or its future fails. */
+/**
+ * Splits, merges, moves, listings and checks. Each adds its result to the history, or its future
+ * fails.
+ */
 final class RecordingAdmin {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(1);
   private static final int RESPLIT_RADIUS = 20;
+  private static final Pattern MERGE_LIMIT_MESSAGE =
+      Pattern.compile("would split again|compact the table first");
 
   private final Environment environment;
   private final AsyncAdmin admin;
@@ -64,6 +70,26 @@ final class RecordingAdmin {
     return CompletableFuture.allOf(split, probeUntilDone(key, split));
   }
 
+  /**
+   * Merges the region of a frequently used key with an adjacent one, while a probe uses the key.
+   */
+  CompletableFuture<Void> mergeRandomRegions() {
+    RandomGenerator random = environment.getRandom();
+    int key = keys.chooseKey(random);
+    return listRegions()
+        .thenCompose(
+            regions -> {
+              if (regions.size() == 1) {
+                return Futures.completedVoid();
+              }
+              int keyIndex = findRegionIndex(regions, RowFormat.formatKey(key));
+              int lowerIndex = Math.clamp(keyIndex - random.nextLong(2), 0, regions.size() - 2);
+              CompletableFuture<Void> merge =
+                  mergeRegions(regions.get(lowerIndex), regions.get(lowerIndex + 1));
+              return CompletableFuture.allOf(merge, probeUntilDone(key, merge));
+            });
+  }
+
   /** Moves the region of a frequently used key. */
   CompletableFuture<Void> moveRandomRegion() {
     RandomGenerator random = environment.getRandom();
@@ -78,7 +104,9 @@ final class RecordingAdmin {
               }
               String serverName = servers.get(random.nextInt(servers.size())).name();
               return listRegions()
-                  .thenCompose(regions -> moveRegion(findRegion(regions, key), serverName));
+                  .thenCompose(
+                      regions ->
+                          moveRegion(regions.get(findRegionIndex(regions, key)).id(), serverName));
             });
   }
 
@@ -163,12 +191,33 @@ final class RecordingAdmin {
                     : failedFuture(failure));
   }
 
-  private static long findRegion(List<RegionInfo> regions, String key) {
-    return regions.reversed().stream()
-        .filter(region -> RowFormat.decodeText(region.startKey()).compareTo(key) <= 0)
-        .findFirst()
-        .orElseThrow()
-        .id();
+  private CompletableFuture<Void> mergeRegions(RegionInfo lower, RegionInfo upper) {
+    long startNanos = history.getNanos();
+    return admin
+        .mergeRegions(lower.id(), upper.id())
+        .whenComplete(
+            (_, failure) ->
+                history.add(
+                    new Event.MergeRequest(
+                        history.measureSince(startNanos),
+                        describeRegion(lower),
+                        describeRegion(upper),
+                        failure == null)))
+        .exceptionallyCompose(
+            // A region may have split since it was listed, and the two may be too large together.
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.NOT_FOUND
+                        || MERGE_LIMIT_MESSAGE.matcher(failure.toString()).find()
+                    ? Futures.completedVoid()
+                    : failedFuture(failure));
+  }
+
+  private static int findRegionIndex(List<RegionInfo> regions, String key) {
+    return (int)
+        regions.stream()
+            .skip(1)
+            .takeWhile(region -> RowFormat.decodeText(region.startKey()).compareTo(key) <= 0)
+            .count();
   }
 
   private static ListedRegion describeRegion(RegionInfo region) {

@@ -3,9 +3,11 @@ package io.regionstore.faulttest.history;
 import io.regionstore.faulttest.history.Event.Interval;
 import io.regionstore.faulttest.history.Event.ListedRegion;
 import io.regionstore.faulttest.history.Event.Listing;
+import io.regionstore.faulttest.history.Event.MergeRequest;
 import io.regionstore.faulttest.history.Event.RowOperation;
 import io.regionstore.faulttest.history.Event.SplitRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,11 +22,12 @@ import java.util.stream.Collectors;
  *
  * <p>That is the longest single-row operation on the parent's range that overlaps the split. A
  * requested split lasts as long as its request, and has a probe. A split by size is only known to
- * lie between two listings, and only ordinary operations observe it.
+ * lie between two listings, and only ordinary operations observe it. A requested merge is measured
+ * like a requested split.
  */
 public final class SplitAnalysis {
   /** {@code unavailableNanos} is 0 if no operation observed the split. */
-  public record Split(Interval time, long unavailableNanos, boolean isHitByFault) {}
+  public record RangeChange(Interval time, long unavailableNanos, boolean isHitByFault) {}
 
   private final List<Event.Fault> faults;
   private final Map<String, List<SplitRequest>> requestsByKey;
@@ -45,17 +48,28 @@ public final class SplitAnalysis {
                     Collectors.toList()));
   }
 
-  public static List<Split> findSplits(List<Event> events) {
+  public static List<RangeChange> findSplits(List<Event> events) {
     var analysis = new SplitAnalysis(events);
-    var splits = new ArrayList<Split>();
+    var splits = new ArrayList<RangeChange>();
     var boundaries = new TreeSet<>(List.of(""));
     long previousStartNanos = 0;
-    for (Listing listing : History.selectEvents(events, Listing.class)) {
+    var mergeEndNanosByBoundary = new HashMap<String, Long>();
+    for (Event event : events) {
+      if (event instanceof MergeRequest merge && merge.isAcknowledged()) {
+        boundaries.remove(merge.upper().startKey());
+        mergeEndNanosByBoundary.put(merge.upper().startKey(), merge.time().endNanos());
+      }
+      if (!(event instanceof Listing listing)) {
+        continue;
+      }
       var window = new Interval(previousStartNanos, listing.time().endNanos());
       List<String> newKeys =
           listing.regions().stream()
               .map(ListedRegion::startKey)
               .filter(key -> !boundaries.contains(key))
+              .filter(
+                  key ->
+                      mergeEndNanosByBoundary.getOrDefault(key, 0L) <= listing.time().startNanos())
               .toList();
       newKeys.forEach(key -> splits.add(analysis.measureSplit(key, boundaries, window)));
       boundaries.addAll(newKeys);
@@ -64,23 +78,49 @@ public final class SplitAnalysis {
     return splits;
   }
 
-  private Split measureSplit(String key, NavigableSet<String> boundaries, Interval window) {
+  /** Returns the requested merges that were acknowledged, or that the next listing shows. */
+  static List<RangeChange> findMerges(List<Event> events) {
+    var analysis = new SplitAnalysis(events);
+    List<Listing> listings = History.selectEvents(events, Listing.class);
+    return History.selectEvents(events, MergeRequest.class).stream()
+        .filter(
+            merge ->
+                merge.isAcknowledged()
+                    || listings.stream()
+                        .filter(listing -> listing.time().startNanos() > merge.time().endNanos())
+                        .limit(1)
+                        .anyMatch(listing -> !listing.hasBoundary(merge.upper().startKey())))
+        .map(
+            merge ->
+                analysis.measureRange(
+                    merge.lower().startKey(), merge.upper().endKey(), merge.time()))
+        .toList();
+  }
+
+  private RangeChange measureSplit(String key, NavigableSet<String> boundaries, Interval window) {
     Interval time =
         requestsByKey.getOrDefault(key, List.of()).stream()
             .map(SplitRequest::time)
             .filter(window::overlaps)
             .findFirst()
             .orElse(window);
-    String endKey = Objects.requireNonNullElse(boundaries.higher(key), "\uffff");
+    return measureRange(
+        boundaries.headSet(key).getLast(),
+        Objects.requireNonNullElse(boundaries.higher(key), ""),
+        time);
+  }
+
+  /** An empty {@code endKey} is unbounded. */
+  private RangeChange measureRange(String startKey, String endKey, Interval time) {
     long unavailableNanos =
-        operationsByKey.subMap(boundaries.lower(key), endKey).values().stream()
+        operationsByKey.subMap(startKey, endKey.isEmpty() ? "\uffff" : endKey).values().stream()
             .flatMap(List::stream)
             .map(RowOperation::time)
             .filter(time::overlaps)
             .mapToLong(Interval::getDurationNanos)
             .max()
             .orElse(0);
-    return new Split(
+    return new RangeChange(
         time, unavailableNanos, faults.stream().anyMatch(fault -> fault.time().overlaps(time)));
   }
 }

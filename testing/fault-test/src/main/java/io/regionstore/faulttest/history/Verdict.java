@@ -10,6 +10,7 @@ import java.util.Map;
  * @param faultCounts the number of faults of each kind
  * @param splitUnavailability over all splits that an operation observed
  * @param faultedSplitUnavailability over those of them that overlap a fault
+ * @param mergeUnavailability over all requested merges, each with the move that preceded it
  */
 public record Verdict(
     List<String> violations,
@@ -20,10 +21,13 @@ public record Verdict(
     int listingCount,
     int moveCount,
     int splitCount,
+    int mergeCount,
     int faultCount,
     Map<String, Long> faultCounts,
     Distribution splitUnavailability,
     Distribution faultedSplitUnavailability,
+    Distribution mergeUnavailability,
+    Distribution faultedMergeUnavailability,
     Distribution settlingTime) {
   public boolean isOk() {
     return violations.isEmpty();

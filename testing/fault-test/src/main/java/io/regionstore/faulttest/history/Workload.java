@@ -13,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Drives one table with random operations, splits and moves, and records them in a {@link History}.
+ * Drives one table with random operations, splits, merges and moves, and records them in a {@link
+ * History}.
  *
  * <p>It uses only event loops and the asynchronous client, so it also runs in a simulation. All
  * environments that it is given must run on one thread, on which its methods are called too. The
@@ -34,7 +35,8 @@ public final class Workload {
    *
    * @param keyCount the number of distinct row keys, which bounds the number of splits
    * @param operationInterval the mean delay between a result and the same loop's next operation
-   * @param splitInterval the mean delay between requested splits. Moves are a third as frequent
+   * @param splitInterval the mean delay between requested splits. Merges and moves are each a third
+   *     as frequent
    */
   public record Options(
       String tableName, int keyCount, Duration operationInterval, Duration splitInterval) {}
@@ -65,13 +67,15 @@ public final class Workload {
     }
   }
 
-  /** Starts splits, moves, flushes, compactions and checks through {@code client}. */
+  /** Starts splits, merges, moves, flushes, compactions and checks through {@code client}. */
   public void startAdmin(Environment environment, RegionStoreClient client) {
     RecordingAdmin admin = createAdmin(environment, client);
     Duration interval = options.splitInterval();
     startLoop(environment, interval, () -> runUnlessSettling(admin::splitRandomRegion));
     startLoop(
         environment, interval.multipliedBy(3), () -> runUnlessSettling(admin::moveRandomRegion));
+    startLoop(
+        environment, interval.multipliedBy(3), () -> runUnlessSettling(admin::mergeRandomRegions));
     startLoop(environment, interval.multipliedBy(10), admin::checkCluster);
     startLoop(environment, interval.multipliedBy(50), admin::flushOrCompact);
   }
@@ -91,8 +95,8 @@ public final class Workload {
   }
 
   /**
-   * Requests no split or move until all regions are online and the split journal is empty, and
-   * records how long that took. Call it when all faults have been undone.
+   * Requests no split, merge or move until all regions are online and the split journal is empty,
+   * and records how long that took. Call it when all faults have been undone.
    *
    * @return whether the cluster settled
    */

@@ -26,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HistoryCheckerTest {
   private static final int KEY = 5;
+  private static final ListedRegion LOWER = new ListedRegion(11, "", RowFormat.formatKey(KEY), 2);
+  private static final ListedRegion UPPER = new ListedRegion(12, RowFormat.formatKey(KEY), "", 2);
+  private static final ListedRegion MERGED = new ListedRegion(13, "", "", 3);
   private static final Event FIRST_PUT = createAcknowledged(0, 1, new Put(1));
 
   @Test
@@ -185,6 +188,60 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsMissingBoundaryOnlyAfterItsMergeBegan() {
+    Event parents = createListing(2, List.of(LOWER, UPPER));
+    Event merged = createListing(8, List.of(MERGED));
+    assertThat(findInvariants(FIRST_PUT, parents, createMerge(4, 5, true), merged)).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, createMerge(0, 1, false), parents, merged)).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, parents, merged, createMerge(10, 11, false)))
+        .containsExactly("ATOMIC_SPLIT");
+    // A merge does not explain the loss of a later split at the same key.
+    Event split = new Event.SplitRequest(createInterval(10, 11), KEY, true);
+    for (boolean isAcknowledged : List.of(false, true)) {
+      assertThat(
+              findInvariants(
+                  FIRST_PUT,
+                  parents,
+                  createMerge(4, 5, isAcknowledged),
+                  merged,
+                  split,
+                  createListing(12, List.of(MERGED))))
+          .containsExactly("ATOMIC_SPLIT");
+    }
+  }
+
+  @Test
+  void acceptsAutomaticMergeOnlyAfterQuietTime() {
+    Event parents = createListing(600_000, List.of(LOWER, UPPER));
+    Event merged = createListing(700_000, List.of(MERGED));
+    assertThat(findInvariants(FIRST_PUT, createListing(99_000, "", ""), parents, merged)).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, createListing(101_000, "", ""), parents, merged))
+        .containsExactly("ATOMIC_SPLIT");
+  }
+
+  @Test
+  void rejectsMergeThatIsUndone() {
+    Event parentsAgain = createListing(10, List.of(LOWER, UPPER));
+    assertThat(findInvariants(FIRST_PUT, createMerge(4, 5, true), parentsAgain))
+        .containsOnly("ATOMIC_MERGE");
+    assertThat(
+            findInvariants(
+                FIRST_PUT,
+                createListing(2, List.of(LOWER, UPPER)),
+                createMerge(4, 5, false),
+                createListing(8, List.of(MERGED)),
+                parentsAgain))
+        .containsOnly("TILING");
+  }
+
+  @Test
+  void rejectsLongMergeStalls() {
+    var events = new ArrayList<Event>(List.of(createAcknowledged(0, 2000, new Put(1))));
+    events.addAll(Collections.nCopies(300, createMerge(1, 2001, true)));
+    assertThat(findInvariants(events.toArray(Event[]::new))).containsExactly("MERGE_AVAILABILITY");
+  }
+
+  @Test
   void rejectsSlowSettlingMissingFilesAndEmptyHistories() {
     assertThat(findInvariants(FIRST_PUT, new Event.Settling(createInterval(0, 30_000), true)))
         .isEmpty();
@@ -261,6 +318,7 @@ class HistoryCheckerTest {
             createAcknowledged(2, 3, new Action.DeleteRow()),
             createScan(true, 9, 5),
             createListing(2, "", "\u00ff", "\u00ff", ""),
+            createMerge(2, 3, true),
             new Event.Settling(createInterval(0, 1), true));
     Path file = directory.resolve("history.jsonl");
 
@@ -317,10 +375,19 @@ class HistoryCheckerTest {
   }
 
   private static Event createListing(long startMillis, String... bounds) {
-    return new Event.Listing(
-        createInterval(startMillis, startMillis + 1),
+    return createListing(
+        startMillis,
         IntStream.range(0, bounds.length / 2)
             .mapToObj(index -> new ListedRegion(index, bounds[2 * index], bounds[2 * index + 1], 1))
             .toList());
+  }
+
+  private static Event createListing(long startMillis, List<ListedRegion> regions) {
+    return new Event.Listing(createInterval(startMillis, startMillis + 1), regions);
+  }
+
+  private static Event createMerge(long startMillis, long endMillis, boolean isAcknowledged) {
+    return new Event.MergeRequest(
+        createInterval(startMillis, endMillis), LOWER, UPPER, isAcknowledged);
   }
 }

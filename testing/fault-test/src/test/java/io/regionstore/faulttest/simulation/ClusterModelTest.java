@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares a series table with an in-memory model, across changes to its retention rule, rejections
- * at the row size limit, splits, concurrent moves and log replays.
+ * at the row size limit, splits, merges, concurrent moves and log replays.
  */
 class ClusterModelTest {
   private static final int OPERATION_COUNT = 400;
@@ -149,16 +149,25 @@ class ClusterModelTest {
 
   /** Admin calls overlap the following operations and each other, so some of them are rejected. */
   private void changeLayout() {
-    switch (random.nextInt(6)) {
+    switch (random.nextInt(8)) {
       case 0, 1 -> adminCalls.add(Futures.awaitEnd(script.admin.flushTable(TABLE)));
       case 2 -> adminCalls.add(Futures.awaitEnd(script.admin.compactTable(TABLE)));
-      case 3 ->
+      case 3, 5 ->
           adminCalls.add(
               Futures.awaitEnd(script.admin.splitRegion(TABLE, drawKey().getBytes(UTF_8))));
       case 4 -> {
         Node target = drawElement(script.cluster.getNodes(Node.Role.REGION_SERVER));
         for (RegionInfo region : script.listRegions()) {
           adminCalls.add(Futures.awaitEnd(script.admin.moveRegion(region.id(), target.getName())));
+        }
+      }
+      case 6 -> {
+        List<RegionInfo> regions = script.listRegions();
+        if (regions.size() > 1) {
+          int index = random.nextInt(regions.size() - 1);
+          adminCalls.add(
+              Futures.awaitEnd(
+                  script.admin.mergeRegions(regions.get(index).id(), regions.get(index + 1).id())));
         }
       }
       default -> {

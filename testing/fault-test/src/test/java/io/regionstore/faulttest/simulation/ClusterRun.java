@@ -44,7 +44,8 @@ final class ClusterRun {
       Pattern.compile("has no intact replica|has had no serving owner|has been in transition");
 
   /** What a run did. Equal seeds give equal results. */
-  record Result(int faultCount, int splitCount, long operationCount, long traceHash) {}
+  record Result(
+      int faultCount, int splitCount, int mergeCount, long operationCount, long traceHash) {}
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
@@ -57,6 +58,7 @@ final class ClusterRun {
   private BiConsumer<Node, Failpoint> failpointListener = (_, _) -> {};
   private FaultInjector faults;
   private int splitCount;
+  private int mergeCount;
   private boolean isScenarioOver;
 
   private ClusterRun(Simulation simulation, Map<String, String> fixedSettings) {
@@ -160,11 +162,13 @@ final class ClusterRun {
     largeValueWorkloads.forEach(largeValues -> simulation.await(largeValues.auditRows(), TIMEOUT));
     Verdict verdict =
         HistoryChecker.checkHistory(
-            history.getEvents().stream().map(ClusterRun::removeOutageFindings).toList());
+            history.getEvents().stream().map(ClusterRun::removeOutageFindings).toList(),
+            cluster.getSettings());
     assertThat(verdict.violations()).isEmpty();
     return new Result(
         faults.getInjectedCount(),
         splitCount,
+        mergeCount,
         verdict.acknowledgedCount(),
         simulation.getTraceHash());
   }
@@ -190,6 +194,8 @@ final class ClusterRun {
   private void handleFailpoint(SimulatedProcess process, Failpoint failpoint) {
     if (failpoint == Failpoint.SPLIT_COMMITTED) {
       splitCount++;
+    } else if (failpoint == Failpoint.MERGE_COMMITTED) {
+      mergeCount++;
     }
     if (!isScenarioOver) {
       cluster

@@ -41,6 +41,7 @@ class ClusterSimulationTest {
     for (Failpoint failpoint :
         List.of(
             Failpoint.SPLIT_PARENT_OFFLINE,
+            Failpoint.MERGE_PARENTS_OFFLINE,
             Failpoint.MOVE_LOGGED,
             Failpoint.FLUSH_WRITTEN,
             Failpoint.COMPACTION_WRITTEN)) {
@@ -130,6 +131,15 @@ class ClusterSimulationTest {
         Map.of("region.memtable-memory", "48KiB", "region.flush-size", "1MiB");
     SeedRunner.runCases(
         List.of(new Case("scarce memory", settings, Scenarios::runRandomFaults)), getRunShare(10));
+  }
+
+  @Test
+  void keepsInvariantsWithAutomaticMerges() {
+    Map<String, String> settings =
+        Map.of("master.merge-quiet-time", "1s", "master.merge-boundary-age", "0s");
+    SeedRunner.runCases(
+        List.of(new Case("automatic merges", settings, Scenarios::runRandomFaults)),
+        getRunShare(10));
   }
 
   @Test

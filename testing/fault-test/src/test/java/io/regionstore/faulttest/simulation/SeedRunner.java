@@ -58,10 +58,11 @@ final class SeedRunner {
                       }));
     }
     System.out.printf(
-        "%d runs passed with %d faults, %d splits and %d operations, and the trace hash %016x%n",
+        "%d runs passed with %d faults, %d splits, %d merges and %d operations, and the trace hash %016x%n",
         results.size(),
         results.stream().mapToLong(ClusterRun.Result::faultCount).sum(),
         results.stream().mapToLong(ClusterRun.Result::splitCount).sum(),
+        results.stream().mapToLong(ClusterRun.Result::mergeCount).sum(),
         results.stream().mapToLong(ClusterRun.Result::operationCount).sum(),
         results.stream().mapToLong(ClusterRun.Result::traceHash).sum());
     if (!failures.isEmpty()) {

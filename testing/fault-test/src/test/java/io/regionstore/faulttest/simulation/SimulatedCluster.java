@@ -55,6 +55,10 @@ final class SimulatedCluster {
     return simulation;
   }
 
+  Settings getSettings() {
+    return settings;
+  }
+
   List<Node> getNodes() {
     return nodes;
   }

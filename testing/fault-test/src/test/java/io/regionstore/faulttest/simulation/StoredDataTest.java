@@ -161,15 +161,22 @@ class StoredDataTest {
     assertThat(image.contentsByName().keySet()).anyMatch(name -> name.contains("/splits/"));
     var script = new ScriptedCluster(image.restore(new Simulation(2), FILE_SERVER_COUNT));
 
-    List<Row> rows =
-        script.await(
-            script.table.scanToList(Scan.ALL.withSelection(Selection.NEWEST.withAllVersions())));
+    Scan allVersions = Scan.ALL.withSelection(Selection.NEWEST.withAllVersions());
+    List<Row> rows = script.await(script.table.scanToList(allVersions));
 
     assertThat(script.await(script.table.scanToList(Scan.forPrefix("05")))).hasSize(10);
     script.simulation.runFor(Duration.ofSeconds(30));
     assertThat(script.listRegions()).hasSize(3).allMatch(RegionInfo::isOnline);
     assertThat(script.await(script.admin.checkCluster()))
         .matches(result -> result.violations().isEmpty() && result.splitsInTransition() == 0);
+
+    for (int count = 0; count < 2; count++) {
+      List<RegionInfo> regions = script.listRegions();
+      script.await(script.admin.mergeRegions(regions.get(0).id(), regions.get(1).id()));
+    }
+    assertThat(script.await(script.table.scanToList(allVersions)))
+        .map(Row::getCells)
+        .isEqualTo(rows.stream().map(Row::getCells).toList());
     return rows;
   }
 
