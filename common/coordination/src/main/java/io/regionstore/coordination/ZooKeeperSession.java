@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
@@ -49,6 +50,13 @@ final class ZooKeeperSession {
   private static final int SESSION_TIMEOUT_MILLIS = 30_000;
   private static final int MAX_PENDING_REQUESTS = 1 << 16;
 
+  private static final Request<Void> BARRIER =
+      (client, callback) ->
+          client.multi(
+              List.of(Op.check("/", CoordinationStore.ANY_VERSION)),
+              (code, _, _, _) -> callback.accept(code, null),
+              null);
+
   /** Lifts the client's 1 MiB bound on a response, which a long listing exceeds. */
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
@@ -60,25 +68,40 @@ final class ZooKeeperSession {
   /** A request may take this many times as long as opening the session, which is also a write. */
   private static final int SLOW_ENSEMBLE_FACTOR = 3;
 
+  /** Two checks span at least one whole interval. */
+  private static final int MIN_STALLED_CHECKS = 2;
+
   private final EventLoop loop;
   private final Address address;
   private final Duration checkInterval;
+  private final Runnable stallListener;
   private final CompletableFuture<Void> established = new CompletableFuture<>();
   private final Map<Long, CompletableFuture<?>> pendingReplies = new LinkedHashMap<>();
   private long lastRequestId;
+  private int pendingBarrierCount;
   private @Nullable Client client;
   private int maxUnresponsiveChecks;
   private int unresponsiveCheckCount;
   private boolean isCheckScheduled;
   private boolean hasTimedOut;
+  private boolean isReplaced;
   private boolean isClosed;
 
-  /** The session closes if it is not established within {@code maxConnectChecks} intervals. */
-  ZooKeeperSession(EventLoop loop, Address address, Duration checkInterval, int maxConnectChecks) {
+  /**
+   * The session closes if it is not established within {@code maxConnectChecks} intervals. Each
+   * check at which it {@link #isStalled} runs {@code stallListener}.
+   */
+  ZooKeeperSession(
+      EventLoop loop,
+      Address address,
+      Duration checkInterval,
+      int maxConnectChecks,
+      Runnable stallListener) {
     this.loop = loop;
     this.address = address;
     this.checkInterval = checkInterval;
     this.maxUnresponsiveChecks = maxConnectChecks;
+    this.stallListener = stallListener;
   }
 
   /**
@@ -101,6 +124,10 @@ final class ZooKeeperSession {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  boolean isStalled() {
+    return unresponsiveCheckCount >= MIN_STALLED_CHECKS;
   }
 
   boolean hasTimedOut() {
@@ -127,6 +154,21 @@ final class ZooKeeperSession {
     return reply;
   }
 
+  /** Commits an empty transaction. */
+  CompletableFuture<?> sendBarrier() {
+    pendingBarrierCount++;
+    return send(BARRIER).whenComplete((_, _) -> pendingBarrierCount--);
+  }
+
+  /**
+   * Closes the session as soon as only barriers are pending, which are cheap to repeat. A write
+   * would get an unknown outcome, and a long listing would never finish.
+   */
+  void markReplaced() {
+    isReplaced = true;
+    closeIfReplaced();
+  }
+
   void close(String reason) {
     if (isClosed) {
       return;
@@ -142,6 +184,12 @@ final class ZooKeeperSession {
     StoreException failure = createFailure(ErrorCode.OUTCOME_UNKNOWN, reason);
     List.copyOf(pendingReplies.values()).forEach(reply -> reply.completeExceptionally(failure));
     pendingReplies.clear();
+  }
+
+  private void closeIfReplaced() {
+    if (isReplaced && pendingReplies.size() == pendingBarrierCount) {
+      close("another member responds sooner");
+    }
   }
 
   private void createClient() {
@@ -193,6 +241,7 @@ final class ZooKeeperSession {
         unresponsiveCheckCount = 0;
         pendingReplies.remove(requestId);
         future.complete(reply);
+        closeIfReplaced();
       }
       default -> close("ZooKeeper reported " + reply.code());
     }
@@ -213,6 +262,8 @@ final class ZooKeeperSession {
           "no response within "
               + checkInterval.multipliedBy(maxUnresponsiveChecks).toMillis()
               + " ms");
+    } else if (isStalled() && !isClosed) {
+      stallListener.run();
     }
     scheduleResponsivenessCheck();
   }

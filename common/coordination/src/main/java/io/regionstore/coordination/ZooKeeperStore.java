@@ -50,12 +50,6 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperStore.class);
   private static final byte[] EMPTY_VALUE = {};
-  private static final Request<Void> BARRIER =
-      (client, callback) ->
-          client.multi(
-              List.of(Op.check("/", ANY_VERSION)),
-              (code, _, _, _) -> callback.accept(code, null),
-              null);
 
   private final Environment environment;
   private final SessionProvider sessions;
@@ -235,7 +229,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
   private void sendBarrier(CompletableFuture<ZooKeeperSession> barrier) {
     nextBarrier = null;
     Futures.forward(
-        awaitSession().thenCompose(session -> session.send(BARRIER).thenApply(_ -> session)),
+        awaitSession().thenCompose(session -> session.sendBarrier().thenApply(_ -> session)),
         barrier);
   }
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -148,6 +149,32 @@ class ZooKeeperStoreTest {
                   stores.stream().map(store -> store.listChildren("/absent")).toList()),
           Collections.nCopies(stores.size(), List.of()));
       stores.forEach(ZooKeeperStore::close);
+    }
+  }
+
+  @Test
+  void replacesAStalledSessionWithoutWaitingForItsTimeout() throws IOException {
+    try (var first = new Relay(ensemble.getAddresses().get(0));
+        var second = new Relay(ensemble.getAddresses().get(1))) {
+      var sessions =
+          new SessionProvider(
+              ensemble.getClientEnvironment(),
+              List.of(first.getAddress(), second.getAddress()),
+              /* checkInterval= */ Duration.ofSeconds(2));
+      ZooKeeperSession stalledSession = ensemble.call(_ -> sessions.awaitSession());
+      ensemble.call(_ -> stalledSession.sendBarrier());
+
+      (first.getLastTransferNanos() - second.getLastTransferNanos() > 0 ? first : second)
+          .startPartition();
+
+      assertThatThrownBy(() -> ensemble.call(_ -> stalledSession.sendBarrier()))
+          .hasMessageContaining("another member responds sooner");
+      ensemble.call(
+          _ ->
+              sessions
+                  .awaitSession()
+                  .thenCompose(ZooKeeperSession::sendBarrier)
+                  .thenRun(sessions::close));
     }
   }
 

@@ -42,7 +42,8 @@ final class ActiveMaster {
       FileServiceClient fileService,
       LogService logService,
       MetadataRegion metadataRegion,
-      MapPublisher publisher) {
+      MapPublisher publisher,
+      FailoverProbes probes) {
     this.term = term;
     this.fileService = fileService;
     this.metadataRegion = metadataRegion;
@@ -71,7 +72,7 @@ final class ActiveMaster {
     new GarbageCollector(term, store, fileService, logService).start();
     clock.start();
     recovery.start();
-    monitor.start();
+    monitor.start(probes);
     reconciler.start();
     balancer.start();
     merges.start(clock);
@@ -83,7 +84,8 @@ final class ActiveMaster {
   }
 
   /** Takes the metadata region over from the previous term, and starts to act on its rows. */
-  static CompletableFuture<ActiveMaster> activate(MasterTerm term, FileServiceClient fileService) {
+  static CompletableFuture<ActiveMaster> activate(
+      MasterTerm term, FileServiceClient fileService, FailoverProbes probes) {
     var logService = new ReplicatedLogService(term.getContext(), fileService);
     return RootStorage.takeOver(term, logService)
         .thenCombine(
@@ -100,7 +102,8 @@ final class ActiveMaster {
                         state -> term.computeInBackground(() -> new MapPublisher(term, state)))
                     .thenApply(
                         publisher ->
-                            new ActiveMaster(term, fileService, logService, region, publisher)));
+                            new ActiveMaster(
+                                term, fileService, logService, region, publisher, probes)));
   }
 
   CompletableFuture<CommitResponse> commit(CommitRequest request) {
@@ -120,6 +123,10 @@ final class ActiveMaster {
 
   CompletableFuture<LocateResponse> locate(LocateRequest request) {
     return store.probe().thenApply(_ -> lookUpLocations(request));
+  }
+
+  ServerList listServers() {
+    return ServerList.newBuilder().addAllServers(store.getState().getServers()).build();
   }
 
   ClusterInfo getClusterInfo() {

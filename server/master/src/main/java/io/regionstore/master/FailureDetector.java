@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,12 @@ final class FailureDetector {
     peersById.put(peerId, new Peer(processAddress, clockNanos, isJoined));
   }
 
+  /** Counts {@code duration}, for which the peer was unresponsive before it was added. */
+  void addUnresponsiveTime(long peerId, Duration duration) {
+    Peer peer = requireNonNull(peersById.get(peerId));
+    peer.lastResponseNanos -= duration.toNanos();
+  }
+
   void removePeer(long peerId) {
     peersById.remove(peerId);
   }
@@ -69,9 +77,9 @@ final class FailureDetector {
    */
   void extendTimeout(long peerId, Duration duration) {
     Peer peer = peersById.get(peerId);
-    if (peer != null && peer.lastResponseNanos >= peer.excusedAtNanos) {
-      peer.excusedAtNanos = clockNanos + 1;
-      peer.excusedUntilNanos = clockNanos + duration.toNanos();
+    if (peer != null && peer.lastResponseNanos >= peer.extensionStartNanos) {
+      peer.extensionStartNanos = clockNanos + 1;
+      peer.extensionEndNanos = clockNanos + duration.toNanos();
     }
   }
 
@@ -128,7 +136,7 @@ final class FailureDetector {
   }
 
   private long getUnresponsiveNanos(Peer peer) {
-    return clockNanos - Math.max(peer.lastResponseNanos, peer.excusedUntilNanos);
+    return clockNanos - Math.max(peer.lastResponseNanos, peer.extensionEndNanos);
   }
 
   private long getSurvivedPauseNanos(Peer peer) {
@@ -149,8 +157,8 @@ final class FailureDetector {
   private static final class Peer {
     final String processAddress;
     long lastResponseNanos;
-    long excusedAtNanos;
-    long excusedUntilNanos;
+    long extensionStartNanos = Long.MIN_VALUE;
+    long extensionEndNanos = Long.MIN_VALUE;
     long survivedPauseNanos;
     long survivedAtNanos;
     boolean isJoined;

@@ -2,27 +2,31 @@ package io.regionstore.master;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.MasterRecord;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A standby's probes of the leader of one term. The leader has failed when it refuses a probe's
- * connection, or is unresponsive while the file servers respond.
+ * connection, or is unresponsive while the file servers respond: a standby that is itself cut off
+ * would depose a healthy leader and then fail to activate.
  */
 final class LeaderWatch {
   /** A master is busiest just after its activation, and is then most easily taken for dead. */
   private static final Duration STABLE_TERM_DURATION = Duration.ofSeconds(3);
 
-  /** The file servers that a master needs to write its log. */
-  private static final int MIN_FILE_SERVER_COUNT = 2;
+  private static final int RESPONSES_PER_SERVER_LISTING = 10;
 
   /** The standby that watches. */
   interface Listener {
@@ -36,91 +40,134 @@ final class LeaderWatch {
 
   private final ProcessContext context;
   private final EventLoop loop;
+  private final FileServiceClient fileService;
   private final MasterRecord leader;
   private final Listener listener;
   private final Duration probeInterval;
-  private final Duration probeTimeout;
-  private final CompletableFuture<Void> failed = new CompletableFuture<>();
+  private final CompletableFuture<FailoverProbes> failed = new CompletableFuture<>();
   private FailureDetector detector;
+  private List<ServerRecord> servers = List.of();
+  private CompletableFuture<?> coordinatorCheck = Futures.completedVoid();
   private long activeResponseCount;
+  private boolean isResponseDue;
   private boolean isUnresponsive;
+  private boolean hasRejectedProbe;
 
-  /** Exists only while the leader is suspect, so that its view of the file servers is fresh. */
-  private @Nullable FileServiceClient fileService;
+  /** Exists while the leader is suspect: from its first missed probe until its next response. */
+  private @Nullable FailoverProbes failoverProbes;
 
-  private LeaderWatch(ProcessContext context, MasterRecord leader, Listener listener) {
+  private LeaderWatch(
+      ProcessContext context,
+      FileServiceClient fileService,
+      MasterRecord leader,
+      Listener listener) {
     this.context = context;
+    this.fileService = fileService;
     this.leader = leader;
     this.listener = listener;
     loop = context.environment().getEventLoop();
     probeInterval = context.settings().get(MasterSettings.HEARTBEAT_INTERVAL);
-    probeTimeout = context.settings().get(MasterSettings.FAILURE_TIMEOUT);
     detector = createDetector();
   }
 
-  /** Completes when {@code leader} has failed, or {@code listener} has stopped. */
-  static CompletableFuture<Void> awaitFailure(
-      ProcessContext context, MasterRecord leader, Listener listener) {
-    var watch = new LeaderWatch(context, leader, listener);
-    watch.sendProbe();
+  /**
+   * Completes when {@code leader} has failed, or {@code listener} has stopped. The caller must stop
+   * the resulting probes.
+   */
+  static CompletableFuture<FailoverProbes> awaitFailure(
+      ProcessContext context,
+      FileServiceClient fileService,
+      MasterRecord leader,
+      Listener listener) {
+    var watch = new LeaderWatch(context, fileService, leader, listener);
+    watch.runRound();
     return watch.failed;
   }
 
-  private void sendProbe() {
-    isUnresponsive |= !detector.detectFailures(loop.getMonotonicNanos()).isEmpty();
-    if (listener.isStopped() || (isUnresponsive && canReachFileServers())) {
-      failed.complete(null);
+  private void runRound() {
+    if (listener.isStopped()) {
+      failed.complete(startFailoverProbes());
     }
     if (failed.isDone()) {
-      closeFileService();
       return;
     }
-    if (fileService == null && !detector.isHealthy(leader.getTerm())) {
-      fileService = new FileServiceClient(context);
+    isUnresponsive |= !detector.detectFailures(loop.getMonotonicNanos()).isEmpty();
+    if (isResponseDue) {
+      startFailoverProbes().probeFileServers();
+      reportIfFailed();
     }
-    loop.schedule(probeInterval, this::sendProbe);
-    context
-        .transport()
-        .call(
-            Address.parse(leader.getAddress()),
-            MasterElection.WATCH_MASTER,
-            Empty.getDefaultInstance(),
-            probeTimeout)
-        .thenAccept(this::processResponse)
-        .exceptionally(
-            failure -> {
-              ErrorCode code = StoreException.getCode(failure);
-              if (code == ErrorCode.CONNECTION_REFUSED || code == ErrorCode.NOT_FOUND) {
-                failed.complete(null);
-              }
-              return null;
-            });
+    isResponseDue = true;
+    loop.schedule(probeInterval, this::runRound);
+    Futures.handleOutcome(
+        callLeader(MasterElection.WATCH_MASTER), this::processResponse, this::processFailure);
   }
 
   private void processResponse(ClusterInfo clusterInfo) {
-    if (!failed.isDone()) {
-      listener.handleResponse(
-          clusterInfo,
-          !clusterInfo.getMasterAddress().isEmpty()
-              && ++activeResponseCount >= STABLE_TERM_DURATION.dividedBy(probeInterval));
-      detector = createDetector();
-      isUnresponsive = false;
-      closeFileService();
+    if (failed.isDone()) {
+      return;
+    }
+    boolean isActive = !clusterInfo.getMasterAddress().isEmpty();
+    if (isActive && activeResponseCount++ % RESPONSES_PER_SERVER_LISTING == 0) {
+      var _ =
+          callLeader(MasterElection.LIST_SERVERS)
+              .thenAccept(list -> servers = list.getServersList());
+    }
+    listener.handleResponse(
+        clusterInfo,
+        isActive && activeResponseCount >= STABLE_TERM_DURATION.dividedBy(probeInterval));
+    detector = createDetector();
+    isResponseDue = false;
+    isUnresponsive = false;
+    if (failoverProbes != null) {
+      failoverProbes.stop();
+      failoverProbes = null;
+    }
+  }
+
+  private void processFailure(Throwable failure) {
+    ErrorCode code = StoreException.getCode(failure);
+    if (code == ErrorCode.CONNECTION_REFUSED || code == ErrorCode.NOT_FOUND) {
+      hasRejectedProbe = true;
+      reportIfFailed();
     }
   }
 
   /**
-   * A standby that is itself partitioned would depose a healthy leader and then fail to activate.
+   * First waits for a read from the coordinators. A claim that is sent while they elect a leader
+   * has an unknown outcome, after which the whole watch would start again.
    */
-  private boolean canReachFileServers() {
-    return fileService != null && fileService.getLiveFileServerCount() >= MIN_FILE_SERVER_COUNT;
+  private void reportIfFailed() {
+    if (hasLeaderFailed() && coordinatorCheck.isDone() && !failed.isDone()) {
+      coordinatorCheck =
+          new MasterRegistry(context.coordinationStore())
+              .read()
+              .thenRun(
+                  () -> {
+                    if (hasLeaderFailed()) {
+                      failed.complete(startFailoverProbes());
+                    }
+                  });
+    }
   }
 
-  private void closeFileService() {
-    if (fileService != null) {
-      fileService.close();
-      fileService = null;
+  private boolean hasLeaderFailed() {
+    return hasRejectedProbe
+        || (isUnresponsive && failoverProbes != null && failoverProbes.canReachFileServers());
+  }
+
+  /** Returns the running probes, if there are any. */
+  private FailoverProbes startFailoverProbes() {
+    if (failoverProbes == null) {
+      failoverProbes = new FailoverProbes(context, fileService, servers);
     }
+    return failoverProbes;
+  }
+
+  private <R> CompletableFuture<R> callLeader(RpcMethod<Empty, R> method) {
+    Duration timeout = context.settings().get(MasterSettings.FAILURE_TIMEOUT);
+    return context
+        .transport()
+        .call(Address.parse(leader.getAddress()), method, Empty.getDefaultInstance(), timeout);
   }
 
   private FailureDetector createDetector() {

@@ -52,6 +52,8 @@ public final class Master implements Service {
         DataMethods.MULTI_SCAN, (master, request) -> master.metadataRegion.scanRanges(request));
 
     serveIfActive(ClusterMethods.REGISTER, (master, request) -> master.monitor.register(request));
+    serveIfActive(
+        MasterElection.LIST_SERVERS, (master, request) -> completedFuture(master.listServers()));
     serveIfActive(ClusterMethods.COMMIT, ActiveMaster::commit);
     serveIfActive(ClusterMethods.PROBE_MASTER, (master, request) -> master.probe());
 

@@ -15,6 +15,7 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,11 @@ final class MasterElection {
   static final RpcMethod<Empty, ClusterInfo> WATCH_MASTER =
       RpcMethod.ofProtobuf(
           203, "WatchMaster", TrafficClass.CONTROL, Empty.parser(), ClusterInfo.parser());
+
+  /** Returns the registered region servers, for {@link FailoverProbes}. */
+  static final RpcMethod<Empty, ServerList> LIST_SERVERS =
+      RpcMethod.ofProtobuf(
+          204, "ListServers", TrafficClass.CONTROL, Empty.parser(), ServerList.parser());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MasterElection.class);
   private static final Duration RESIGNATION_COOLDOWN = Duration.ofSeconds(30);
@@ -143,14 +149,7 @@ final class MasterElection {
     if (role instanceof Stopped) {
       return;
     }
-    CompletableFuture<Void> round =
-        retry(registry::read)
-            .thenCompose(
-                leader ->
-                    leader.isEmpty()
-                        ? claimTerm(1)
-                        : awaitFailure(leader.get())
-                            .thenCompose(_ -> claimTerm(leader.get().getTerm() + 1)));
+    CompletableFuture<Void> round = retry(registry::read).thenCompose(this::succeedLeader);
     Futures.logFailure(
         round.whenComplete(
             (_, failure) -> {
@@ -160,15 +159,29 @@ final class MasterElection {
         "the master election");
   }
 
-  private CompletableFuture<Void> awaitFailure(MasterRecord leader) {
-    if (leader.getAddress().equals(context.address().toString())) {
-      // An earlier term of this process, or an earlier process at its address.
-      return timeoutDoublings == 0 ? Futures.completedVoid() : Futures.sleep(loop, HANDOVER_DELAY);
-    }
-    return LeaderWatch.awaitFailure(context, leader, new WatchListener());
+  /** The term inherits the standby's file service, and so need not discover the file servers. */
+  private CompletableFuture<Void> succeedLeader(Optional<MasterRecord> leader) {
+    var fileService = new FileServiceClient(context);
+    long termNumber = leader.map(MasterRecord::getTerm).orElse(0L) + 1;
+    return awaitFailure(leader, fileService)
+        .thenCompose(
+            probes ->
+                claimTerm(termNumber, fileService, probes).whenComplete((_, _) -> probes.stop()))
+        .whenComplete((_, _) -> fileService.close());
   }
 
-  private CompletableFuture<Void> claimTerm(long termNumber) {
+  private CompletableFuture<FailoverProbes> awaitFailure(
+      Optional<MasterRecord> leader, FileServiceClient fileService) {
+    if (leader.isPresent() && !leader.get().getAddress().equals(context.address().toString())) {
+      return LeaderWatch.awaitFailure(context, fileService, leader.get(), new WatchListener());
+    }
+    // No term, an earlier term of this process, or one of an earlier process at its address.
+    return (timeoutDoublings == 0 ? Futures.completedVoid() : Futures.sleep(loop, HANDOVER_DELAY))
+        .thenApply(_ -> new FailoverProbes(context, fileService, List.of()));
+  }
+
+  private CompletableFuture<Void> claimTerm(
+      long termNumber, FileServiceClient fileService, FailoverProbes probes) {
     if (!changeRole(new Claiming())) {
       return Futures.completedVoid();
     }
@@ -185,16 +198,16 @@ final class MasterElection {
         .thenCompose(
             isClaimed ->
                 isClaimed
-                    ? holdTerm(new MasterTerm(context, termNumber))
+                    ? holdTerm(new MasterTerm(context, termNumber), fileService, probes)
                     : Futures.completedVoid());
   }
 
   /** Completes when {@code term} has ended. */
-  private CompletableFuture<Void> holdTerm(MasterTerm term) {
+  private CompletableFuture<Void> holdTerm(
+      MasterTerm term, FileServiceClient fileService, FailoverProbes probes) {
     if (role instanceof Stopped) {
       return Futures.completedVoid();
     }
-    var fileService = new FileServiceClient(context);
     changeRole(new Activating(term, fileService, term.getNowNanos()));
     LOGGER.info("{} has claimed term {}", context.name(), term.getNumber());
     term.reachFailpoint(Failpoint.MASTER_ELECTED);
@@ -202,14 +215,15 @@ final class MasterElection {
     lastRegistryReadNanos = term.getNowNanos();
     var ended = new CompletableFuture<Void>();
     term.addCleanup(() -> ended.complete(null));
-    term.addCleanup(fileService::close);
     term.runInBackground(
         term.require(
-                Futures.invoke(() -> ActiveMaster.activate(term, fileService)), "the activation")
+                Futures.invoke(() -> ActiveMaster.activate(term, fileService, probes)),
+                "the activation")
             .thenAccept(
                 master -> {
                   LOGGER.info(
                       "{} is the active master of term {}", context.name(), term.getNumber());
+                  probes.stop();
                   activationListener.accept(master);
                   changeRole(new Active(master));
                 }),

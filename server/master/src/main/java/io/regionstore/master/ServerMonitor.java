@@ -78,8 +78,12 @@ final class ServerMonitor {
     lastJoinNanos = term.getNowNanos();
   }
 
-  void start() {
-    store.getState().getServers().forEach(this::addSession);
+  void start(FailoverProbes probes) {
+    for (ServerRecord server : store.getState().getServers()) {
+      addSession(server);
+      detector.addUnresponsiveTime(
+          server.getServerId(), probes.getUnresponsiveDuration(server.getServerId()));
+    }
     store.addListener(this::publishChanges);
     term.runPeriodically(heartbeatInterval, this::runHeartbeatRound);
     term.runInBackground(clock.awaitAvailable().thenRun(this::pushMap), "the first map update");

@@ -41,10 +41,14 @@ final class ServerSession {
 
   ServerSession(ServerRecord record, long nowNanos) {
     this.record = record;
-    address = Address.parse(record.getAddress()).withShardIndex(record.getShardIndex());
+    address = parseAddress(record);
     load = ServerLoad.of(record.getServerId(), List.of());
     lastReportNanos = nowNanos;
     nextReportNanos = nowNanos;
+  }
+
+  static Address parseAddress(ServerRecord record) {
+    return Address.parse(record.getAddress()).withShardIndex(record.getShardIndex());
   }
 
   long getId() {

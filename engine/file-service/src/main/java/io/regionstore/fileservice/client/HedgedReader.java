@@ -72,7 +72,7 @@ final class HedgedReader {
   private int rankServer(RemoteServer server) {
     return (server.isResponsive() ? 0 : 8)
         + (server.isUnresponsiveSinceReadFailure() ? 4 : 0)
-        + (server.hasReadPenalty() ? 2 : 0)
+        + (server.hasReadPenalty() || server.hasWritePenalty() ? 2 : 0)
         + (server.isLocal() ? 0 : 1);
   }
 

@@ -1,0 +1,106 @@
+package io.regionstore.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Failures of several roles at once. All durations are simulated. */
+class MachineLossTest {
+  private static final int SERVER_COUNT = 5;
+  private static final int REGION_COUNT = 2 * SERVER_COUNT;
+  private static final int ROW_COUNT = 10 * REGION_COUNT;
+
+  private final TestCluster cluster =
+      new TestCluster(1, SERVER_COUNT, Map.of("master.balancer-enabled", "false"));
+  private final Simulation simulation = cluster.simulation;
+
+  @BeforeEach
+  void createTable() {
+    cluster.createTable(REGION_COUNT);
+    cluster.writeRows(ROW_COUNT);
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void runsTheTimeoutsOfMasterAndRegionServerConcurrently() {
+    pauseMachine();
+
+    assertThat(measureTimeUntilReplayed()).isLessThan(Duration.ofMillis(1500));
+  }
+
+  @Test
+  void claimsTheTermOnceAfterTheCoordinatorsHaveElectedALeader() {
+    long firstTerm = cluster.getMasterRecord().getTerm();
+    pauseMachine();
+    simulation.getCoordination().setFailureProbability(1);
+    simulation.schedule(Duration.ofMillis(1300), simulation.getCoordination()::healAll);
+
+    assertThat(measureTimeUntilReplayed()).isLessThan(Duration.ofMillis(1700));
+    assertThat(cluster.getMasterRecord().getTerm()).isEqualTo(firstTerm + 1);
+  }
+
+  @Test
+  void keepsServerWhosePauseSpansTheFailoverAndIsShorterThanTheTimeout() {
+    cluster.getActiveMaster().pause();
+    simulation.runFor(Duration.ofMillis(100));
+    cluster.getProcess("server-0").pause();
+    simulation.runFor(Duration.ofMillis(990));
+    cluster.getProcess("server-0").resume();
+
+    assertNoRegionIsReassigned();
+  }
+
+  @Test
+  void countsNoUnresponsiveTimeWhileTheStandbyIsCutOffFromMostServers() {
+    SimulatedProcess master = cluster.getActiveMaster();
+    Address standby =
+        TestCluster.getAddress(master.getName().equals("master-0") ? "master-1" : "master-0");
+    for (int index = 1; index < SERVER_COUNT; index++) {
+      simulation.getNetwork().partition(standby, TestCluster.getAddress("server-" + index));
+    }
+    simulation.getCoordination().partition(standby);
+    master.pause();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    cluster.getProcess("server-1").pause();
+    simulation.getNetwork().healAll();
+    simulation.getCoordination().healAll();
+    simulation.runFor(Duration.ofMillis(950));
+    cluster.getProcess("server-1").resume();
+
+    assertNoRegionIsReassigned();
+  }
+
+  private void pauseMachine() {
+    cluster.getActiveMaster().pause();
+    List.of("server-0", "files-0").forEach(name -> cluster.getProcess(name).pause());
+  }
+
+  private void assertNoRegionIsReassigned() {
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.listRegions()).allMatch(region -> region.getEpoch() == 1);
+  }
+
+  /** Reads all rows, and returns the time until the last region was opened. */
+  private Duration measureTimeUntilReplayed() {
+    long startNanos = simulation.getNowNanos();
+    var durations = new ArrayList<Duration>();
+    simulation.setFailpointListener(
+        (_, failpoint) -> {
+          if (failpoint == Failpoint.OPEN_REPLAYED) {
+            durations.add(Duration.ofNanos(simulation.getNowNanos() - startNanos));
+          }
+        });
+    cluster.assertRows(ROW_COUNT);
+    return durations.getLast();
+  }
+}
