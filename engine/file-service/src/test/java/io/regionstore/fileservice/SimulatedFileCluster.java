@@ -143,7 +143,8 @@ public final class SimulatedFileCluster {
 
     private JournalRecovery.Result readJournal() {
       try {
-        return JournalRecovery.recoverJournal(journalDisk);
+        journalDisk.syncDirectory();
+        return JournalRecovery.recoverJournal(journalDisk, journalDisk.listFiles());
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }

@@ -48,18 +48,11 @@ public final class JournalFiles {
     this.lastClosedSequence = lastSequence;
   }
 
-  /**
-   * Starts to delete the files that an earlier incarnation kept for reuse. Must complete before any
-   * release.
-   */
-  public CompletableFuture<Void> deleteLeftoverFiles() {
-    return scheduler
-        .call(Priority.URGENT, disk::listFiles)
-        .thenAccept(
-            names ->
-                names.stream()
-                    .filter(JournalFile::isReleasedName)
-                    .forEach(name -> scheduler.deleteFile(disk, name)));
+  /** Starts to delete those of {@code fileNames} that an earlier incarnation kept for reuse. */
+  public void deleteLeftoverFiles(List<String> fileNames) {
+    fileNames.stream()
+        .filter(JournalFile::isReleasedName)
+        .forEach(name -> scheduler.deleteFile(disk, name));
   }
 
   JournalFile getFile(long sequence) {

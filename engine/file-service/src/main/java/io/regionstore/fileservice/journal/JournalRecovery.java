@@ -47,11 +47,10 @@ public final class JournalRecovery {
 
   private JournalRecovery() {}
 
-  public static Result recoverJournal(Disk disk) throws IOException {
-    // A killed process may have left the directory unsynced.
-    disk.syncDirectory();
+  /** {@code fileNames} is a listing of {@code disk} that followed a sync of its directory. */
+  public static Result recoverJournal(Disk disk, List<String> fileNames) throws IOException {
     List<JournalFile> files =
-        disk.listFiles().stream()
+        fileNames.stream()
             .flatMap(name -> JournalFile.parseName(disk, name).stream())
             .sorted(Comparator.comparingLong(JournalFile::getSequence))
             .toList();

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
-import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
@@ -17,7 +16,6 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,20 +71,8 @@ public final class FileServer implements Service {
   public CompletableFuture<Void> start() {
     WallClockService.serveWallClock(context);
     return scheduler
-        .call(Priority.URGENT, this::recoverJournal)
-        .thenCompose(
-            recovered ->
-                registration
-                    .register(recovered.hasLostCommits())
-                    .thenCompose(
-                        _ ->
-                            openStore(
-                                new Journal(
-                                    context.environment(),
-                                    context.settings(),
-                                    journalDisk,
-                                    scheduler,
-                                    recovered))));
+        .call(Priority.URGENT, () -> StartupListing.listDisks(disk, journalDisk))
+        .thenCompose(this::recoverAndRegister);
   }
 
   @Override
@@ -119,34 +105,29 @@ public final class FileServer implements Service {
     return diskMonitor.findFailureReason().isPresent();
   }
 
-  private JournalRecovery.Result recoverJournal() throws IOException {
-    StoreException.checkArgument(
-        journalDisk.equals(disk) || !disk.listFiles().contains(IdentityFile.JOURNAL_NAME),
-        "%s is set, but the data directory has a journal: move its files journal-* to the journal directory"
-            .formatted(FileServiceSettings.JOURNAL_DIRECTORY.key()));
-    return JournalRecovery.recoverJournal(journalDisk);
-  }
-
-  private CompletableFuture<Void> openStore(Journal journal) {
-    return journal
-        .getFiles()
-        .deleteLeftoverFiles()
-        .thenCompose(_ -> scheduler.call(Priority.URGENT, this::listDurableFiles))
+  private CompletableFuture<Void> recoverAndRegister(StartupListing listing) {
+    return scheduler
+        .call(
+            Priority.URGENT,
+            () -> JournalRecovery.recoverJournal(journalDisk, listing.journalNames()))
         .thenCompose(
-            fileNames -> {
-              var space = new DiskSpace(disk, journalDisk, scheduler, context.settings());
-              long incarnation = registration.getPublishedRecord().getIncarnation();
-              var store =
-                  new ReplicaStore(
-                      context, disk, scheduler, space, journal, incarnation, fileNames);
-              return store.measureFreeSpace().thenRun(() -> startServing(store, journal));
-            });
+            recovered ->
+                registration
+                    .register(listing, recovered.hasLostCommits())
+                    .thenCompose(_ -> openStore(listing, recovered)));
   }
 
-  /** Lists the disk after syncing the directory, which a killed process may have left unsynced. */
-  private List<String> listDurableFiles() throws IOException {
-    disk.syncDirectory();
-    return disk.listFiles();
+  private CompletableFuture<Void> openStore(
+      StartupListing listing, JournalRecovery.Result recovered) {
+    var journal =
+        new Journal(context.environment(), context.settings(), journalDisk, scheduler, recovered);
+    journal.getFiles().deleteLeftoverFiles(listing.journalNames());
+    var space = new DiskSpace(disk, journalDisk, scheduler, context.settings());
+    long incarnation = registration.getPublishedRecord().getIncarnation();
+    var store =
+        new ReplicaStore(
+            context, disk, scheduler, space, journal, incarnation, listing.dataNames());
+    return store.measureFreeSpace().thenRun(() -> startServing(store, journal));
   }
 
   private void startServing(ReplicaStore store, Journal journal) {

@@ -7,6 +7,7 @@ import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -34,9 +35,9 @@ public final class IdentityFile {
     this.name = name;
   }
 
-  /** Returns the valid identity with the highest disk epoch. */
-  Optional<DiskIdentity> read() throws IOException {
-    if (!disk.listFiles().contains(name)) {
+  /** Returns the valid identity with the highest disk epoch. The disk had {@code initialNames}. */
+  Optional<DiskIdentity> read(List<String> initialNames) throws IOException {
+    if (!isCreated && !initialNames.contains(name)) {
       return Optional.empty();
     }
     ByteBuffer buffer = disk.getTransferBuffer().limit(PAGE_COUNT * Page.BYTES);

@@ -13,6 +13,7 @@ import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -60,7 +61,7 @@ final class Registration {
    *
    * @param hasLostWrites whether the disk counts as old whatever its disk epoch is
    */
-  CompletableFuture<Void> register(boolean hasLostWrites) {
+  CompletableFuture<Void> register(StartupListing listing, boolean hasLostWrites) {
     long proposedClusterId = context.environment().getRandom().nextLong();
     return Futures.retry(
         context.environment(),
@@ -70,7 +71,7 @@ final class Registration {
         () ->
             catalog
                 .establishClusterId(proposedClusterId)
-                .thenCompose(this::loadIdentities)
+                .thenCompose(clusterId -> loadIdentities(listing, clusterId))
                 .thenCompose(_ -> catalog.readServer(context.name()))
                 .thenCompose(
                     stored ->
@@ -97,19 +98,24 @@ final class Registration {
             });
   }
 
-  private CompletableFuture<Void> loadIdentities(long clusterId) {
-    return readIdentity(dataIdentityFile, "data directory", clusterId)
+  private CompletableFuture<Void> loadIdentities(StartupListing listing, long clusterId) {
+    return readIdentity(dataIdentityFile, listing.dataNames(), "data directory", clusterId)
         .thenAccept(stored -> identity = stored)
-        .thenCompose(_ -> readIdentity(journalIdentityFile, "journal", clusterId))
+        .thenCompose(
+            _ -> readIdentity(journalIdentityFile, listing.journalNames(), "journal", clusterId))
         .thenAccept(stored -> journalIdentity = stored)
-        .thenRun(this::checkJournalHasMoved);
+        .thenRun(() -> checkJournalHasMoved(listing));
   }
 
   /** A wrong setting on all servers would otherwise make all their disks count as lost. */
-  private void checkJournalHasMoved() {
+  private void checkJournalHasMoved(StartupListing listing) {
+    boolean wasElsewhere =
+        !identity.getJournalDirectory().equals(getJournalDirectory())
+            || (listing.dataNames().contains(IdentityFile.JOURNAL_NAME)
+                && !listing.journalNames().contains(IdentityFile.JOURNAL_NAME));
     StoreException.checkArgument(
         !identity.getHasJournal()
-            || identity.getJournalDirectory().equals(getJournalDirectory())
+            || !wasElsewhere
             || journalIdentity.getDiskEpoch() >= identity.getDiskEpoch(),
         "%s was '%s', and '%s' lacks that journal: move its files journal-* there, or restore the setting"
             .formatted(
@@ -123,11 +129,11 @@ final class Registration {
   }
 
   private CompletableFuture<DiskIdentity> readIdentity(
-      IdentityFile file, String description, long clusterId) {
+      IdentityFile file, List<String> fileNames, String description, long clusterId) {
     DiskIdentity blank =
         DiskIdentity.newBuilder().setClusterId(clusterId).setServerName(context.name()).build();
     return scheduler
-        .call(Priority.URGENT, () -> file.read().orElse(blank))
+        .call(Priority.URGENT, () -> file.read(fileNames).orElse(blank))
         .thenApply(
             stored -> {
               if (stored.getClusterId() != clusterId
