@@ -52,7 +52,11 @@ final class EmbeddedZooKeeper {
           entry("zookeeper.admin.enableServer", "false"),
           entry("zookeeper.preAllocSize", "8192"), // KiB
           entry("zookeeper.cnxTimeout", "1000"),
+          // A member discards the votes that arrive before it has noticed the loss of the leader.
+          entry("zookeeper.fastleader.minNotificationInterval", "20"),
           entry("zookeeper.fastleader.maxNotificationInterval", "400"),
+          // A follower often connects before its new leader listens. It makes five attempts.
+          entry("zookeeper.leaderConnectDelayDuringRetryMs", "40"),
           entry("zookeeper.leader.maxTimeToWaitForEpoch", "1000"),
           // Closing a TLS socket to an unresponsive peer blocks for the read timeout, before any
           // election.

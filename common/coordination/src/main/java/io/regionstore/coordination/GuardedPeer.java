@@ -27,6 +27,9 @@ final class GuardedPeer extends QuorumPeer {
   private final IntPredicate isApprovedLeader;
   private final IntPredicate isExcluded;
 
+  /** True from the time in a quorum until the end of the first election after it. */
+  private volatile boolean isFailover;
+
   /**
    * ZooKeeper's threads call both predicates with a member index. This member neither leads nor
    * follows a member with {@code isExcluded}.
@@ -130,12 +133,28 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   @Override
+  public void setZabState(ZabState state) {
+    if (state == ZabState.BROADCAST) {
+      isFailover = true;
+    }
+    super.setZabState(state);
+  }
+
+  @Override
+  protected Election createElectionAlgorithm(int electionType) {
+    Election election = super.createElectionAlgorithm(electionType);
+    VoteQueue.installQueue(election, () -> isFailover);
+    return election;
+  }
+
+  @Override
   protected Election makeLEStrategy() {
     Election election = super.makeLEStrategy();
     return new Election() {
       @Override
       public @Nullable Vote lookForLeader() throws InterruptedException {
         Vote vote = election.lookForLeader();
+        isFailover = false;
         if (vote != null && !isApprovedLeader.test((int) vote.getId() - 1)) {
           setPeerState(ServerState.LOOKING);
           Thread.sleep(REJECTION_PAUSE_MILLIS);

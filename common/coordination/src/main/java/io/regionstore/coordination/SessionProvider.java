@@ -74,9 +74,7 @@ final class SessionProvider {
     }
     if (search == null) {
       search = new CompletableFuture<>();
-      if (candidatesByMemberIndex.isEmpty()) {
-        openCandidate();
-      }
+      openCandidate();
     }
     return search;
   }
@@ -90,7 +88,7 @@ final class SessionProvider {
   }
 
   private boolean needsReplacement() {
-    return session == null || session.isClosed() ? search != null : session.isStalled();
+    return (session == null || session.isClosed()) ? search != null : session.isStalled();
   }
 
   private void openCandidateIfNeeded() {

@@ -7,6 +7,7 @@ import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.HedgedRequest;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
@@ -64,8 +65,21 @@ final class HedgedReader {
       Collections.rotate(servers, Math.floorMod(++logReadCount, servers.size()));
     }
     servers.sort(Comparator.comparingInt(this::rankServer));
+    if (file.getIsLogSegment()) {
+      preferRecentlyResponsive(servers);
+    }
     ReadClass largeReads = file.getIsLogSegment() ? replayReads : bulkReads;
     return new Read(range, range.isSmall() ? smallReads : largeReads, servers).start();
+  }
+
+  /** A replay often follows the loss of a machine, and a hedge would add 200 ms to it. */
+  private static void preferRecentlyResponsive(List<RemoteServer> servers) {
+    servers.sort(Comparator.comparing(server -> !server.hasRespondedRecently()));
+    for (RemoteServer server : servers) {
+      if (!server.hasRespondedRecently()) {
+        Futures.logFailure(server.probeStatus(), "probing " + server.getName());
+      }
+    }
   }
 
   /** One slow response gives a live server a penalty too, so a missing response must weigh more. */

@@ -25,6 +25,9 @@ public final class RemoteServer {
   private static final Duration WRITE_PENALTY = Duration.ofSeconds(5);
   private static final Duration READ_PENALTY = Duration.ofSeconds(2);
 
+  /** Less than the time in which the loss of a machine is detected. */
+  private static final Duration RECENT_RESPONSE_AGE = Duration.ofMillis(500);
+
   private final ProcessContext context;
   private final EventLoop loop;
   private final Catalog catalog;
@@ -39,6 +42,7 @@ public final class RemoteServer {
 
   private @Nullable CompletableFuture<Void> probe;
   private long lastResponsiveNanos;
+  private long recentResponseEndNanos;
   private long writePenaltyEndNanos;
   private long readPenaltyEndNanos;
   private boolean isUnresponsiveSinceReadFailure;
@@ -55,6 +59,7 @@ public final class RemoteServer {
     lastResponsiveNanos = loop.getMonotonicNanos();
     writePenaltyEndNanos = lastResponsiveNanos;
     readPenaltyEndNanos = lastResponsiveNanos;
+    recentResponseEndNanos = lastResponsiveNanos;
   }
 
   public String getName() {
@@ -111,6 +116,10 @@ public final class RemoteServer {
     return loop.getMonotonicNanos() - writePenaltyEndNanos < 0;
   }
 
+  boolean hasRespondedRecently() {
+    return loop.getMonotonicNanos() - recentResponseEndNanos < 0;
+  }
+
   boolean hasReadPenalty() {
     return loop.getMonotonicNanos() - readPenaltyEndNanos < 0;
   }
@@ -154,6 +163,7 @@ public final class RemoteServer {
         .thenApply(
             response -> {
               isUnresponsiveSinceReadFailure = false;
+              recentResponseEndNanos = loop.getMonotonicNanos() + RECENT_RESPONSE_AGE.toNanos();
               return response;
             })
         .exceptionallyCompose(
