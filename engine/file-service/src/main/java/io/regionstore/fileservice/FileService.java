@@ -1,6 +1,8 @@
 package io.regionstore.fileservice;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,6 +38,15 @@ public interface FileService {
    * length includes every acknowledged append, and may end inside a later one.
    */
   CompletableFuture<Long> fenceAndSeal(long fileId);
+
+  /** Returns the catalog record of a sealed file, if this process has it in memory. */
+  Optional<ByteString> exportSealedRecord(long fileId);
+
+  /**
+   * Takes a result of {@link #exportSealedRecord} from any process, so that reads need no call to
+   * the catalog. Returns the file's length.
+   */
+  long importSealedRecord(long fileId, ByteString record);
 
   /** Deletes a file permanently. Succeeds if it is absent. */
   CompletableFuture<Void> deleteFile(long fileId);

@@ -3,6 +3,7 @@ package io.regionstore.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.log.LogService.EntryConsumer;
 import io.regionstore.runtime.Environment;
@@ -12,11 +13,13 @@ import io.regionstore.runtime.StoreException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replay of a fenced log.
@@ -62,9 +65,13 @@ final class LogReplay {
     this.consumer = consumer;
   }
 
-  CompletableFuture<Void> replaySegments(LogRecord logRecord) {
+  /** {@code sealedRecordsByFileId} has the exported records of any of the segments. */
+  CompletableFuture<Void> replaySegments(
+      LogRecord logRecord, Map<Long, ByteString> sealedRecordsByFileId) {
     return Futures.collectAll(
-            logRecord.getSegmentIdsList().stream().map(this::inspectSegment).toList())
+            logRecord.getSegmentIdsList().stream()
+                .map(fileId -> inspectSegment(fileId, sealedRecordsByFileId.get(fileId)))
+                .toList())
         .thenCompose(
             segments -> {
               planChunks(
@@ -75,16 +82,19 @@ final class LogReplay {
   }
 
   /** Returns nothing for a segment that has no complete header. */
-  private CompletableFuture<Optional<SealedSegment>> inspectSegment(long fileId) {
-    return fileService
-        .fenceAndSeal(fileId)
-        .thenCompose(
-            sizeBytes ->
-                sizeBytes < BatchHeader.SIZE_BYTES
-                    ? completedFuture(Optional.empty())
-                    : readBytes(fileId, 0, BatchHeader.SIZE_BYTES)
-                        .thenApply(bytes -> BatchHeader.decode(bytes, 0).firstLsn())
-                        .thenApply(lsn -> Optional.of(new SealedSegment(fileId, sizeBytes, lsn))));
+  private CompletableFuture<Optional<SealedSegment>> inspectSegment(
+      long fileId, @Nullable ByteString sealedRecord) {
+    CompletableFuture<Long> length =
+        sealedRecord == null
+            ? fileService.fenceAndSeal(fileId)
+            : completedFuture(fileService.importSealedRecord(fileId, sealedRecord));
+    return length.thenCompose(
+        sizeBytes ->
+            sizeBytes < BatchHeader.SIZE_BYTES
+                ? completedFuture(Optional.empty())
+                : readBytes(fileId, 0, BatchHeader.SIZE_BYTES)
+                    .thenApply(bytes -> BatchHeader.decode(bytes, 0).firstLsn())
+                    .thenApply(lsn -> Optional.of(new SealedSegment(fileId, sizeBytes, lsn))));
   }
 
   private void planChunks(List<SealedSegment> segments, long truncatedLsn) {

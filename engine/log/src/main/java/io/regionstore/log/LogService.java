@@ -1,8 +1,10 @@
 package io.regionstore.log;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.runtime.Futures;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,6 +23,15 @@ public interface LogService {
    * can acknowledge nothing and pass no read barrier.
    */
   CompletableFuture<Void> fenceLog(long logId);
+
+  /** Returns the records of a log and of its segments, if this process has fenced it recently. */
+  Optional<ByteString> exportFencedLog(long logId);
+
+  /**
+   * Takes a result of {@link #exportFencedLog} from any process. The next replay of that log then
+   * makes no call to the coordination store.
+   */
+  void importFencedLog(ByteString fencedLog);
 
   /**
    * Passes each retained entry after {@code fromLsn} of a fenced log to {@code consumer}, once and

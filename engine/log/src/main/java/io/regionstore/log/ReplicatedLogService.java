@@ -3,7 +3,9 @@ package io.regionstore.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileService.FileSummary;
@@ -20,6 +22,7 @@ import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,12 +37,14 @@ public final class ReplicatedLogService implements LogService {
   private final Environment environment;
   private final FileService fileService;
   private final LogRecordStore records;
+  private final FencedLogCache fencedLogs;
 
   public ReplicatedLogService(ProcessContext context, FileService fileService) {
     this.context = context;
     this.environment = context.environment();
     this.fileService = fileService;
     this.records = new LogRecordStore(context.coordinationStore());
+    this.fencedLogs = new FencedLogCache(fileService);
   }
 
   @Override
@@ -68,21 +73,38 @@ public final class ReplicatedLogService implements LogService {
   public CompletableFuture<Void> fenceLog(long logId) {
     return fenceRecord(logId)
         .thenCompose(
-            segmentIds -> {
+            fenced -> {
               environment.reachFailpoint(Failpoint.LOG_RECORD_FENCED);
-              return Futures.awaitAll(segmentIds.stream().map(fileService::fenceAndSeal).toList());
+              return fenced
+                  .map(logRecord -> sealSegments(logId, logRecord))
+                  .orElseGet(Futures::completedVoid);
             })
         .exceptionallyCompose(failure -> ignoreIfDeleted(logId, failure));
   }
 
   @Override
+  public Optional<ByteString> exportFencedLog(long logId) {
+    return fencedLogs.findLog(logId).map(FencedLog::toByteString);
+  }
+
+  @Override
+  public void importFencedLog(ByteString fencedLog) {
+    fencedLogs.addLog(
+        StoredMessages.parse(FencedLog.parser(), fencedLog.toByteArray(), "a fenced log"));
+  }
+
+  @Override
   public CompletableFuture<Void> replayLog(long logId, long fromLsn, EntryConsumer consumer) {
-    return records
-        .readState(logId)
-        .thenCompose(
-            state ->
-                new LogReplay(environment, fileService, logId, fromLsn, consumer)
-                    .replaySegments(requireFenced(logId, state)));
+    var replay = new LogReplay(environment, fileService, logId, fromLsn, consumer);
+    return fencedLogs
+        .takeLog(logId)
+        .map(log -> replay.replaySegments(log.getRecord(), log.getSegmentRecordsMap()))
+        .orElseGet(
+            () ->
+                records
+                    .readState(logId)
+                    .thenCompose(
+                        state -> replay.replaySegments(requireFenced(logId, state), Map.of())));
   }
 
   @Override
@@ -123,15 +145,21 @@ public final class ReplicatedLogService implements LogService {
     return records.listLogIds();
   }
 
-  /** Returns the segments of the fenced record. Each write is followed by a read of its outcome. */
-  private CompletableFuture<List<Long>> fenceRecord(long logId) {
+  private CompletableFuture<Void> sealSegments(long logId, LogRecord logRecord) {
+    return Futures.awaitAll(
+            logRecord.getSegmentIdsList().stream().map(fileService::fenceAndSeal).toList())
+        .thenRun(() -> fencedLogs.addSealedLog(logId, logRecord));
+  }
+
+  /** Returns the fenced record, or nothing if the log is deleted. */
+  private CompletableFuture<Optional<LogRecord>> fenceRecord(long logId) {
     return records
         .readState(logId)
         .thenCompose(
             state ->
                 switch (state) {
-                  case Fenced(var logRecord) -> completedFuture(logRecord.getSegmentIdsList());
-                  case Deleted _ -> completedFuture(List.of());
+                  case Fenced(var logRecord) -> completedFuture(Optional.of(logRecord));
+                  case Deleted _ -> completedFuture(Optional.empty());
                   case NeverCreated _ -> {
                     LogRecord fenced = LogRecordStore.createBuilder().setIsFenced(true).build();
                     yield resolveFence(logId, fenced, records.createRecord(logId, fenced));
@@ -144,7 +172,7 @@ public final class ReplicatedLogService implements LogService {
                 });
   }
 
-  private CompletableFuture<List<Long>> resolveFence(
+  private CompletableFuture<Optional<LogRecord>> resolveFence(
       long logId, LogRecord fenced, CompletableFuture<Boolean> write) {
     return write
         .exceptionallyCompose(
@@ -153,8 +181,7 @@ public final class ReplicatedLogService implements LogService {
                     ? completedFuture(false)
                     : failedFuture(failure))
         .thenCompose(
-            isWritten ->
-                isWritten ? completedFuture(fenced.getSegmentIdsList()) : fenceRecord(logId));
+            isWritten -> isWritten ? completedFuture(Optional.of(fenced)) : fenceRecord(logId));
   }
 
   /** A missing segment is data loss unless another process has deleted the whole log. */
@@ -177,8 +204,7 @@ public final class ReplicatedLogService implements LogService {
     return fenceLog(logId)
         .thenCompose(_ -> records.createTombstone(logId))
         .thenCompose(_ -> deleteFiles(logRecord.getSegmentIdsList()))
-        .thenCompose(_ -> records.deleteRecord(logId))
-        .thenRun(() -> {});
+        .thenCompose(_ -> records.deleteRecord(logId)).thenRun(() -> fencedLogs.takeLog(logId));
   }
 
   private CompletableFuture<Void> deleteFiles(List<Long> fileIds) {

@@ -2,6 +2,7 @@ package io.regionstore.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileService.FileSummary;
@@ -114,6 +115,17 @@ final class InMemoryFiles {
                 file.isSealed = true;
                 return (long) file.bytes.length;
               });
+    }
+
+    @Override
+    public Optional<ByteString> exportSealedRecord(long fileId) {
+      return Optional.ofNullable(filesById.get(fileId))
+          .map(file -> ByteString.copyFromUtf8(Integer.toString(file.bytes.length)));
+    }
+
+    @Override
+    public long importSealedRecord(long fileId, ByteString record) {
+      return Long.parseLong(record.toStringUtf8());
     }
 
     @Override

@@ -52,7 +52,7 @@ final class ActiveMaster {
     clockVoters = new ClockVoters(term, store, fileService);
     clock = new ClusterClock(term, store, clockVoters);
     monitor = new ServerMonitor(term, store, publisher, clock, clockVoters);
-    var reconciler = new Reconciler(term, store, monitor);
+    var reconciler = new Reconciler(term, store, monitor, logService);
     var recovery = new ServerRecovery(term, store, monitor, logService, reconciler);
     balancer = new Balancer(term, store.getState(), monitor);
     var splitResolver = new SplitResolver(term, store);

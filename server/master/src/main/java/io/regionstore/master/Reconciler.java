@@ -1,9 +1,11 @@
 package io.regionstore.master;
 
+import io.regionstore.log.LogService;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.OpenRegionsRequest;
+import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
@@ -35,15 +37,17 @@ final class Reconciler {
   private final MetadataStore store;
   private final MetadataState state;
   private final ServerMonitor monitor;
+  private final LogService logService;
 
   /** For each server, the regions that it owned and did not serve at its last report. */
   private final Map<Long, AgeTracker> unservedAgesByServerId = new HashMap<>();
 
-  Reconciler(MasterTerm term, MetadataStore store, ServerMonitor monitor) {
+  Reconciler(MasterTerm term, MetadataStore store, ServerMonitor monitor, LogService logService) {
     this.term = term;
     this.store = store;
     this.state = store.getState();
     this.monitor = monitor;
+    this.logService = logService;
   }
 
   void start() {
@@ -72,6 +76,11 @@ final class Reconciler {
     batch.stream()
         .filter(record -> state.hasTable(record.getTableId()))
         .forEach(request::addRecords);
+    batch.stream()
+        .flatMap(record -> record.getRedoPointsList().stream())
+        .map(RedoPoint::getLogId)
+        .distinct()
+        .forEach(logId -> logService.exportFencedLog(logId).ifPresent(request::addFencedLogs));
     CompletableFuture<?> opening =
         request.getRecordsCount() == 0 ? Futures.completedVoid() : sendOpenRequest(request.build());
     return opening.thenCompose(_ -> openInBatches(records.subList(batch.size(), records.size())));

@@ -80,6 +80,24 @@ class MachineLossTest {
     assertNoRegionIsReassigned();
   }
 
+  @Test
+  void replaysWithoutTheCoordinators() {
+    for (int index = 0; index < SERVER_COUNT; index++) {
+      simulation.getCoordination().partition(TestCluster.getAddress("server-" + index));
+    }
+    cluster.getProcess("server-0").kill();
+
+    assertThat(measureTimeUntilReplayed()).isLessThan(Duration.ofMillis(200));
+  }
+
+  @Test
+  void waitsForNoTimeoutAfterAllProcessesRestart() {
+    cluster.listProcessNames().forEach(name -> cluster.getProcess(name).kill());
+    cluster.listProcessNames().forEach(cluster::start);
+
+    assertThat(measureTimeUntilReplayed()).isLessThan(Duration.ofSeconds(1));
+  }
+
   private void pauseMachine() {
     cluster.getActiveMaster().pause();
     List.of("server-0", "files-0").forEach(name -> cluster.getProcess(name).pause());

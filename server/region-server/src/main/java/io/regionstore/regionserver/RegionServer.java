@@ -302,6 +302,7 @@ public final class RegionServer implements Service {
 
   private CompletableFuture<Void> openRegions(OpenRegionsRequest request) {
     RegionHost host = getHost(request.getServerId());
+    request.getFencedLogsList().forEach(logService::importFencedLog);
     Map<Boolean, List<RegionRecord>> recordsBySchemaPresence =
         request.getRecordsList().stream()
             .collect(

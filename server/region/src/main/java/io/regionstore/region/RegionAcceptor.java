@@ -1,7 +1,6 @@
 package io.regionstore.region;
 
 import io.regionstore.metadata.RecordTransitions;
-import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.HandOverRequest;
 import io.regionstore.protocol.HandedRegion;
 import io.regionstore.protocol.KeyRange;
@@ -25,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
  * log for their range, because this host had no region there, and a later redo point follows them.
  */
 final class RegionAcceptor {
-  private static final int PREFETCHED_FILE_COUNT = 32;
 
   /** After this long, the move goes on beside the prefetch. */
   private static final Duration MAX_PREFETCH_WAIT = Duration.ofMillis(500);
@@ -42,7 +40,7 @@ final class RegionAcceptor {
 
   /** Warms the cache for the regions of {@code records}. The future never fails. */
   CompletableFuture<Void> prefetchRegions(List<RegionRecord> records) {
-    return Futures.awaitEnd(Futures.awaitAll(records.stream().map(this::prefetchFiles).toList()))
+    return Futures.awaitEnd(Futures.awaitAll(records.stream().map(opener::prefetchFiles).toList()))
         .acceptEither(Futures.sleep(host.environment().getEventLoop(), MAX_PREFETCH_WAIT), _ -> {});
   }
 
@@ -57,15 +55,6 @@ final class RegionAcceptor {
         host.log()
             .awaitDurable(host.log().getLastLsn())
             .thenCompose(_ -> commitOwnership(regions, fromLsn)));
-  }
-
-  private CompletableFuture<?> prefetchFiles(RegionRecord record) {
-    CompletableFuture<?> prefetch = Futures.completedVoid();
-    for (FileReference file :
-        record.getFilesList().reversed().stream().limit(PREFETCHED_FILE_COUNT).toList()) {
-      prefetch = prefetch.thenCompose(_ -> host.engine().prefetchFile(file));
-    }
-    return prefetch;
   }
 
   private void checkIsAcceptable(RegionRecord record, HandOverRequest request) {

@@ -3,6 +3,7 @@ package io.regionstore.region;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Failpoint;
@@ -26,11 +27,14 @@ final class RegionOpener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegionOpener.class);
 
   private static final int MAX_CLAIMS_PER_COMMIT = 256;
+  private static final int PREFETCHED_FILE_COUNT = 32;
+  private static final int MAX_PREFETCHES_DURING_REPLAY = 8;
 
   private final HostContext host;
   private final CommitQueue commitQueue;
   private final LogReplayer replayer;
   private final Flusher flusher;
+  private final TaskLimiter prefetchLimiter = new TaskLimiter(MAX_PREFETCHES_DURING_REPLAY);
   private final HeldRejections heldRejections;
 
   /** One commit at a time, so that all servers together cannot stall the master's event loop. */
@@ -82,6 +86,7 @@ final class RegionOpener {
                 .thenCompose(_ -> Futures.collectAll(claims))
                 .thenAccept(
                     claimed -> markOnline(claimed.stream().flatMap(List::stream).toList()))));
+    unopenedRegions.forEach(region -> prefetchDuringReplay(region, job));
     return Futures.awaitAll(completions);
   }
 
@@ -105,6 +110,26 @@ final class RegionOpener {
       regions.forEach(Region::markOnline);
       heldRejections.releaseAll();
     }
+  }
+
+  /** Loads the indexes of a region's newest files. */
+  CompletableFuture<?> prefetchFiles(RegionRecord record) {
+    CompletableFuture<?> prefetch = Futures.completedVoid();
+    for (FileReference file :
+        record.getFilesList().reversed().stream().limit(PREFETCHED_FILE_COUNT).toList()) {
+      prefetch = prefetch.thenCompose(_ -> host.engine().prefetchFile(file));
+    }
+    return prefetch;
+  }
+
+  /** The clients' backlog reads these files as soon as the replay has ended. */
+  private void prefetchDuringReplay(Region region, Job opening) {
+    var _ =
+        prefetchLimiter.submit(
+            () ->
+                opening.isRunning()
+                    ? Futures.awaitEnd(prefetchFiles(region.getRecord()))
+                    : Futures.completedVoid());
   }
 
   private Region createRegion(RegionRecord record, Job job) {

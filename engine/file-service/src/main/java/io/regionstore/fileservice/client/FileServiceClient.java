@@ -2,7 +2,9 @@ package io.regionstore.fileservice.client;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.fileservice.FileService;
@@ -28,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -143,6 +146,19 @@ public final class FileServiceClient implements FileService {
     return recovery
         .whenComplete((file, failure) -> recoveriesByFileId.remove(fileId))
         .thenApply(file -> cacheSealedFile(fileId, file));
+  }
+
+  @Override
+  public Optional<ByteString> exportSealedRecord(long fileId) {
+    return cache.findCachedFile(fileId).map(FileRecord::toByteString);
+  }
+
+  @Override
+  public long importSealedRecord(long fileId, ByteString record) {
+    return cacheSealedFile(
+        fileId,
+        StoredMessages.parse(
+            FileRecord.parser(), record.toByteArray(), "the record of fileId=" + fileId));
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
@@ -68,6 +69,10 @@ public final class SealedFileCache {
   public CompletableFuture<FileRecord> getFile(long fileId) {
     FileRecord file = sealedFiles.get(fileId);
     return file != null ? completedFuture(file) : reloadFile(fileId);
+  }
+
+  Optional<FileRecord> findCachedFile(long fileId) {
+    return Optional.ofNullable(sealedFiles.get(fileId));
   }
 
   /** As {@link #getFile}, from the catalog. A cached record survives a failure to reach it. */
