@@ -96,9 +96,7 @@ final class ClusterCommands {
 
   @Command(
       name = "record-aot-cache",
-      hidden = true,
-      description =
-          "Record DIRECTORY/region-server.aot for deploy/start-host, unless it is current.",
+      description = "Record the ahead-of-time cache of lean region servers, unless it is current.",
       footer = "  regionstore cluster record-aot-cache --directory /srv/regionstore")
   static final class RecordAotCache extends DirectoryCommand {
     @Override
