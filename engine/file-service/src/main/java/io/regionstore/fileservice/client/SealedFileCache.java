@@ -52,6 +52,9 @@ public final class SealedFileCache {
   /** Concurrent listings of an empty cache would each read every record. */
   private final TaskLimiter listings = new TaskLimiter(1);
 
+  /** Lets other work run between buckets, whose listings arrive together. */
+  private final TaskLimiter cacheLookups;
+
   /** Locations would otherwise be most of a record's memory. */
   private final Map<ReplicaLocation, ReplicaLocation> internedLocations = new HashMap<>();
 
@@ -63,6 +66,7 @@ public final class SealedFileCache {
   SealedFileCache(EventLoop loop, Catalog catalog) {
     this.loop = loop;
     this.catalog = catalog;
+    this.cacheLookups = new TaskLimiter(1, loop);
   }
 
   /** Returns the record, which may be open. Fails with {@code NOT_FOUND} if there is none. */
@@ -175,6 +179,16 @@ public final class SealedFileCache {
   }
 
   private CompletableFuture<Void> loadInto(Map<Long, FileRecord> files, List<Long> fileIds) {
+    return cacheLookups
+        .submit(() -> completedFuture(addCachedFiles(files, fileIds)))
+        .thenCompose(
+            uncachedIds ->
+                AsyncLoops.forEach(
+                    loop, splitIntoReads(uncachedIds), 1, batch -> reloadInto(files, batch)));
+  }
+
+  /** Returns those of {@code fileIds} that are not cached. */
+  private List<Long> addCachedFiles(Map<Long, FileRecord> files, List<Long> fileIds) {
     var uncachedIds = new ArrayList<Long>();
     for (long fileId : fileIds) {
       FileRecord file = sealedFiles.get(fileId);
@@ -184,8 +198,7 @@ public final class SealedFileCache {
         files.put(fileId, file);
       }
     }
-    return AsyncLoops.forEach(
-        loop, splitIntoReads(uncachedIds), 1, batch -> reloadInto(files, batch));
+    return uncachedIds;
   }
 
   /**
