@@ -165,8 +165,15 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
   /** Rewrites the oldest files that gain from it, once the region has too many expired bytes. */
   private Optional<CompactionPlan> planExpiredCellRemoval(List<FileReference> files) {
     int firstIndex = (int) files.stream().takeWhile(file -> !hasExpiredCell(file)).count();
-    if (firstIndex < files.size() && isNearlyDroppable(files.get(firstIndex))) {
-      return Optional.of(createPlan(files, firstIndex, firstIndex + 1, RECLAIM_PRIORITY));
+    long olderBytes = 0;
+    for (int index = firstIndex; index < files.size(); index++) {
+      // The remainders of earlier rewrites may have expired cells too, and are included if small.
+      FileReference file = files.get(index);
+      if (olderBytes <= (1 - MIN_CHEAP_REWRITE_SHARE) * file.getSizeEstimateBytes()
+          && isNearlyDroppable(file)) {
+        return Optional.of(createPlan(files, firstIndex, index + 1, RECLAIM_PRIORITY));
+      }
+      olderBytes += file.getSizeEstimateBytes();
     }
     double expiredBytes =
         files.stream()

@@ -140,6 +140,23 @@ final class ExpirySimulationTest {
     assertThat(peakSpaceRatio).isBetween(1.0, 1.15);
   }
 
+  @Test
+  void rewritesExpiredWindowBehindRemainderOfEarlierOne() {
+    long expiredMicros = nowMicros - 2 * MAX_AGE_MICROS;
+    var futureCells = new Cells(nowMicros + Skew.FUTURE.offsetMicros, 1000);
+    for (int expiredBytes : List.of(1000, 1_000_000)) {
+      files.add(
+          writeFile(
+              List.of(new Cells(expiredMicros, expiredBytes), futureCells),
+              FileHistory.ofFlush(expiredMicros)));
+    }
+    flushCells(List.of(new Cells(nowMicros, 24_000_000)));
+
+    drainCompactions();
+
+    assertThat(sumSizes(files)).isEqualTo(24_002_000);
+  }
+
   private void runDays(int dayCount, int regionMegabytes, int flushesPerDay, Skew skew) {
     int flushBytes = (int) (regionMegabytes * 1_000_000L / MAX_AGE_DAYS / flushesPerDay);
     int skewedBytes = (int) (skew.share * flushBytes);
