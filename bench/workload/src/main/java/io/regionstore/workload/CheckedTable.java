@@ -2,6 +2,7 @@ package io.regionstore.workload;
 
 import io.regionstore.workload.ReadCheck.Query;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -60,6 +61,7 @@ final class CheckedTable {
             (result, error) -> {
               if (error != null) {
                 unknownRowCount.add(positions.length);
+                Arrays.stream(positions).forEach(ledger::recordFailure);
                 throw error instanceof CompletionException wrapped
                     ? wrapped
                     : new CompletionException(error);

@@ -1,22 +1,27 @@
 package io.regionstore.workload;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records which positions have been sent and acknowledged. Thread-safe.
  *
  * <p>Each series allocates consecutive sequence numbers. The ledger stores the next number and the
- * exceptions: positions that are withheld (allocated but not sent) or pending (in flight, or of
- * unknown outcome). Every other allocated position is acknowledged, so memory does not grow with
- * the row count. State is in primitive arrays, which keeps the collector's pauses out of the
+ * exceptions: positions that are withheld (allocated but not sent), pending (in flight) or failed
+ * (of unknown outcome). Every other allocated position is acknowledged, so memory does not grow
+ * with the row count. State is in primitive arrays, which keeps the collector's pauses out of the
  * measured latencies.
  */
 final class Ledger {
   private static final int STRIPE_COUNT = 4096;
   private static final int[] NO_SEQUENCES = {};
+  private static final BitSet NO_FAILURES = new BitSet(0);
 
   /** The state of one series at one instant. */
-  record Snapshot(int nextSequence, int[] pendingSequences, int[] withheldSequences) {
+  record Snapshot(
+      int nextSequence, int[] pendingSequences, int[] withheldSequences, BitSet failedSequences) {
     boolean isSent(int sequence) {
       return sequence < nextSequence
           && countInRange(withheldSequences, sequence, sequence + 1) == 0;
@@ -30,7 +35,10 @@ final class Ledger {
     int countAcknowledged(int start, int end) {
       return Math.max(0, Math.min(end, nextSequence) - start)
           - countInRange(pendingSequences, start, end)
-          - countInRange(withheldSequences, start, end);
+          - countInRange(withheldSequences, start, end)
+          - (start < Math.min(end, failedSequences.length())
+              ? failedSequences.get(start, end).cardinality()
+              : 0);
     }
 
     private static int countInRange(int[] sequences, int start, int end) {
@@ -48,8 +56,12 @@ final class Ledger {
     final PositionSet pendingPositions = new PositionSet();
     final PositionSet withheldPositions = new PositionSet();
 
+    /** An overload fails millions of rows, which a linear search could not keep up with. */
+    final @Nullable BitSet[] failedSequences;
+
     Stripe(int seriesCount) {
       nextSequences = new int[seriesCount];
+      failedSequences = new BitSet[seriesCount];
     }
 
     long allocatePosition(int series) {
@@ -70,7 +82,6 @@ final class Ledger {
     }
 
     boolean remove(long position) {
-      // The rows in flight are last, after those of failed writes, which are never removed.
       for (int index = size - 1; index >= 0; index--) {
         if (positions[index] == position) {
           positions[index] = positions[--size];
@@ -141,17 +152,39 @@ final class Ledger {
   void acknowledge(long position) {
     Stripe stripe = stripes[Positions.getSeries(position) % STRIPE_COUNT];
     synchronized (stripe) {
-      stripe.pendingPositions.remove(position);
+      if (!stripe.pendingPositions.remove(position)) {
+        BitSet failedSequences =
+            stripe.failedSequences[Positions.getSeries(position) / STRIPE_COUNT];
+        if (failedSequences != null) {
+          failedSequences.clear(Positions.getSequence(position));
+        }
+      }
+    }
+  }
+
+  /** Records that a write failed. Its row may be present or absent, unless it is acknowledged. */
+  void recordFailure(long position) {
+    Stripe stripe = stripes[Positions.getSeries(position) % STRIPE_COUNT];
+    synchronized (stripe) {
+      if (stripe.pendingPositions.remove(position)) {
+        int index = Positions.getSeries(position) / STRIPE_COUNT;
+        BitSet failedSequences =
+            Objects.requireNonNullElseGet(stripe.failedSequences[index], BitSet::new);
+        stripe.failedSequences[index] = failedSequences;
+        failedSequences.set(Positions.getSequence(position));
+      }
     }
   }
 
   Snapshot takeSnapshot(int series) {
     Stripe stripe = stripes[series % STRIPE_COUNT];
     synchronized (stripe) {
+      BitSet failedSequences = stripe.failedSequences[series / STRIPE_COUNT];
       return new Snapshot(
           stripe.nextSequences[series / STRIPE_COUNT],
           stripe.pendingPositions.listSequences(series),
-          stripe.withheldPositions.listSequences(series));
+          stripe.withheldPositions.listSequences(series),
+          failedSequences == null ? NO_FAILURES : (BitSet) failedSequences.clone());
     }
   }
 }
