@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Sends a table's calls through a {@link SendQueue} per server and kind, and rescues those that
@@ -42,6 +44,11 @@ final class CallTracker {
           .anyMatch(queue -> queue.window.getLimitBytes() < SendWindow.INITIAL_LIMIT_BYTES);
     }
   }
+
+  private static final List<CallKind> FIRST_WRITE_KINDS =
+      Stream.of(DataMethods.WRITE, DataMethods.LARGE_WRITE)
+          .map(method -> new CallKind(method.id(), method.trafficClass(), /* isRetry= */ false))
+          .toList();
 
   /** Bounds the work of one check on operations that stay with their server. */
   private static final int MAX_CHECKED_OPERATIONS_PER_SERVER = 1_024;
@@ -144,19 +151,21 @@ final class CallTracker {
   }
 
   /**
-   * Returns whether {@code server} has too long a backlog for a new write. An unresponsive server
-   * does not count, since its keys may soon have another owner.
+   * Returns whether a queue of first write attempts to {@code server} meets {@code condition}. An
+   * unresponsive server does not count, since its keys may soon have another owner.
    */
-  boolean isWriteQueueSaturated(Address server, long timeoutNanos) {
+  boolean testWriteQueues(Address server, Predicate<SendQueue> condition) {
     ServerCalls serverCalls = callsByServer.get(server);
-    return serverCalls != null
-        && !hasStalled(serverCalls.unresponsiveSinceNanos)
-        && serverCalls.queuesByKind.entrySet().stream()
-            .anyMatch(
-                entry ->
-                    entry.getKey().methodId() == DataMethods.WRITE.id()
-                        && !entry.getKey().isRetry()
-                        && entry.getValue().isSaturated(timeoutNanos));
+    if (serverCalls == null) {
+      return false;
+    }
+    for (CallKind kind : FIRST_WRITE_KINDS) {
+      SendQueue queue = serverCalls.queuesByKind.get(kind);
+      if (queue != null && condition.test(queue)) {
+        return !hasStalled(serverCalls.unresponsiveSinceNanos);
+      }
+    }
+    return false;
   }
 
   /** Runs periodically while the table has unfinished operations. */

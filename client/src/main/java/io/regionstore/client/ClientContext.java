@@ -3,7 +3,6 @@ package io.regionstore.client;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
-import io.regionstore.runtime.Futures;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,8 +36,8 @@ final class ClientContext {
    */
   final Set<TableRouter> activeRouters = new LinkedHashSet<>();
 
+  private final SubmissionQueue submissions;
   private volatile boolean isClosed;
-  private long pendingBytes;
 
   ClientContext(Environment environment, Transport transport, ClientOptions options) {
     this.loop = environment.getEventLoop();
@@ -48,6 +47,7 @@ final class ClientContext {
     this.timing = new RetryTiming(loop, random);
     this.operationIds = new OperationIdGenerator(loop, random);
     this.directory = new ServerDirectory(loop, random, transport, options);
+    this.submissions = new SubmissionQueue(this);
   }
 
   /** Thread-safe. */
@@ -71,33 +71,12 @@ final class ClientContext {
   }
 
   /**
-   * Runs {@code action} on the loop, or rejects it if the client is closed or holds {@link
-   * ClientOptions#maxPendingBytes} already. Thread-safe.
+   * Runs {@code action} on the loop, unless the client is closed or its {@link SubmissionQueue} is
+   * full. Thread-safe.
    *
    * @param payloadBytes the heap that the action holds until it completes
    */
   <T> CompletableFuture<T> submit(long payloadBytes, Supplier<CompletableFuture<T>> action) {
-    var result = new CompletableFuture<T>();
-    if (!tryExecute(() -> admit(payloadBytes + OPERATION_OVERHEAD_BYTES, action, result))) {
-      result.completeExceptionally(new RequestRefusedException(CLOSED_MESSAGE));
-    }
-    return result;
-  }
-
-  private <T> void admit(
-      long sizeBytes, Supplier<CompletableFuture<T>> action, CompletableFuture<T> result) {
-    if (isClosed) {
-      result.completeExceptionally(new RequestRefusedException(CLOSED_MESSAGE));
-    } else if (pendingBytes >= options.maxPendingBytes()) {
-      result.completeExceptionally(
-          new RequestRefusedException(
-              "outstanding operations hold %d bytes, and maxPendingBytes is %d; wait for them, or use a BulkWriter"
-                  .formatted(pendingBytes, options.maxPendingBytes())));
-    } else {
-      pendingBytes += sizeBytes;
-      Futures.forward(
-          Futures.invoke(action).whenComplete((value, failure) -> pendingBytes -= sizeBytes),
-          result);
-    }
+    return submissions.submitAction(payloadBytes + OPERATION_OVERHEAD_BYTES, action);
   }
 }

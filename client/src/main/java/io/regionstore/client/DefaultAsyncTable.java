@@ -3,7 +3,6 @@ package io.regionstore.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -178,22 +177,19 @@ final class DefaultAsyncTable implements AsyncTable {
     return result;
   }
 
-  /**
-   * Rejects a batch that would fail in part, so that it takes no capacity from those that succeed.
-   */
   private CompletableFuture<BatchResult> startBatch(
       List<MutationSnapshot> mutations, CallerScope scope) {
-    Optional<Address> server = router.findSaturatedServer(mutations, scope);
-    if (server.isEmpty()) {
-      return BatchWrite.start(writer, mutations, scope);
-    }
-    String message =
-        "the batch on table '%s' cannot complete within its timeout: %s is overloaded"
-            .formatted(getName(), server.get());
-    return completedFuture(BatchWrite.rejectAll(mutations, new RequestRefusedException(message)));
+    RequestRefusedException rejection = router.admission.checkWrite(mutations, scope);
+    return rejection == null
+        ? BatchWrite.start(writer, mutations, scope)
+        : completedFuture(BatchWrite.rejectAll(mutations, rejection));
   }
 
   private CompletableFuture<Void> startWrite(MutationSnapshot mutation, CallerScope scope) {
+    RequestRefusedException rejection = router.admission.checkWrite(List.of(mutation), scope);
+    if (rejection != null) {
+      return failedFuture(rejection);
+    }
     var result = new CompletableFuture<Void>();
     TableWriter.OutcomeListener listener =
         (write, failure) ->

@@ -8,14 +8,15 @@ import java.util.function.Consumer;
 /**
  * The calls that wait for one {@link SendWindow}, in FIFO order.
  *
- * <p>A call is shed when it has waited so long that its response would probably be late. For this
- * test its deadline is rounded down to the start of a time slot. So the queues of all servers send
- * a prefix of each slot, and a batch that spans servers mostly succeeds or fails as a whole. See
- * journal/overload.md.
+ * <p>A call is shed when it has waited so long that its response would probably be late. {@link
+ * AdmissionControl} keeps that rare for writes. See journal/overload.md.
  */
 final class SendQueue {
   /** The time that a delayed call must have left, as a multiple of its target latency. */
   private static final int DEADLINE_MARGIN_FACTOR = 3;
+
+  /** The share of the target latency above which a server has no capacity to spare. */
+  private static final double CONGESTED_LATENCY_RATIO = 0.25;
 
   private record Entry(Call<?> call, Runnable sender) {}
 
@@ -54,6 +55,11 @@ final class SendQueue {
     return delayNanos > maxDelayNanos;
   }
 
+  /** Returns whether the server has a backlog, so that further work would delay these calls. */
+  boolean isCongested() {
+    return window.getLastLatencyRatio() > CONGESTED_LATENCY_RATIO;
+  }
+
   /** Releases the bytes of a call whose sender has run. */
   void releaseCall(Call<?> call) {
     window.releaseBytes(call.sizeBytes);
@@ -84,10 +90,7 @@ final class SendQueue {
 
   private boolean isTooLate(Call<?> call) {
     long nowNanos = loop.getMonotonicNanos();
-    long marginNanos = DEADLINE_MARGIN_FACTOR * call.targetLatencyNanos;
-    // A power of two, so that calls with similar timeouts have the same slots.
-    long slotStartNanos = call.deadlineNanos & -Long.highestOneBit(marginNanos);
     return nowNanos - call.createdNanos > call.targetLatencyNanos
-        && slotStartNanos - nowNanos < marginNanos;
+        && call.deadlineNanos - nowNanos < DEADLINE_MARGIN_FACTOR * call.targetLatencyNanos;
   }
 }

@@ -17,6 +17,7 @@ final class SendWindow {
 
   private long limitBytes = INITIAL_LIMIT_BYTES;
   private long usedBytes;
+  private double lastLatencyRatio;
 
   /** A call of any size may be sent while this is true. */
   boolean hasCapacity() {
@@ -25,6 +26,11 @@ final class SendWindow {
 
   long getLimitBytes() {
     return limitBytes;
+  }
+
+  /** Returns the latency of the call that ended last, divided by its target latency. */
+  double getLastLatencyRatio() {
+    return lastLatencyRatio;
   }
 
   void acquireBytes(Call<?> call) {
@@ -38,7 +44,8 @@ final class SendWindow {
 
   /** Adapts the limit to a call that has ended, before its bytes are released. */
   void recordLatency(Call<?> call, long latencyNanos) {
-    double growth = (double) call.targetLatencyNanos / Math.max(1, latencyNanos) - 1;
+    lastLatencyRatio = (double) Math.max(1, latencyNanos) / call.targetLatencyNanos;
+    double growth = 1 / lastLatencyRatio - 1;
     if (growth < MIN_GROWTH) {
       // Little's law gives the limit at once. Halving would take several long round trips.
       limitBytes =

@@ -4,9 +4,6 @@ import io.regionstore.protocol.ByteText;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 
 /**
  * Carries each {@link Operation} of one table from its start to exactly one outcome.
@@ -26,6 +23,7 @@ final class TableRouter {
   final RetryPolicy retryPolicy;
   final ReadCoalescer<MultiGet.RowRead> getCoalescer;
   final ReadCoalescer<ScanCursor.PageRead> scanCoalescer;
+  final AdmissionControl admission = new AdmissionControl(this);
   final CompletionReporter completionReporter;
 
   private final OperationList unfinishedOperations = new OperationList();
@@ -49,25 +47,20 @@ final class TableRouter {
 
   void start(Operation operation) {
     operation.startNanos = context.loop.getMonotonicNanos();
-    operation.deadlineNanos = operation.scope.limitDeadline(operation.startNanos + timeoutNanos);
+    operation.deadlineNanos = getDeadlineNanos(operation.startNanos, operation.scope);
     unfinishedOperations.add(operation);
-    route(operation);
-    scheduleCheck();
+    RequestRefusedException rejection = operation.isWrite() ? null : admission.checkRead(operation);
+    if (rejection == null) {
+      route(operation);
+      scheduleCheck();
+    } else {
+      finish(operation);
+      operation.reportFailure(rejection);
+    }
   }
 
-  /** Returns a server at which some of {@code mutations} would probably time out. */
-  Optional<Address> findSaturatedServer(List<MutationSnapshot> mutations, CallerScope scope) {
-    if (!calls.hasQueuedCalls()) {
-      return Optional.empty();
-    }
-    long nowNanos = context.loop.getMonotonicNanos();
-    long remainingNanos = scope.limitDeadline(nowNanos + timeoutNanos) - nowNanos;
-    return mutations.stream()
-        .map(mutation -> locator.findOwner(mutation.key()))
-        .filter(Objects::nonNull)
-        .distinct()
-        .filter(server -> calls.isWriteQueueSaturated(server, remainingNanos))
-        .findFirst();
+  long getDeadlineNanos(long startNanos, CallerScope scope) {
+    return scope.limitDeadline(startNanos + timeoutNanos);
   }
 
   /** Makes the next attempt of {@code operation}, after a lookup if it needs one. */

@@ -2,14 +2,20 @@ package io.regionstore.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.rpc.CurrentCaller;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,6 +33,11 @@ class OverloadTest extends SimulatedClientTest {
   private final long[] busyUntilNanos = new long[3];
   private final List<Duration> latencies = new ArrayList<>();
   private final int[] slowdownFactors = {1, 1, 1};
+  private final List<CompletableFuture<?>> reads = new ArrayList<>();
+
+  /** Each is read once for every batch. */
+  private List<String> readKeys = List.of();
+
   private int executedRowCount;
   private int acknowledgedRowCount;
   private int unknownRowCount;
@@ -45,6 +56,62 @@ class OverloadTest extends SimulatedClientTest {
     runForMillis(1_000);
     assertThat(unknownRowCount).isZero();
     assertThat(executedRowCount).isEqualTo(acknowledgedRowCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.5, 3})
+  void admitsTheSameFractionOfReadsAndBatches(double loadFactor) {
+    startLimitedCluster(Duration.ofSeconds(1));
+    readKeys = List.of("a", "b", "c");
+    // A read costs as much as a row, which halves the capacity.
+    offerLoad(loadFactor / 2, 2);
+
+    assertThat(offerLoad(loadFactor / 2, 5).size())
+        .isBetween(
+            5 * CAPACITY_BATCHES_PER_SECOND / 2 * 9 / 10,
+            5 * CAPACITY_BATCHES_PER_SECOND / 2 * 11 / 10);
+  }
+
+  @Test
+  void rejectsNoReadAtAServerWithSpareCapacity() {
+    startLimitedCluster(Duration.ofSeconds(1));
+    slowdownFactors[0] = 8;
+    readKeys = List.of("b");
+
+    assertThat(offerLoad(0.25, 4).size()).isLessThan(CAPACITY_BATCHES_PER_SECOND * 6 / 10);
+    assertThat(reads).isNotEmpty().noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void sendsStartedOperationsAheadOfABacklogOfCalls() {
+    startLimitedCluster(Duration.ofSeconds(1));
+    await(table.get("a"));
+    List<CompletableFuture<Void>> writes =
+        IntStream.range(0, 100).mapToObj(index -> table.mutate(createLargeRow("a"))).toList();
+
+    // Starting all of the calls then takes twice the timeout.
+    clientProcess.setTimePerClockRead(Duration.ofMillis(20));
+    await(Futures.awaitEnd(Futures.awaitAll(writes)));
+    runForMillis(1_000);
+
+    assertThat(executedRowCount).isEqualTo(writes.size());
+  }
+
+  @Test
+  void rejectsCallsWhileTheEventLoopIsFarBehind() {
+    startClient(OPTIONS.withOperationTimeout(Duration.ofSeconds(1)));
+    clientProcess.pause();
+    CompletableFuture<Void> firstWrite = putValue("a", "first");
+    runForMillis(400);
+    CompletableFuture<Void> secondWrite = putValue("b", "second");
+    runForMillis(200);
+    CompletableFuture<Void> thirdWrite = putValue("c", "third");
+    clientProcess.resume();
+
+    await(CompletableFuture.allOf(firstWrite, secondWrite));
+    assertThat(simulation.awaitFailure(thirdWrite, AWAIT_TIMEOUT))
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageContaining("I/O thread is behind");
   }
 
   @Test
@@ -166,20 +233,28 @@ class OverloadTest extends SimulatedClientTest {
     cluster.moveRegion("b", 1);
     cluster.moveRegion("c", 2);
     for (FakeServer server : cluster.servers) {
-      server
-          .process
-          .getContext()
-          .transport()
-          .serve(
-              DataMethods.WRITE, request -> enqueueWrite(cluster.servers.indexOf(server), request));
+      int index = cluster.servers.indexOf(server);
+      Transport transport = server.process.getContext().transport();
+      transport.serve(DataMethods.WRITE, request -> enqueueWrite(index, request));
+      transport.serve(DataMethods.GET, request -> enqueueGet(index, request));
     }
     startClient(OPTIONS.withOperationTimeout(operationTimeout));
   }
 
-  /** Executes every request in FIFO order, with a random cost and no regard for its deadline. */
   private CompletableFuture<WriteResponse> enqueueWrite(int serverIndex, WriteRequest request) {
     int rowCount = request.length() / VALUE_BYTES;
     executedRowCount += rowCount;
+    return enqueueRequest(serverIndex, rowCount, WriteResponse.getDefaultInstance());
+  }
+
+  private CompletableFuture<GetResponse> enqueueGet(int serverIndex, GetRequest request) {
+    List<ByteString> rows = Collections.nCopies(request.getKeysCount(), ByteString.EMPTY);
+    return enqueueRequest(
+        serverIndex, rows.size(), GetResponse.newBuilder().addAllRows(rows).build());
+  }
+
+  /** Executes every request in FIFO order, with a random cost and no regard for its deadline. */
+  private <R> CompletableFuture<R> enqueueRequest(int serverIndex, int rowCount, R result) {
     long costNanos =
         (long)
             (simulation.getRandom().nextDouble(0.5, 1.5)
@@ -189,7 +264,7 @@ class OverloadTest extends SimulatedClientTest {
                 / CAPACITY_BATCHES_PER_SECOND);
     long nowNanos = simulation.getNowNanos();
     busyUntilNanos[serverIndex] = Math.max(busyUntilNanos[serverIndex], nowNanos) + costNanos;
-    var response = new CompletableFuture<WriteResponse>();
+    var response = new CompletableFuture<R>();
     cluster
         .servers
         .get(serverIndex)
@@ -199,7 +274,7 @@ class OverloadTest extends SimulatedClientTest {
         .getEventLoop()
         .schedule(
             Duration.ofNanos(busyUntilNanos[serverIndex] - nowNanos),
-            () -> response.complete(WriteResponse.getDefaultInstance()));
+            () -> response.complete(result));
     return response;
   }
 
@@ -210,6 +285,7 @@ class OverloadTest extends SimulatedClientTest {
     for (long index = 0; index < batchCount; index++) {
       long startNanos = simulation.getNowNanos();
       var _ = table.mutateBatch(BATCH).thenAccept(result -> recordResult(result, startNanos));
+      readKeys.forEach(key -> reads.add(table.get(key)));
       simulation.runFor(Duration.ofSeconds(durationSeconds).dividedBy(batchCount));
     }
     return List.copyOf(latencies);
