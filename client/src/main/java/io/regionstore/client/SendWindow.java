@@ -28,7 +28,10 @@ final class SendWindow {
     return limitBytes;
   }
 
-  /** Returns the latency of the call that ended last, divided by its target latency. */
+  /**
+   * Returns the latency of the call that ended last, divided by its target latency, or 1 if it was
+   * rejected.
+   */
   double getLastLatencyRatio() {
     return lastLatencyRatio;
   }
@@ -63,6 +66,7 @@ final class SendWindow {
 
   /** Adapts the limit to a call that an overloaded server has rejected. */
   void recordRejection(long sizeBytes) {
+    lastLatencyRatio = 1;
     limitBytes = Math.min(limitBytes, 2 * usedBytes);
     adjustLimit(sizeBytes, MIN_GROWTH);
   }
