@@ -48,9 +48,9 @@ record ProcessWarmup(Service service, EventLoop loop, boolean isRequestWarmupEna
     if (isRequestWarmupEnabled) {
       // A cluster that is still starting needs the CPU time more.
       Futures.invokeOn(loop, this::awaitReadiness).join();
-      // Real requests give the compiler better profiles, and need the CPU time.
+      // Real requests of any kind need the compiler and the CPU time more.
       IntStream.range(0, REQUEST_ROUND_COUNT)
-          .takeWhile(_ -> !regionServer.hasServedReadsAndWrites())
+          .takeWhile(_ -> !regionServer.hasServedLoad())
           .forEach(RequestWarmup::runRound);
     }
   }

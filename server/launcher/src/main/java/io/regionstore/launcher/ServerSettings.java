@@ -60,7 +60,7 @@ public final class ServerSettings {
           "server.request-warmup-enabled",
           "true",
           "Whether a region server's warm-up also runs writes and reads, so that its first ones are"
-              + " fast. That takes up to 15 s of CPU time at a low priority, while the server serves.");
+              + " fast. That takes up to 15 s of CPU time at a low priority, and ends once the server has real load.");
   public static final Setting<Duration> STOP_TIMEOUT =
       Setting.ofDuration(
           "server.stop-timeout",

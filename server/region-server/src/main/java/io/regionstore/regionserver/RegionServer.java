@@ -58,7 +58,7 @@ public final class RegionServer implements Service {
   /** How long the JIT needs for the hot paths of a loaded server that shares a small machine. */
   private static final Duration NEW_PROCESS_TIME = Duration.ofSeconds(30);
 
-  /** This many rows read and rows written in one report warm the JVM up by themselves. */
+  /** This many rows read or written in one report warm the JVM up by themselves. */
   private static final int MIN_WARMING_ROW_COUNT = 1_000;
 
   /** An incarnation of this server. */
@@ -82,7 +82,7 @@ public final class RegionServer implements Service {
   private boolean isRegistering;
   private boolean isDraining;
   private volatile boolean isWarmingUp;
-  private volatile boolean hasServedReadsAndWrites;
+  private volatile boolean hasServedLoad;
 
   public RegionServer(ProcessContext process) {
     this.process = process;
@@ -167,8 +167,8 @@ public final class RegionServer implements Service {
   }
 
   /** May be called from any thread. */
-  boolean hasServedReadsAndWrites() {
-    return hasServedReadsAndWrites;
+  boolean hasServedLoad() {
+    return hasServedLoad;
   }
 
   /** Returns the name of the table with {@code tableId}, or null if this server knows none. */
@@ -277,9 +277,9 @@ public final class RegionServer implements Service {
         request.getIsReportRequested()
             ? incarnation.host.takeRequestReport()
             : RequestReport.getDefaultInstance();
-    if (Math.min(requests.getReads().getRowCount(), requests.getWrites().getRowCount())
+    if (requests.getReads().getRowCount() + requests.getWrites().getRowCount()
         >= MIN_WARMING_ROW_COUNT) {
-      hasServedReadsAndWrites = true;
+      hasServedLoad = true;
     }
     return HeartbeatResponse.newBuilder()
         .setMapVersion(cluster.getMapVersion())

@@ -98,9 +98,9 @@ public final class ShardedRegionServer implements Service {
     }
   }
 
-  /** Returns whether a shard has had a substantial rate of both. May be called from any thread. */
-  public boolean hasServedReadsAndWrites() {
-    return shards.stream().anyMatch(shard -> shard.server.hasServedReadsAndWrites());
+  /** Returns whether a shard has had a substantial request rate. May be called from any thread. */
+  public boolean hasServedLoad() {
+    return shards.stream().anyMatch(shard -> shard.server.hasServedLoad());
   }
 
   /** See {@link RegionServer#findTableName}. It may be called on the loop of any shard. */
