@@ -5,6 +5,7 @@ import static io.regionstore.rpc.WireFormat.PREAMBLE_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
 import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameDecoder {
   static final int GROWTH_FACTOR = 4;
+
+  /** A larger buffer often needs a new chunk of the pool, whose page faults stall the loop. */
+  private static final int MAX_CONTIGUOUS_BYTES = 4 << 20;
+
+  private static final int COMPONENT_BYTES = 896 << 10;
 
   /** Receives frames. {@code body} is valid only during the call. */
   interface FrameListener {
@@ -94,9 +100,20 @@ final class FrameDecoder {
     fragmentTargetBytes = requiredBytes;
     int bufferedBytes = fragment == null ? 0 : fragment.readableBytes();
     int newBytes = Math.min(input.readableBytes(), requiredBytes - bufferedBytes);
-    int capacity = Math.min(requiredBytes, GROWTH_FACTOR * (bufferedBytes + newBytes));
+    boolean isLarge = requiredBytes > MAX_CONTIGUOUS_BYTES;
+    int receivedBytes = bufferedBytes + newBytes;
+    int capacity = Math.min(requiredBytes, GROWTH_FACTOR * receivedBytes);
     if (fragment == null) {
       fragment = allocator.ioBuffer(capacity);
+    } else if (fragment.writableBytes() < newBytes && isLarge) {
+      if (!(fragment instanceof CompositeByteBuf)) {
+        fragment =
+            allocator
+                .compositeDirectBuffer(Integer.MAX_VALUE)
+                .addComponent(/* increaseWriterIndex= */ true, fragment);
+      }
+      fragment.capacity(
+          Math.min(requiredBytes, receivedBytes + Math.min(receivedBytes, COMPONENT_BYTES)));
     } else if (fragment.writableBytes() < newBytes) {
       fragment.capacity(capacity);
     }
