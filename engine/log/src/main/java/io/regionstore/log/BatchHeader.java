@@ -12,21 +12,25 @@ import java.util.zip.CRC32C;
  * the last may be incomplete. All integers are big-endian.
  *
  * <pre>
- * batch  = header (entry+ | entryBytes:int32 compressedEntries)
+ * batch  = header (record+ | recordBytes:int32 compressedRecords)
  * header = format:int32 payloadBytes:int32 firstLsn:int64 payloadChecksum:int32 checksum:int32
- * entry  = length:int32 byte[length]
+ * record = tag:int32? length:int32 byte[length]
  * </pre>
  *
- * {@code format} is "RSL" and a byte: 1 for plain entries, 2 for {@link Codec#LZ4}, or 3 for {@link
- * Codec#ZSTD}. {@code payloadChecksum} is the CRC32C of the stored bytes after the header. {@code
- * checksum} is that of the 20 bytes before it, so that a damaged length cannot make a batch look
- * incomplete.
+ * A record without a tag is an entry. The tags are negative, and mark a fragment of an {@link
+ * EntryDictionary}, which has no LSN, or an entry that is stored as its delta. {@code format} is
+ * "RSL" and a byte: 1 for plain entries, 2 for {@link Codec#LZ4}, or 3 for {@link Codec#ZSTD}.
+ * {@code payloadChecksum} is the CRC32C of the stored bytes after the header. {@code checksum} is
+ * that of the 20 bytes before it, so that a damaged length cannot make a batch look incomplete.
  */
 record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum, Codec codec) {
   static final int SIZE_BYTES = 24;
 
   /** Exceeds the largest entry, of 144 MiB, plus a full batch before it. */
   static final int MAX_PAYLOAD_BYTES = 160 << 20;
+
+  static final int FRAGMENT_TAG = -1;
+  static final int DELTA_TAG = -2;
 
   private static final int PLAIN_FORMAT = 0x52534C01;
 

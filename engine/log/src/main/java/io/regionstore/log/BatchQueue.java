@@ -1,10 +1,13 @@
 package io.regionstore.log;
 
+import io.regionstore.log.DictionaryWriter.StoredDictionary;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The batches that are not durable yet, in LSN order. Owned by the event loop. */
@@ -27,6 +30,7 @@ final class BatchQueue {
   private long durableLsn;
   private long pendingBytes;
   private long lastDurableNanos;
+  private @Nullable Throwable closeReason;
 
   BatchQueue(EventLoop loop) {
     this.loop = loop;
@@ -34,6 +38,25 @@ final class BatchQueue {
   }
 
   long addEntry(byte[] bytes, int offset, int length) {
+    addRecord(batch -> batch.addEntry(bytes, offset, length));
+    return ++lastLsn;
+  }
+
+  long addDelta(ByteBuffer delta, StoredDictionary stored) {
+    addRecord(batch -> batch.addDelta(delta, stored));
+    return ++lastLsn;
+  }
+
+  /** Completes with the id of the segment that has acknowledged {@code fragment}. */
+  CompletableFuture<Long> addFragment(ByteBuffer[] fragment) {
+    if (closeReason != null) {
+      return CompletableFuture.failedFuture(closeReason);
+    }
+    Batch batch = addRecord(openBatch -> openBatch.addFragment(fragment));
+    return batch.getDurableFuture().thenApply(_ -> batch.getSegmentId());
+  }
+
+  private Batch addRecord(Consumer<Batch> recordWriter) {
     Batch batch = unsentBatches.peekLast();
     if (batch == null || isFull(batch)) {
       byte[] buffer =
@@ -42,9 +65,10 @@ final class BatchQueue {
       unsentBatches.add(batch);
       pendingBytes += BatchHeader.SIZE_BYTES;
     }
-    batch.addEntry(bytes, offset, length);
-    pendingBytes += Integer.BYTES + length;
-    return ++lastLsn;
+    int previousBytes = batch.getSizeBytes();
+    recordWriter.accept(batch);
+    pendingBytes += batch.getSizeBytes() - previousBytes;
+    return batch;
   }
 
   /** Assigns an LSN to an entry that a closed log will never write. */
@@ -100,9 +124,12 @@ final class BatchQueue {
     return batch.getDurableFuture();
   }
 
-  /** Returns the oldest unsent batch, which takes no further entry. */
-  Batch finishNextBatch() {
-    Batch batch = unsentBatches.getFirst();
+  /** Returns the oldest unsent batch, for the given segment. It takes no further entry. */
+  Batch finishNextBatch(long segmentId) {
+    Batch queued = unsentBatches.removeFirst();
+    Batch batch = queued.bindToSegment(segmentId);
+    unsentBatches.addFirst(batch);
+    pendingBytes += batch.getSizeBytes() - queued.getSizeBytes();
     batch.finish();
     return batch;
   }
@@ -138,6 +165,7 @@ final class BatchQueue {
   }
 
   void failAll(Throwable failure) {
+    closeReason = failure;
     requeueSentBatches();
     pendingBytes = 0;
     while (hasUnsent()) {

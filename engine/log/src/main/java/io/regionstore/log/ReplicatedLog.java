@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private final BatchEncoder encoder;
   private final SegmentChain segments;
   private final BatchQueue batches;
+  private final DictionaryWriter dictionaries;
   private final BarrierQueue barriers;
   private final SendPacer appendPacer;
   private final SendPacer barrierPacer;
@@ -87,6 +89,8 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
         new BatchEncoder(
             environment, context.settings().get(LogSettings.COMPRESSION), this::sendBatches);
     this.batches = new BatchQueue(loop);
+    this.dictionaries =
+        new DictionaryWriter(batches, () -> scheduleBatch(/* isContended= */ false));
     this.barriers = new BarrierQueue(loop);
     Duration maxUnresponsiveTime = interval.multipliedBy(2);
     this.appendPacer = new SendPacer(loop, maxUnresponsiveTime, this::sendBatches);
@@ -114,11 +118,17 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     if (closedFailure != null) {
       return batches.skipEntry();
     }
-    long lsn = batches.addEntry(bytes, offset, length);
+    long lsn = dictionaries.addEntry(bytes, offset, length);
     appendPacer.recordArrival();
     barrierPacer.recordArrival();
     scheduleBatch(/* isContended= */ false);
     return lsn;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> runWithDictionary(
+      byte[] bytes, int length, Supplier<CompletableFuture<T>> action) {
+    return dictionaries.runWithDictionary(new EntryDictionary(bytes, length), action);
   }
 
   @Override
@@ -233,7 +243,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
       if (segment == null || (batches.getSentCount() > 0 && selectRollTarget().isPresent())) {
         return;
       }
-      ByteBuffer encoded = encoder.tryEncode(batches.finishNextBatch());
+      ByteBuffer encoded = encoder.tryEncode(batches.finishNextBatch(segment.getFileId()));
       if (encoded == null) {
         return;
       }
@@ -329,7 +339,8 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   /** Returns the spare to roll to, if there is a reason to roll and a spare that serves it. */
   private Optional<Segment> selectRollTarget() {
     Segment current = getUsableSegment();
-    if (current == null || current.getDurableBytes() + batches.getSentBytes() >= segmentSizeBytes) {
+    long maxBytes = segmentSizeBytes + dictionaries.getSegmentExtensionBytes();
+    if (current == null || current.getDurableBytes() + batches.getSentBytes() >= maxBytes) {
       return segments.selectSpare();
     }
     return current.isHealthy()

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 final class SegmentDecoder {
   private final EntryConsumer consumer;
   private final BatchCompressor compressor = new BatchCompressor();
+  private final EntryDictionary.Assembler assembler = new EntryDictionary.Assembler();
 
   /** Collects a header, or a whole batch once its header is known. */
   private ByteBuffer partialBatch = ByteBuffer.allocate(BatchHeader.SIZE_BYTES);
@@ -74,13 +75,36 @@ final class SegmentDecoder {
       payload = compressor.decompressPayload(header.codec(), payload);
     }
     while (payload.hasRemaining()) {
-      int length = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();
-      if (length < 0 || length > payload.remaining()) {
-        throw createCorruption("has an entry with invalid length=" + length);
-      }
-      consumer.accept(nextLsn++, payload.array(), payload.position(), length);
-      payload.position(payload.position() + length);
+      decodeRecord(payload);
     }
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // The payload comes from ByteBuffer.wrap.
+  private void decodeRecord(ByteBuffer payload) {
+    int tag = readInt(payload);
+    int length =
+        tag == BatchHeader.FRAGMENT_TAG || tag == BatchHeader.DELTA_TAG ? readInt(payload) : tag;
+    if (length < 0 || length > payload.remaining()) {
+      throw createCorruption("has an entry with invalid length=" + length);
+    }
+    int offset = payload.position();
+    payload.position(offset + length);
+    switch (tag) {
+      case BatchHeader.FRAGMENT_TAG -> assembler.addFragment(payload.slice(offset, length));
+      case BatchHeader.DELTA_TAG -> {
+        byte[] entry = assembler.takeDictionary().decodeDelta(payload.slice(offset, length));
+        consumer.accept(nextLsn++, entry, 0, entry.length);
+      }
+      default -> consumer.accept(nextLsn++, payload.array(), offset, length);
+    }
+  }
+
+  private int readInt(ByteBuffer payload) {
+    if (payload.remaining() < Integer.BYTES) {
+      throw createCorruption(
+          "has an entry with an invalid length of %d bytes".formatted(payload.remaining()));
+    }
+    return payload.getInt();
   }
 
   private StoreException createCorruption(String problem) {

@@ -2,6 +2,7 @@ package io.regionstore.log;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One incarnation's log. Entries get consecutive log sequence numbers (LSNs) from 1.
@@ -14,6 +15,14 @@ public interface WriteAheadLog {
 
   /** Buffers a copy of an entry for the next group commit, and returns its LSN. Never throws. */
   long append(byte[] bytes, int offset, int length);
+
+  /**
+   * Stores the first {@code length} of {@code bytes} gradually, between other entries, and then
+   * runs {@code action}. If that appends an entry with nearly the same end, later entries need not
+   * wait for its transfer. Only speed depends on this. {@code bytes} must never change afterwards.
+   */
+  <T> CompletableFuture<T> runWithDictionary(
+      byte[] bytes, int length, Supplier<CompletableFuture<T>> action);
 
   /** Returns the LSN of the last append, or 0. */
   long getLastLsn();

@@ -62,8 +62,12 @@ final class LogFixture {
   CompletableFuture<Void> appendEntry(WriteAheadLog log, int sizeBytes) {
     byte[] entry = new byte[sizeBytes];
     simulation.getRandom().nextBytes(entry);
+    return appendEntry(log, entry);
+  }
+
+  CompletableFuture<Void> appendEntry(WriteAheadLog log, byte[] entry) {
     appendedEntries.add(UnsafeByteOperations.unsafeWrap(entry));
-    long lsn = log.append(entry, 0, sizeBytes);
+    long lsn = log.append(entry, 0, entry.length);
     assertThat(lsn).isEqualTo(appendedEntries.size());
     return log.awaitDurable(lsn).thenRun(() -> acknowledgedLsn = Math.max(acknowledgedLsn, lsn));
   }
