@@ -35,6 +35,9 @@ final class MutationResolver {
   private static final int MAX_REWRITTEN_COLUMN_COUNT = 10_000;
   private static final int MAX_CHEAP_ENTRY_BYTES = 4 << 10;
 
+  /** Fits a row delete and a retention version, so that they cause no copy of a large entry. */
+  private static final int HEADROOM_BYTES = 64;
+
   private final HostContext host;
   private final MutationCursor mutations = new MutationCursor();
   private final RowEntryCursor copy = new RowEntryCursor();
@@ -55,6 +58,7 @@ final class MutationResolver {
     Limits.checkLength("row mutation", entry.getMutationsLength(), Limits.MAX_MUTATION_BYTES);
     wasEntryCostly = entry.getLength() > MAX_CHEAP_ENTRY_BYTES;
     int entryOffset = output.getLength();
+    output.reserve(entry.getLength() + HEADROOM_BYTES);
     output.writeBytes(entry.getArray(), entry.getOffset(), entry.getLength());
     mutations.reset(
         output.getArray(),

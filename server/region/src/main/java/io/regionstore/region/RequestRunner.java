@@ -76,6 +76,11 @@ final class RequestRunner {
     return scheduler.isStepBudgetSpent();
   }
 
+  /** Returns whether small requests have arrived recently, to which bulk work should yield. */
+  boolean isContended() {
+    return scheduler.isContended();
+  }
+
   private ReadContext createContext() {
     ReadContext context = engine.createReadContext();
     context.setLongStepListener(longStepListener);

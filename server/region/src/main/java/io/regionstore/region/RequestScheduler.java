@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * never for the queue.
  *
  * <p>A request runs as one or more steps. A step runs inline while the turn has budget left and no
- * step is queued. Otherwise it joins one of its table's queues: for small requests, bulk reads or
- * bulk writes. The queue that has used the least time runs next, and serves its clients in
- * round-robin order. The event loop polls its sockets between turns.
+ * step is queued. A small request also passes queued bulk work. Any other step joins one of its
+ * table's queues: for small requests, bulk reads or bulk writes. The queue that has used the least
+ * time runs next, and serves its clients in round-robin order. The event loop polls its sockets
+ * between turns.
  *
  * <p>Confined to the event loop. See journal/request-scheduling.md and journal/overload.md.
  */
@@ -47,7 +48,7 @@ final class RequestScheduler {
   static final Duration BULK_BUDGET = Duration.ofMillis(1);
 
   /** Yielding bulk writes wait above this log backlog, which a small write would wait behind. */
-  static final long MAX_BULK_LOG_BYTES = 1 << 20;
+  static final long MAX_BULK_LOG_BYTES = 512 << 10;
 
   /** Guarantees progress to bulk writes, whatever the log's backlog. */
   static final Duration MAX_BULK_DEFERRAL = Duration.ofMillis(20);
@@ -143,7 +144,12 @@ final class RequestScheduler {
 
   private long virtualNanos;
   private long queuedBytes;
+  private int smallQueueCount;
+
+  // The time of this turn's ordinary steps, and of its yielding bulk steps.
   private long turnNanos;
+  private long yieldingNanos;
+
   private long stepStartNanos;
   private long stepBudgetNanos;
   private long contentionEndNanos;
@@ -208,6 +214,11 @@ final class RequestScheduler {
         && loop.getMonotonicNanos() - stepStartNanos >= BULK_BUDGET.toNanos();
   }
 
+  /** Returns whether small requests have arrived recently, to which bulk work should yield. */
+  boolean isContended() {
+    return isContended(loop.getMonotonicNanos());
+  }
+
   void reportMetrics(MetricSink sink) {
     sink.addHistogram("request.queue.delay.seconds", "How long queued steps waited", queueDelays);
     sink.addGauge(
@@ -221,10 +232,13 @@ final class RequestScheduler {
   }
 
   private boolean tryRunInline(Request request, long nowNanos) {
-    if (!queuesByKey.isEmpty()
-        || (request.isBulk() && request.isWrite() && isLogContended(nowNanos))
-        || isStepRunning
-        || isTurnBudgetSpent()) {
+    boolean mustWait =
+        request.isBulk()
+            ? !queuesByKey.isEmpty()
+                || isTurnBudgetSpent()
+                || (request.isWrite() && isLogContended(nowNanos))
+            : smallQueueCount > 0 || turnNanos >= TURN_BUDGET.toNanos();
+    if (mustWait || isStepRunning) {
       return false;
     }
     runTimedStep(request, nowNanos);
@@ -247,7 +261,7 @@ final class RequestScheduler {
   }
 
   private boolean isTurnBudgetSpent() {
-    return turnNanos >= TURN_BUDGET.toNanos();
+    return turnNanos >= TURN_BUDGET.toNanos() || yieldingNanos >= BULK_BUDGET.toNanos();
   }
 
   private boolean isQueueFull(QueueKey key) {
@@ -264,6 +278,7 @@ final class RequestScheduler {
       queue = new TableQueue(key, nowNanos);
       queue.virtualNanos = Math.max(virtualNanos, finishNanosByKey.getOrDefault(key, 0L));
       queuesByKey.put(key, queue);
+      smallQueueCount += key.isBulk() ? 0 : 1;
       readyQueues.add(queue);
     }
     long sizeBytes = OVERHEAD_BYTES_PER_STEP + request.getSizeBytes();
@@ -289,6 +304,7 @@ final class RequestScheduler {
 
   private void runTurn() {
     turnNanos = 0;
+    yieldingNanos = 0;
     try {
       while (!readyQueues.isEmpty() && !isTurnBudgetSpent()) {
         runNextStep(readyQueues.remove());
@@ -347,6 +363,7 @@ final class RequestScheduler {
   private void releaseQueue(TableQueue queue) {
     if (queue.steps.isEmpty() && queue.unblockedSteps.isEmpty()) {
       queuesByKey.remove(queue.key);
+      smallQueueCount -= queue.key.isBulk() ? 0 : 1;
     } else {
       queue.virtualNanos = Math.max(queue.virtualNanos, virtualNanos);
       readyQueues.add(queue);
@@ -367,7 +384,11 @@ final class RequestScheduler {
       isStepRunning = false;
     }
     long stepNanos = loop.getMonotonicNanos() - stepStartNanos;
-    turnNanos += isYielding ? stepNanos * TURN_BUDGET.toNanos() / BULK_BUDGET.toNanos() : stepNanos;
+    if (isYielding) {
+      yieldingNanos += stepNanos;
+    } else {
+      turnNanos += stepNanos;
+    }
     if (stepNanos >= TURN_BUDGET.toNanos()) {
       finishNanosByKey.putLast(new QueueKey(request), virtualNanos + stepNanos);
       if (finishNanosByKey.size() > MAX_FINISH_TIME_COUNT) {

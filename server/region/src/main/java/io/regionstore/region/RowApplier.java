@@ -7,6 +7,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,10 +17,16 @@ import java.util.concurrent.CompletableFuture;
 final class RowApplier {
   private static final int RETAINED_BUFFER_BYTES = 4 << 20;
 
+  /** A buffer of up to this size is kept while large entries continue to use it. */
+  private static final int MAX_REUSED_BUFFER_BYTES = 20 << 20;
+
+  private static final Duration BUFFER_IDLE_TIMEOUT = Duration.ofSeconds(2);
+
   private final HostContext host;
   private final MutationResolver resolver;
   private final RowEntryCursor resolvedEntry = new RowEntryCursor();
   private ByteWriter logEntry = new ByteWriter(0);
+  private long lastLargeEntryNanos;
 
   RowApplier(HostContext host) {
     this.host = host;
@@ -72,6 +79,17 @@ final class RowApplier {
       host.log().append(logEntry.getArray(), 0, logEntry.getLength());
     }
     if (logEntry.getArray().length > RETAINED_BUFFER_BYTES) {
+      releaseIdleBuffer();
+    }
+  }
+
+  private void releaseIdleBuffer() {
+    long nowNanos = host.environment().getEventLoop().getMonotonicNanos();
+    if (logEntry.getLength() > RETAINED_BUFFER_BYTES) {
+      lastLargeEntryNanos = nowNanos;
+    }
+    if (logEntry.getArray().length > MAX_REUSED_BUFFER_BYTES
+        || nowNanos - lastLargeEntryNanos > BUFFER_IDLE_TIMEOUT.toNanos()) {
       logEntry = new ByteWriter(0);
     }
   }

@@ -9,6 +9,9 @@ final class WriteAdmission {
   private static final long MAX_PENDING_LOG_BYTES = 64 << 20;
   private static final int LOG_LIMIT_FACTOR = 4;
 
+  /** Above the share at which flushes run at full speed. */
+  private static final double YIELDING_LIMIT_SHARE = 0.85;
+
   private final HostContext host;
   private final long maxPendingLogBytes;
   private final long maxMemtableBytes;
@@ -32,13 +35,28 @@ final class WriteAdmission {
 
   /** Returns why the host takes no write now, or null. */
   @Nullable Rejection checkHost() {
-    if (host.log().getPendingBytes() > maxPendingLogBytes) {
+    return checkLimits(1);
+  }
+
+  /** As {@link #checkHost}, for bulk writes that must leave a reserve to small ones. */
+  @Nullable Rejection checkHostForYieldingWrite() {
+    return checkLimits(YIELDING_LIMIT_SHARE);
+  }
+
+  /** Returns whether a write is admitted even after the log has taken its dictionary. */
+  boolean canStageWrite(int length) {
+    return checkHostForYieldingWrite() == null
+        && host.log().getRetainedBytes() + 2L * length < YIELDING_LIMIT_SHARE * maxLogBytes;
+  }
+
+  private @Nullable Rejection checkLimits(double share) {
+    if (host.log().getPendingBytes() > share * maxPendingLogBytes) {
       return Rejections.createOverloaded(OverloadCause.LOG_BACKLOG);
     }
-    if (host.engine().getMemtableBytes() > maxMemtableBytes) {
+    if (host.engine().getMemtableBytes() > share * maxMemtableBytes) {
       return Rejections.createOverloaded(OverloadCause.MEMTABLE_MEMORY);
     }
-    if (host.log().getRetainedBytes() > maxLogBytes) {
+    if (host.log().getRetainedBytes() > share * maxLogBytes) {
       return Rejections.createOverloaded(OverloadCause.LOG_SIZE);
     }
     return null;

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves batches of unconditional row mutations. */
 final class WriteHandler {
   private static final int PREFETCH_ROW_COUNT = 32;
+  private static final int MIN_STAGED_BYTES = 2 << 20;
   private static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_MUTATION_BYTES;
 
   /**
@@ -89,14 +90,14 @@ final class WriteHandler {
     heldBytes += length;
     return (needsSort
             ? presorter.sortWrite(request).thenCompose(sorted -> scheduleWrite(sorted, trace))
-            : scheduleWrite(request, trace))
+            : stageAndScheduleWrite(request, trace))
         .whenComplete((_, _) -> heldBytes -= length);
   }
 
   /** Applies {@code request} without queueing or slicing it. */
   CompletableFuture<WriteResponse> writeImmediately(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
-    return runner.runImmediately(new Batch(request, () -> false));
+    return runner.runImmediately(new Batch(request, /* isBulk= */ false, () -> false));
   }
 
   void markOperationsCompleted(CompletedOperations completed) {
@@ -113,13 +114,42 @@ final class WriteHandler {
         : ByteString.EMPTY;
   }
 
+  /** A large row goes to the log in fragments first, if small requests would wait behind it. */
+  private CompletableFuture<WriteResponse> stageAndScheduleWrite(
+      WriteRequest request, RequestTrace trace) {
+    if (request.length() < MIN_STAGED_BYTES
+        || !runner.isContended()
+        || !isServedSingleRow(request)) {
+      return scheduleWrite(request, trace);
+    }
+    // The log may read the array until the entry is durable, so it must not return to the pool.
+    var unpooled =
+        new WriteRequest(
+            request.tableId(), request.schemaVersion(), request.entries(), request.length());
+    return host.log()
+        .runWithDictionary(
+            request.entries(), request.length(), () -> scheduleWrite(unpooled, trace));
+  }
+
+  private boolean isServedSingleRow(WriteRequest request) {
+    entry.reset(request.entries(), 0, request.length());
+    return entry.advance()
+        && entry.getLength() == request.length()
+        && admission.canStageWrite(request.length())
+        && router
+                .getRoutes(request.tableId(), request.schemaVersion())
+                .findServingRegion(entry.copyKey(), /* isReverse= */ false)
+            != null;
+  }
+
   private CompletableFuture<WriteResponse> scheduleWrite(WriteRequest request, RequestTrace trace) {
+    boolean isBulk = request.length() >= DataMethods.LARGE_WRITE_BYTES;
     return runner.runScheduled(
         trace,
-        request.length() >= DataMethods.LARGE_WRITE_BYTES,
+        isBulk,
         request::length,
         this::createRejection,
-        new Batch(request, runner::isStepBudgetSpent));
+        new Batch(request, isBulk, runner::isStepBudgetSpent));
   }
 
   private WriteResponse createRejection(Rejection rejection) {
@@ -174,6 +204,7 @@ final class WriteHandler {
    */
   private final class Batch implements RequestRunner.Step<WriteResponse> {
     private final WriteRequest request;
+    private final boolean isBulk;
     private final BooleanSupplier shouldYield;
     private final BitSet appliedRows = new BitSet();
 
@@ -183,7 +214,8 @@ final class WriteHandler {
     private int nextIndex;
     private int nextOffset;
 
-    Batch(WriteRequest request, BooleanSupplier shouldYield) {
+    Batch(WriteRequest request, boolean isBulk, BooleanSupplier shouldYield) {
+      this.isBulk = isBulk;
       this.request = request;
       this.shouldYield = shouldYield;
     }
@@ -230,7 +262,10 @@ final class WriteHandler {
 
     private void applyRows(ReadContext context) {
       RequestRouter.Routes routes = router.getRoutes(request.tableId(), request.schemaVersion());
-      Rejection hostRejection = admission.checkHost();
+      Rejection hostRejection =
+          isBulk && runner.isContended()
+              ? admission.checkHostForYieldingWrite()
+              : admission.checkHost();
       entry.reset(request.entries(), nextOffset, request.length() - nextOffset);
       lookahead.reset(request.entries(), nextOffset, request.length() - nextOffset);
       Memtable memtable =

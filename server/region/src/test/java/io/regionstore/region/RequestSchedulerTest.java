@@ -159,6 +159,23 @@ class RequestSchedulerTest {
   }
 
   @Test
+  void runsSmallRequestsInlineBesideABulkBacklogWithoutStarvingIt() {
+    for (int index = 0; index < 8; index++) {
+      scheduler.startRequest(createRequest("bulk", request -> request.isBulk = true));
+    }
+    startRequests("first", 1, 1, Duration.ZERO, 0);
+    loop.runNextTimer();
+    loop.runNextTimer();
+    executedNames.clear();
+
+    startRequests("small", 1, 8, HALF_TURN, 0);
+    assertThat(executedNames).containsExactly("small0", "small1");
+
+    loop.runAllTimers();
+    assertThat(executedNames).containsSubsequence("bulk", "bulk", "small7");
+  }
+
+  @Test
   void defersABulkWriteForTheLogOnlyBesideSmallRequests() {
     pendingLogBytes = RequestScheduler.MAX_BULK_LOG_BYTES + 1;
     scheduler.startRequest(createRequest("alone", request -> request.isBulk = true));
