@@ -67,7 +67,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |
 | [test-runner](test-runner.md) | Parallel test jobs, cheaper schedules, and the causes of flaky runs |
 | [recovery-time](recovery-time.md) | Where a recovery's time went, held refusals, warming a new JVM, and false detections |
-| [slow-servers](slow-servers.md) | Weights that follow latency, the slow start of a new process, and larger hand-overs |
+| [slow-servers](slow-servers.md) | Weights that follow latency and saturation, the fencing of a stalled server, the slow start of a new process, and larger hand-overs |
 | [warm-up](warm-up.md) | Why the first reads stalled writes too, and the requests that a region server runs at its start |
 | [multi-range-scans](multi-range-scans.md) | Many ranges with one request per server, in the client and the gateway |
 | [shaded-client](shaded-client.md) | One client jar that works beside HBase's |

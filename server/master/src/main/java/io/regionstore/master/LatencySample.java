@@ -25,7 +25,7 @@ record LatencySample(
       new LatencySample(Double.NaN, Double.NaN, Double.NaN, 0, 0, Double.NaN);
 
   // Latencies up to these thresholds are acceptable, whatever the other servers achieve.
-  static final double HEARTBEAT_THRESHOLD_MILLIS = 10;
+  private static final double HEARTBEAT_THRESHOLD_MILLIS = 10;
   private static final double REQUEST_THRESHOLD_MILLIS = 32;
 
   /** An outlier has at least this multiple of the cluster's median latency. */

@@ -42,9 +42,13 @@ final class LatencyTracker {
     remainingGraceSampleCount = GRACE_SAMPLE_COUNT;
   }
 
+  boolean isInGracePeriod() {
+    return remainingGraceSampleCount > 0;
+  }
+
   /** Returns whether the last heartbeats were very late, outside a grace period. */
   boolean isStalled() {
-    return remainingGraceSampleCount == 0 && lastSample.isStalled();
+    return !isInGracePeriod() && lastSample.isStalled();
   }
 
   LatencySample getLastSample() {

@@ -41,7 +41,7 @@ public final class MasterSettings {
       Setting.ofCount(
           "master.balancer-max-moves",
           "256",
-          "The most moves that the balancer starts in a second, and has in progress, in the cluster.");
+          "The most moves that the balancer starts in a second, and has in progress, in the cluster. Evictions from slow servers may be eight times as many.");
 
   public static final Setting<Boolean> MERGE_ENABLED =
       Setting.ofBoolean(

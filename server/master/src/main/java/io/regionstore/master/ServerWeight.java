@@ -9,13 +9,13 @@ final class ServerWeight {
   /** A single pause that the failure detector tolerates affects at most two samples. */
   private static final int SLOW_SCORE_LIMIT = 3;
 
-  /** A smaller weight is rounded to 0. */
-  private static final double MIN_WEIGHT = 0.1;
+  /** Above this mean delay, any request to the server is slow. Bulk transfers can cause less. */
+  private static final double DRAIN_HEARTBEAT_DELAY_MILLIS = 30;
 
-  private static final double REQUEST_OUTLIER_FACTOR = 0.7;
+  private static final double DECREASE_FACTOR = 0.7;
 
-  /** Slow requests on a responsive event loop may be due to the regions, so some of them stay. */
-  private static final double MIN_REQUEST_OUTLIER_WEIGHT = 0.25;
+  /** On a responsive event loop the cause may be the load itself, so some of it stays. */
+  private static final double MIN_RESPONSIVE_WEIGHT = 0.25;
 
   private static final double INCREMENT = 0.05;
 
@@ -69,15 +69,14 @@ final class ServerWeight {
   /**
    * Advances by one sample.
    *
-   * @param isMoving whether moves from or to the server are in progress. Until they end, the sample
-   *     says nothing about the present weight
+   * @param isTransient whether the sample reflects moves or a replay, and not the present weight
    * @param maxDecrease the most weight that the other servers can take over
    */
   void update(
       LatencySample sample,
       LatencySample median,
       boolean isWarmingUp,
-      boolean isMoving,
+      boolean isTransient,
       double maxDecrease) {
     isOutlier = sample.isOutlier(median);
     boolean isSaturated = sample.isSaturationOutlier(median);
@@ -85,7 +84,7 @@ final class ServerWeight {
     if (isOutlier) {
       healthySampleCount = Math.max(0, healthySampleCount - SLOW_SCORE_LIMIT);
       // Ordinary balancing relieves a server that is saturated only because it has more load.
-      boolean isExempt = isMoving || (isSaturated && !sample.hasLowSpeed(median));
+      boolean isExempt = isTransient || (isSaturated && !sample.hasLowSpeed(median));
       if (!isWarmingUp && (sample.isStalled() || !isExempt) && ++slowScore == SLOW_SCORE_LIMIT) {
         slowScore = 0;
         demoteTo(Math.max(computeReducedValue(sample, median), value - maxDecrease));
@@ -98,7 +97,7 @@ final class ServerWeight {
       holdSampleCount = MIN_HOLD_SAMPLE_COUNT;
       hasRisenSinceDemotion = false;
     }
-    if (isMoving) {
+    if (isTransient) {
       return;
     }
     if (isDemoted) {
@@ -120,17 +119,15 @@ final class ServerWeight {
   }
 
   private double computeReducedValue(LatencySample sample, LatencySample median) {
-    boolean isSaturated = sample.isSaturationOutlier(median);
-    if (!sample.isHeartbeatOutlier(median) || (isSaturated && !sample.isStalled())) {
-      double maxValue =
-          isSaturated && sample.hasLowSpeed(median) ? sample.getRelativeSpeed(median) : 1;
-      return Math.min(
-          value,
-          Math.max(MIN_REQUEST_OUTLIER_WEIGHT, Math.min(maxValue, value * REQUEST_OUTLIER_FACTOR)));
+    if (sample.isHeartbeatOutlier(median)
+        && sample.heartbeatDelayMillis() > DRAIN_HEARTBEAT_DELAY_MILLIS) {
+      return 0;
     }
-    double reducedValue =
-        value / 2 * LatencySample.HEARTBEAT_THRESHOLD_MILLIS / sample.heartbeatDelayMillis();
-    return reducedValue < MIN_WEIGHT ? 0 : reducedValue;
+    double reducedValue = value * DECREASE_FACTOR;
+    if (sample.isSaturationOutlier(median) && sample.hasLowSpeed(median)) {
+      reducedValue = Math.min(reducedValue, sample.getRelativeSpeed(median));
+    }
+    return Math.min(value, Math.max(MIN_RESPONSIVE_WEIGHT, reducedValue));
   }
 
   private void demoteTo(double reducedValue) {

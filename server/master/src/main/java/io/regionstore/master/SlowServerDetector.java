@@ -41,12 +41,11 @@ final class SlowServerDetector {
     for (ServerSession server : servers) {
       double previousWeight = server.weight.getValue();
       LatencySample sample = server.latency.getLastSample();
+      boolean isTransient =
+          movingServerIds.contains(server.getId())
+              || (server.latency.isInGracePeriod() && sample.isOutlier(median));
       server.weight.update(
-          sample,
-          median,
-          server.isWarmingUp,
-          movingServerIds.contains(server.getId()),
-          Math.max(0, maxDecrease));
+          sample, median, server.isWarmingUp, isTransient, Math.max(0, maxDecrease));
       if (server.weight.getValue() < previousWeight) {
         maxDecrease -= previousWeight - server.weight.getValue();
         demotionCount++;

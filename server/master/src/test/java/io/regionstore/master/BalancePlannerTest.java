@@ -81,6 +81,41 @@ class BalancePlannerTest {
     assertThat(cluster.planEvictionsFromFirstServer()).hasSize(expectedMoveCount);
   }
 
+  @Test
+  void keepsHotRegionOnSaturatedServer() {
+    var cluster = new Cluster(3);
+    cluster.addRegions(0, 1, GIB, 50_000);
+    IntStream.range(0, 3).forEach(serverId -> cluster.addRegions(serverId, 4, GIB, 100));
+    cluster.capacitiesByServerId.put(0L, new Capacity(0.25, 0.5, true));
+
+    assertThat(cluster.planEvictionsFromFirstServer())
+        .extracting(Move::regionId)
+        .containsExactly(2L, 3L, 4L, 5L);
+  }
+
+  @Test
+  void evensOutSmallDifferenceForSaturatedServer() {
+    var cluster = new Cluster(2);
+    cluster.addRegions(0, 23, GIB, 100);
+    cluster.addRegions(1, 19, GIB, 100);
+    cluster.capacitiesByServerId.put(0L, new Capacity(1, 0.5, true));
+
+    assertThat(cluster.balance(regionId -> true)).isEqualTo(1);
+  }
+
+  @Test
+  void keepsRateOfRegionThatSplits() {
+    var cluster = new Cluster(1);
+    cluster.addRegions(0, 1, GIB, 5_000);
+    List<RegionReport> daughters =
+        IntStream.of(2, 3)
+            .mapToObj(regionId -> RegionReport.newBuilder().setRegionId(regionId).build())
+            .toList();
+
+    assertThat(cluster.listLoads().getFirst().advance(daughters, 1).operationsPerSecond())
+        .isEqualTo(5_000);
+  }
+
   @Property(tries = 200, seed = "3")
   void convergesWithoutCooldowns(@ForAll long seed) {
     var random = new Random(seed);

@@ -74,6 +74,22 @@ class ServerWeightTest {
     assertThat(weight.getValue()).isEqualTo(expectedWeight);
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, 1, 1", "20, 3, 0.25", "110, 3, 0", "110, 100, 1"})
+  void fallsToZeroOnlyForLongHeartbeatDelays(
+      double delayMillis, double medianMillis, double expectedWeight) {
+    for (int second = 0; second < 30; second++) {
+      weight.update(
+          createHeartbeatSample(delayMillis), createHeartbeatSample(medianMillis), false, false, 1);
+    }
+
+    assertThat(weight.getValue()).isEqualTo(expectedWeight);
+  }
+
+  private static LatencySample createHeartbeatSample(double delayMillis) {
+    return new LatencySample(delayMillis, 8, 8, 0.2, 0.4, 1_000);
+  }
+
   private static LatencySample createBusySample(double busyShare, double nanosPerRow) {
     return new LatencySample(1, 8, 8, 0.5, busyShare, nanosPerRow);
   }

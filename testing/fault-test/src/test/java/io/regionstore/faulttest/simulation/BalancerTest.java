@@ -13,32 +13,28 @@ import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The moves that slow, new and stopping servers cause under a steady write load. */
+@SuppressWarnings("NullAway.Init") // startLoad assigns the fields.
 class BalancerTest {
   private static final int REGION_COUNT = 120;
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(5);
 
   private final Simulation simulation = new Simulation(1);
-  private final ScriptedCluster script =
-      new ScriptedCluster(
-          new SimulatedCluster(
-              simulation,
-              Map.of(
-                  "region.flush-size", "64MiB",
-                  "region.log-max-size", "64MiB",
-                  "log.segment-size", "4MiB",
-                  "storage.max-file-size", "1GiB")));
-  private final List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
-  private final Node server = servers.getFirst();
   private final List<CompletableFuture<Void>> writes = new ArrayList<>();
   private boolean isWriting = true;
+  private ScriptedCluster script;
+  private List<Node> servers;
+  private Node server;
 
   @AfterEach
   void checkThatAllWritesAreStored() {
@@ -75,6 +71,29 @@ class BalancerTest {
     pauseRepeatedly(List.of(server), 30);
     assertThat(moves.getMatchCount()).isZero();
     assertThat(script.cluster.getActiveMaster().readGauge("balancer.slow.shards")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60_000})
+  void emptiesSlowHostOfManyShards(int backgroundLatencyMillis) {
+    startLoad(4_800, Map.of("region.shard-count", "24"));
+    assertThat(countRegions()).isEqualTo(1_200);
+    NetworkRule moves =
+        simulation
+            .getNetwork()
+            .delayMessages(
+                NetworkRule.matchRequests(ClusterMethods.RELEASE_REGION)
+                    .and(
+                        message ->
+                            message.destination().withShardIndex(0).equals(server.getAddress())),
+                Duration.ZERO);
+    server.getProcess().setBackgroundLatency(Duration.ofMillis(backgroundLatencyMillis));
+
+    pauseRepeatedly(List.of(server), 8);
+
+    assertThat(servers.stream().skip(1).mapToLong(node -> node.readGauge("hosted.regions")).sum())
+        .isEqualTo(4_800);
+    assertThat(moves.getMatchCount()).isEqualTo(1_200);
   }
 
   @Test
@@ -248,6 +267,20 @@ class BalancerTest {
   }
 
   private void startLoad(int regionCount) {
+    startLoad(regionCount, Map.of());
+  }
+
+  private void startLoad(int regionCount, Map<String, String> extraSettings) {
+    var settings = new HashMap<>(extraSettings);
+    settings.putAll(
+        Map.of(
+            "region.flush-size", "64MiB",
+            "region.log-max-size", "64MiB",
+            "log.segment-size", "4MiB",
+            "storage.max-file-size", "1GiB"));
+    script = new ScriptedCluster(new SimulatedCluster(simulation, settings));
+    servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    server = servers.getFirst();
     assertThat(servers).hasSize(4);
     List<byte[]> splitKeys =
         IntStream.range(1, regionCount)
