@@ -50,6 +50,8 @@ final class CallTracker {
           .map(method -> new CallKind(method.id(), method.trafficClass(), /* isRetry= */ false))
           .toList();
 
+  private static final String REROUTE_CAUSE = "the previous owner did not respond";
+
   /** Bounds the work of one check on operations that stay with their server. */
   private static final int MAX_CHECKED_OPERATIONS_PER_SERVER = 1_024;
 
@@ -122,6 +124,7 @@ final class CallTracker {
               context.transport.call(server, method, request, timeout),
               response -> {
                 serverCalls.unresponsiveSinceNanos = context.loop.getMonotonicNanos();
+                router.unreachableServers.recordResponse(server);
                 try {
                   responseHandler.accept(call, response);
                 } finally {
@@ -209,6 +212,7 @@ final class CallTracker {
       if (router.locator.hasOtherOwner(operation, call.server)) {
         operation.call = null;
         operation.isAmbiguous |= call.isSent;
+        operation.retryCause = REROUTE_CAUSE;
         router.route(operation);
         hasRerouted = true;
       } else if (isServerUnresponsive) {

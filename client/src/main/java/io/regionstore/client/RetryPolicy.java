@@ -53,6 +53,9 @@ final class RetryPolicy {
   void handleCallFailure(Call<?> call, Throwable failure) {
     ErrorCode code = StoreException.getCode(failure);
     String cause = Failures.getMessage(failure);
+    if (code == ErrorCode.CONNECTION_REFUSED || code == ErrorCode.UNAVAILABLE) {
+      router.unreachableServers.recordFailure(call.server, cause);
+    }
     long nowNanos = context.loop.getMonotonicNanos();
     call.operations.stream()
         .filter(call::holds)

@@ -1,12 +1,13 @@
 package io.regionstore.client;
 
 import io.regionstore.runtime.EventLoop;
-import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * The calls that wait for one {@link SendWindow}, in FIFO order.
+ * The calls that wait for one {@link SendWindow}, oldest operation first, so that a retry keeps its
+ * position in a backlog.
  *
  * <p>A call is shed when it has waited so long that its response would probably be late. {@link
  * AdmissionControl} keeps that rare for writes. See journal/overload.md.
@@ -18,13 +19,23 @@ final class SendQueue {
   /** The share of the target latency above which a server has no capacity to spare. */
   private static final double CONGESTED_LATENCY_RATIO = 0.25;
 
-  private record Entry(Call<?> call, Runnable sender) {}
+  private record Entry(Call<?> call, Runnable sender, long startNanos, long sequence)
+      implements Comparable<Entry> {
+    @Override
+    public int compareTo(Entry other) {
+      return Long.signum(
+          startNanos == other.startNanos
+              ? sequence - other.sequence
+              : startNanos - other.startNanos);
+    }
+  }
 
   final SendWindow window = new SendWindow();
 
   private final EventLoop loop;
   private final Consumer<Call<?>> shedListener;
-  private final Queue<Entry> entries = new ArrayDeque<>(1);
+  private final Queue<Entry> entries = new PriorityQueue<>(1);
+  private long submittedCount;
   private long queuedBytes;
   private boolean isDraining;
 
@@ -35,7 +46,7 @@ final class SendQueue {
 
   /** Sheds {@code call}, or acquires its bytes and runs {@code sender}, now or later. */
   void submitCall(Call<?> call, Runnable sender) {
-    entries.add(new Entry(call, sender));
+    entries.add(new Entry(call, sender, call.operations.get(0).startNanos, submittedCount++));
     queuedBytes += call.sizeBytes;
     drainEntries();
   }

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableLocator {
   private static final int LOCATIONS_PER_LOOKUP = 32;
+
+  /** While further lookups are queued, and the last one has brought a change. */
+  private static final int LOCATIONS_PER_BACKLOG_LOOKUP = 256;
+
   private static final int MAX_CONCURRENT_LOOKUPS = 8;
 
   /** After this long without a lookup, the backoff starts from zero again. */
@@ -44,6 +49,10 @@ final class TableLocator {
 
   /** The operations that found {@link #MAX_CONCURRENT_LOOKUPS} running, oldest first. */
   private final Queue<Operation> queuedOperations = new ArrayDeque<>();
+
+  /** As {@link #queuedOperations}, for one operation per interval that still waits for its call. */
+  private final LinkedHashMap<LocationCache.Interval, Operation> queuedRefreshes =
+      new LinkedHashMap<>();
 
   private LocationCache cache = new LocationCache();
   private @Nullable Schema schema;
@@ -97,7 +106,11 @@ final class TableLocator {
 
   /** Looks up the location of {@code operation} without delaying it. */
   void refreshLocation(Operation operation) {
-    joinLookup(operation);
+    if (waitersByIntervalStart.size() < MAX_CONCURRENT_LOOKUPS) {
+      joinLookup(operation);
+    } else {
+      queuedRefreshes.put(cache.findInterval(operation.key, operation.isReverse), operation);
+    }
   }
 
   /** Returns the waiters of the lookup for {@code operation}, or the queue at the bound. */
@@ -117,7 +130,7 @@ final class TableLocator {
             .setTableName(router.tableName)
             .setKey(UnsafeByteOperations.unsafeWrap(operation.key))
             .setIsReverse(operation.isReverse)
-            .setMaxLocationCount(LOCATIONS_PER_LOOKUP)
+            .setMaxLocationCount(selectLocationCount())
             .build();
     context.loop.schedule(drawLookupDelay(), () -> sendLookup(intervalStart, request));
     return waiters;
@@ -139,7 +152,10 @@ final class TableLocator {
     long sentNanos = context.loop.getMonotonicNanos();
     Futures.handleOutcome(
         context.directory.locate(request).thenApply(response -> adoptResponse(response, sentNanos)),
-        hasChanged -> routeWaiters(finishLookup(intervalStart, hasChanged)),
+        hasChanged -> {
+          routeWaiters(finishLookup(intervalStart, hasChanged));
+          startQueuedRefreshes();
+        },
         failure -> handleFailure(finishLookup(intervalStart, false), failure, sentNanos));
   }
 
@@ -151,6 +167,24 @@ final class TableLocator {
     waiters.forEach(router::route);
   }
 
+  /** The loss of a machine relocates thousands of regions, and each lookup finds only some. */
+  private void startQueuedRefreshes() {
+    while (!queuedRefreshes.isEmpty() && waitersByIntervalStart.size() < MAX_CONCURRENT_LOOKUPS) {
+      LocationCache.Interval interval = queuedRefreshes.keySet().iterator().next();
+      Operation operation = requireNonNull(queuedRefreshes.remove(interval));
+      if (interval.equals(cache.findInterval(operation.key, operation.isReverse))) {
+        joinLookup(operation);
+      }
+    }
+  }
+
+  private int selectLocationCount() {
+    boolean hasBacklog = !queuedOperations.isEmpty() || !queuedRefreshes.isEmpty();
+    return (hasBacklog && backoffStartNanos.isEmpty())
+        ? LOCATIONS_PER_BACKLOG_LOOKUP
+        : LOCATIONS_PER_LOOKUP;
+  }
+
   private List<Operation> finishLookup(byte[] intervalStart, boolean hasChanged) {
     lastLookupEndNanos = context.loop.getMonotonicNanos();
     if (hasChanged) {
@@ -158,6 +192,7 @@ final class TableLocator {
     } else {
       backoffStartNanos = OptionalLong.of(backoffStartNanos.orElse(lastLookupEndNanos));
       context.directory.rotateLookupServer();
+      queuedRefreshes.clear();
     }
     return requireNonNull(waitersByIntervalStart.remove(intervalStart));
   }

@@ -21,6 +21,7 @@ final class TableRouter {
   final TableLocator locator;
   final CallTracker calls;
   final RetryPolicy retryPolicy;
+  final UnreachableServers unreachableServers;
   final ReadCoalescer<MultiGet.RowRead> getCoalescer;
   final ReadCoalescer<ScanCursor.PageRead> scanCoalescer;
   final AdmissionControl admission = new AdmissionControl(this);
@@ -38,6 +39,7 @@ final class TableRouter {
     this.locator = new TableLocator(context, this);
     this.calls = new CallTracker(context, this);
     this.retryPolicy = new RetryPolicy(context, this);
+    this.unreachableServers = new UnreachableServers(context.loop);
     this.getCoalescer = new ReadCoalescer<>(context.loop, MultiGet.createSender(this));
     this.scanCoalescer =
         new ReadCoalescer<>(
@@ -83,8 +85,10 @@ final class TableRouter {
         && operation.attemptSchema.getTableId() != schema.getTableId()
         && operation.isBoundToTable()) {
       fail(operation, ErrorCode.NOT_FOUND, "table '" + tableName + "' was dropped");
-    } else {
+    } else if (unreachableServers.tryAdmit(operation, owner)) {
       sendAttempt(operation, schema, owner);
+    } else {
+      locator.awaitLookup(operation);
     }
   }
 
@@ -171,6 +175,7 @@ final class TableRouter {
         (oldest = unfinishedOperations.getOldest()) != null && getRemainingNanos(oldest) <= 0; ) {
       failAsExpired(oldest);
     }
+    unreachableServers.removeExpiredOutages();
     calls.rerouteStalledCalls();
     context.activeRouters.remove(this);
     scheduleCheck();

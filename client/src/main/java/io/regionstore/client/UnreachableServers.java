@@ -1,0 +1,62 @@
+package io.regionstore.client;
+
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The servers whose last call failed without being handled. Such a server gets one operation at a
+ * time, as a probe. A whole backlog would otherwise be encoded and sent after every lookup, which
+ * saturates the client, and a server that is starting.
+ */
+final class UnreachableServers {
+  /** A probe without an outcome, such as a cancelled one, ends the outage after this long. */
+  private static final long EXPIRY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final class Outage {
+    final String cause;
+    final long lastFailureNanos;
+    boolean hasProbe;
+
+    Outage(String cause, long lastFailureNanos) {
+      this.cause = cause;
+      this.lastFailureNanos = lastFailureNanos;
+    }
+  }
+
+  private final EventLoop loop;
+  private final Map<Address, Outage> outagesByServer = new HashMap<>();
+
+  UnreachableServers(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void recordFailure(Address server, String cause) {
+    outagesByServer.put(server, new Outage(cause, loop.getMonotonicNanos()));
+  }
+
+  void recordResponse(Address server) {
+    if (!outagesByServer.isEmpty()) {
+      outagesByServer.remove(server);
+    }
+  }
+
+  /** Returns whether {@code operation} may be sent to {@code server} now. */
+  boolean tryAdmit(Operation operation, Address server) {
+    Outage outage = outagesByServer.isEmpty() ? null : outagesByServer.get(server);
+    if (outage == null) {
+      return true;
+    }
+    operation.retryCause = outage.cause;
+    boolean isProbe = !outage.hasProbe;
+    outage.hasProbe = true;
+    return isProbe;
+  }
+
+  void removeExpiredOutages() {
+    long nowNanos = loop.getMonotonicNanos();
+    outagesByServer.values().removeIf(outage -> nowNanos - outage.lastFailureNanos > EXPIRY_NANOS);
+  }
+}

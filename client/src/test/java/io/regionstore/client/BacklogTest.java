@@ -1,0 +1,88 @@
+package io.regionstore.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.WriteResponse;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.simulation.NetworkRule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The operations that accumulate while their server is dead or their region is opening. */
+class BacklogTest extends SimulatedClientTest {
+  private static final int VALUE_BYTES = 100 << 10;
+  private static final int WRITE_COUNT = 100;
+
+  @Test
+  void sendsOneOperationAtATimeToAServerThatIsStarting() {
+    writeRows(1);
+    var maxRowsPerRequest = new AtomicInteger();
+    firstServer.serve(
+        DataMethods.WRITE,
+        request -> {
+          maxRowsPerRequest.accumulateAndGet(request.length() / VALUE_BYTES, Math::max);
+          throw new StoreException(ErrorCode.UNAVAILABLE, "it is joining the cluster");
+        });
+    List<CompletableFuture<Void>> writes = startLargeWrites();
+    maxRowsPerRequest.set(0);
+
+    runForMillis(1_000);
+
+    assertThat(maxRowsPerRequest).hasValue(1);
+    firstServer.serve(DataMethods.WRITE, request -> WriteResponse.getDefaultInstance());
+    awaitWithinMillis(Futures.awaitAll(writes), 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6, 7, 8})
+  void retriesTheOldestOperationsFirst(int offlineSeconds) {
+    writeRows(1);
+    firstServer.rejectionInjector = key -> Rejection.Reason.OFFLINE;
+    network.delayMessages(NetworkRule.matchReplies(DataMethods.WRITE), Duration.ofMillis(1_200));
+    List<CompletableFuture<Void>> writes = startLargeWrites();
+    runForMillis(1_000L * offlineSeconds);
+
+    firstServer.rejectionInjector = key -> null;
+    // The calls in flight are still rejected, and two windows alternate.
+    runForMillis(3 * 1_200 + 100);
+
+    assertThat(writes.get(0)).isCompleted();
+  }
+
+  @Test
+  void relocatesThousandsOfRegionsOfAnUnresponsiveServerWithoutPauses() {
+    int regionCount = 8_000;
+    IntStream.range(1, regionCount).forEach(index -> cluster.splitRegion(formatKey(index)));
+    List<String> keys = writeRows(regionCount);
+    firstServer.process.pause();
+    List<String> movedKeys =
+        IntStream.range(0, regionCount / 8).mapToObj(index -> keys.get(8 * index)).toList();
+    List<CompletableFuture<Void>> writes =
+        movedKeys.stream().map(key -> putValue(key, "value")).toList();
+    runForMillis(1_000);
+
+    movedKeys.forEach(key -> cluster.moveRegion(key, 1));
+
+    awaitWithinMillis(Futures.awaitAll(writes), 500);
+  }
+
+  private List<CompletableFuture<Void>> startLargeWrites() {
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    for (int index = 0; index < WRITE_COUNT; index++) {
+      writes.add(putValue(formatKey(index), "x".repeat(VALUE_BYTES)));
+      runForMillis(1);
+    }
+    return writes;
+  }
+}
