@@ -204,7 +204,8 @@ public final class ReplicatedLogService implements LogService {
     return fenceLog(logId)
         .thenCompose(_ -> records.createTombstone(logId))
         .thenCompose(_ -> deleteFiles(logRecord.getSegmentIdsList()))
-        .thenCompose(_ -> records.deleteRecord(logId)).thenRun(() -> fencedLogs.takeLog(logId));
+        .thenCompose(_ -> records.deleteRecord(logId))
+        .thenRun(() -> fencedLogs.takeLog(logId));
   }
 
   private CompletableFuture<Void> deleteFiles(List<Long> fileIds) {

@@ -20,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The components of one term, once it owns the metadata region and has loaded its rows. */
 final class ActiveMaster {
+  /** Replays can saturate the file servers of this log, and a failover would only delay them. */
+  private static final int REPLAY_STALL_FACTOR = 5;
+
   final MasterTerm term;
   final FileServiceClient fileService;
   final MetadataRegion metadataRegion;
@@ -99,7 +102,7 @@ final class ActiveMaster {
                 region
                     .loadState()
                     .thenCompose(
-                        state -> term.computeInBackground(() -> new MapPublisher(term, state)))
+                        state -> term.computeForActivation(() -> new MapPublisher(term, state)))
                     .thenApply(
                         publisher ->
                             new ActiveMaster(
@@ -146,9 +149,11 @@ final class ActiveMaster {
 
   /** Returns the reason why another process may be a better master, if there is one. */
   Optional<String> findHealthCheckFailure() {
-    Duration timeout = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
+    Duration timeout =
+        term.getSetting(MasterSettings.FAILURE_TIMEOUT)
+            .multipliedBy(monitor.isInReplayPeriod() ? REPLAY_STALL_FACTOR : 1);
     if (metadataRegion.getLogStallDuration().compareTo(timeout) > 0
-        && !monitor.listAssignableServers().isEmpty()) {
+        && 2 * monitor.listAssignableServers().size() > monitor.listJoinedServers().size()) {
       return Optional.of("its log is stalled while other logs progress");
     }
     return monitor.areAllServersUnresponsive()

@@ -128,6 +128,12 @@ final class MasterTerm {
     return bind(Futures.computeInBackground(context.environment(), computation));
   }
 
+  /** As {@link #computeInBackground}, on a thread that other processes cannot starve. */
+  <T> CompletableFuture<T> computeForActivation(Supplier<T> computation) {
+    return bind(
+        Futures.computeOn(context.environment().getRecoveryExecutor(), getLoop(), computation));
+  }
+
   /** Ends a chain whose result nobody awaits, and logs its failure unless the term has ended. */
   void runInBackground(CompletableFuture<?> future, String description) {
     future.exceptionally(

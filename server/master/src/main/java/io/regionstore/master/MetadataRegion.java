@@ -192,7 +192,7 @@ final class MetadataRegion implements MetadataStorage {
         .thenCompose(
             page -> {
               CompletableFuture<MetadataState> indexing =
-                  term.computeInBackground(
+                  term.computeForActivation(
                       () -> {
                         decodeRows(page).forEach(state::loadRow);
                         return state;

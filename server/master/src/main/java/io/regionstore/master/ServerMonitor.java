@@ -44,6 +44,11 @@ final class ServerMonitor {
   /** Bounds the periodic reports at 50,000 regions a second. */
   private static final Duration REPORT_INTERVAL_PER_REGION = Duration.ofNanos(20_000);
 
+  /**
+   * The replays of a takeover, and their clients' backlog, slow servers down for about this long.
+   */
+  private static final Duration REPLAY_PERIOD = Duration.ofSeconds(10);
+
   private final MasterTerm term;
   private final MetadataStore store;
   private final MapPublisher publisher;
@@ -58,6 +63,7 @@ final class ServerMonitor {
   private LongConsumer deathListener = _ -> {};
   private final Map<Address, ServerWeight> fencedWeightsByAddress = new HashMap<>();
   private long lastJoinNanos;
+  private long replayPeriodEndNanos;
 
   ServerMonitor(
       MasterTerm term,
@@ -76,6 +82,7 @@ final class ServerMonitor {
     heartbeatTimeout = failureTimeout.multipliedBy(2);
     detector = new FailureDetector(heartbeatInterval, failureTimeout, term.getNowNanos());
     lastJoinNanos = term.getNowNanos();
+    replayPeriodEndNanos = lastJoinNanos;
   }
 
   void start(FailoverProbes probes) {
@@ -167,6 +174,7 @@ final class ServerMonitor {
    * them.
    */
   void extendTimeoutForReplay(long serverId) {
+    replayPeriodEndNanos = term.getNowNanos() + REPLAY_PERIOD.toNanos();
     detector.extendTimeout(serverId, heartbeatTimeout);
     requireNonNull(findSession(serverId)).latency.beginGracePeriod();
   }
@@ -175,6 +183,11 @@ final class ServerMonitor {
   void fenceSlowServer(ServerSession session, String reason) {
     fencedWeightsByAddress.put(session.address, session.weight);
     declareDead(session.getId(), reason);
+  }
+
+  /** Returns whether a takeover is so recent that it explains a slow server or log. */
+  boolean isInReplayPeriod() {
+    return term.getNowNanos() - replayPeriodEndNanos < 0;
   }
 
   long getLastJoinNanos() {

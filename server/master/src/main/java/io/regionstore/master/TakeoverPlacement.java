@@ -25,6 +25,9 @@ final class TakeoverPlacement {
   /** The replays that one host is taken to have cores for. */
   private static final int PARALLEL_REPLAYS_PER_HOST = 4;
 
+  /** The file servers and the network carry a whole log for each replay. */
+  private static final int PARALLEL_REPLAYS_PER_CLUSTER = 48;
+
   private final MetadataState state;
   private final Map<String, Integer> replayCountsByHost = new HashMap<>();
   private long lastTakeoverNanos;
@@ -39,7 +42,10 @@ final class TakeoverPlacement {
    */
   static int chooseFanOut(List<ServerSession> servers, int logCount) {
     long hostCount = servers.stream().map(server -> server.address.host()).distinct().count();
-    long parallelReplayCount = Math.min(servers.size(), PARALLEL_REPLAYS_PER_HOST * hostCount);
+    long parallelReplayCount =
+        Math.min(
+            Math.min(servers.size(), PARALLEL_REPLAYS_PER_CLUSTER),
+            PARALLEL_REPLAYS_PER_HOST * hostCount);
     return Math.clamp(Math.ceilDiv(parallelReplayCount, logCount), 1, MAX_FAN_OUT);
   }
 

@@ -17,13 +17,7 @@ class TakeoverPlacementTest {
   private final List<ServerSession> servers =
       LongStream.range(10, 34)
           .filter(id -> id % 10 < 4)
-          .mapToObj(
-              id ->
-                  ServerRecord.newBuilder()
-                      .setServerId(id)
-                      .setAddress("host" + id / 10 + ":" + id)
-                      .build())
-          .map(record -> new ServerSession(record, 0))
+          .mapToObj(id -> createServer(id, "host" + id / 10))
           .toList();
 
   @Test
@@ -50,6 +44,19 @@ class TakeoverPlacementTest {
     assertThat(TakeoverPlacement.chooseFanOut(servers, 4)).isEqualTo(3);
     assertThat(TakeoverPlacement.chooseFanOut(serversOfOneHost, 1)).isEqualTo(4);
     assertThat(TakeoverPlacement.chooseFanOut(serversOfOneHost, 4)).isEqualTo(1);
+  }
+
+  @Test
+  void boundsTheReplaysOfOneDenseMachineInALargeCluster() {
+    List<ServerSession> manyServers =
+        LongStream.range(0, 576).mapToObj(id -> createServer(id, "host" + id / 24)).toList();
+
+    assertThat(TakeoverPlacement.chooseFanOut(manyServers, 24)).isEqualTo(2);
+  }
+
+  private static ServerSession createServer(long id, String host) {
+    return new ServerSession(
+        ServerRecord.newBuilder().setServerId(id).setAddress(host + ":" + (id + 1)).build(), 0);
   }
 
   private void addRegion(long ownerId) {
