@@ -15,6 +15,7 @@ final class Arena {
   static final int MAX_SHARED_ALLOCATION_BYTES = 4 << 10;
 
   private static final int FIRST_CHUNK_BYTES = 4 << 10;
+  private static final int CACHE_LINE_BYTES = 64;
 
   /** From this size on, the unused part of a large chunk is at most an eighth of the arena. */
   private static final long LARGE_CHUNK_THRESHOLD_BYTES = 8L * ChunkPool.LARGE_CHUNK_BYTES;
@@ -68,6 +69,10 @@ final class Arena {
               ? ChunkPool.LARGE_CHUNK_BYTES
               : Math.min(2 * nextChunkBytes, ChunkPool.CHUNK_BYTES);
     }
+    return takeBytes(length);
+  }
+
+  private long takeBytes(int length) {
     remainingBytes -= length;
     nextAddress += length;
     return nextAddress - length;
@@ -88,6 +93,20 @@ final class Arena {
   void readSlice(long address, Slice target) {
     byte[] chunk = getChunk(address);
     target.set(chunk, getOffset(address) + Integer.BYTES, Bytes.getInt(chunk, getOffset(address)));
+  }
+
+  /**
+   * Loads the cache lines of {@code length} bytes, as far as their chunk reaches. The caller stores
+   * the result, which keeps the compiler from removing the loads.
+   */
+  int touchBytes(long address, int length) {
+    byte[] chunk = getChunk(address);
+    int endOffset = Math.min(chunk.length, getOffset(address) + length);
+    int sum = chunk[endOffset - 1];
+    for (int offset = getOffset(address); offset < endOffset; offset += CACHE_LINE_BYTES) {
+      sum += chunk[offset];
+    }
+    return sum;
   }
 
   /** Frees an allocation of more than {@link #MAX_SHARED_ALLOCATION_BYTES}. */
@@ -117,6 +136,33 @@ final class Arena {
     chunks[chunkCount] = pool.acquireChunk(length);
     sizeBytes += ChunkPool.getFootprintBytes(length);
     return (long) chunkCount++ << Integer.SIZE;
+  }
+
+  /**
+   * Keeps allocations of one length together in slabs, once the arena has large chunks. Scattered
+   * among the rows, each tree node would need a TLB entry of its own.
+   */
+  final class SlabAllocator {
+    private static final int SLAB_BYTES = 128 << 10;
+
+    private final int length;
+    private long slabAddress;
+    private int freeCount;
+
+    SlabAllocator(int length) {
+      this.length = length;
+    }
+
+    long allocateElement() {
+      if (freeCount == 0) {
+        if (remainingBytes < SLAB_BYTES) {
+          return allocate(length);
+        }
+        freeCount = SLAB_BYTES / length;
+        slabAddress = takeBytes(freeCount * length);
+      }
+      return slabAddress + (long) --freeCount * length;
+    }
   }
 
   private static int getChunkIndex(long address) {

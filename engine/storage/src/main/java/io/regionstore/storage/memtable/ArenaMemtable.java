@@ -43,9 +43,8 @@ public final class ArenaMemtable implements Memtable {
   private static final int UNMERGED_COUNT_OFFSET = 16;
   private static final int HEADER_BYTES = 20;
   private static final int MAX_UNMERGED_COUNT = 8;
-  private static final int MAX_PREFETCH_COUNT = 12;
+  private static final int MAX_PREFETCH_COUNT = TreeNodes.CAPACITY;
   private static final int PREFETCH_BYTES = 512;
-  private static final int CACHE_LINE_BYTES = 64;
 
   /** A smaller delta is added to a row without measuring the row's chain. */
   private static final int MAX_UNMEASURED_BYTES = 4 << 10;
@@ -367,15 +366,15 @@ public final class ArenaMemtable implements Memtable {
     private void prefetchEntries() {
       prefetchedCount = Math.min(position.getRemainingSlotCount(), nextPrefetchCount) - 1;
       nextPrefetchCount = Math.min(2 * nextPrefetchCount, MAX_PREFETCH_COUNT);
+      // The first pass has few instructions per entry, so that the page walks of all overlap.
+      int sum = 0;
       for (int distance = 0; distance <= prefetchedCount; distance++) {
-        long record = position.getValue(distance);
-        byte[] chunk = arena.getChunk(record);
-        int endOffset = Math.min(chunk.length, Arena.getOffset(record) + PREFETCH_BYTES);
-        for (int offset = Arena.getOffset(record); offset < endOffset; offset += CACHE_LINE_BYTES) {
-          prefetchSum += chunk[offset];
-        }
-        prefetchSum += arena.getInt(position.getKeyAddress(distance));
+        sum += arena.getInt(position.getKeyAddress(distance));
       }
+      for (int distance = 0; distance <= prefetchedCount; distance++) {
+        sum += arena.touchBytes(position.getValue(distance), PREFETCH_BYTES);
+      }
+      prefetchSum += sum;
     }
   }
 }

@@ -66,7 +66,7 @@ public final class ArenaTree {
    */
   long prepareUpdate(Slice key) {
     if (root == NULL_ADDRESS) {
-      root = nodes.createNode(NULL_ADDRESS);
+      root = nodes.createLeaf(NULL_ADDRESS);
       updateLeaf = root;
     }
     if (nextHintIndex < leafHints.length) {
@@ -191,7 +191,7 @@ public final class ArenaTree {
   }
 
   private void splitLeaf(long leaf, int splitIndex) {
-    long sibling = nodes.createNode(leaf);
+    long sibling = nodes.createLeaf(leaf);
     nodes.moveSlots(leaf, splitIndex, sibling);
     long nextLeaf = nodes.getNextLeaf(leaf);
     nodes.setNextLeaf(sibling, nextLeaf);
@@ -205,7 +205,7 @@ public final class ArenaTree {
 
   private void splitInnerNode(long node) {
     int separatorIndex = CAPACITY / 2;
-    long sibling = nodes.createNode(nodes.getValue(node, separatorIndex));
+    long sibling = nodes.createInnerNode(nodes.getValue(node, separatorIndex));
     long separatorAddress = nodes.getKeyAddress(node, separatorIndex);
     nodes.moveSlots(node, separatorIndex + 1, sibling);
     nodes.setSlotCount(node, separatorIndex);
@@ -219,7 +219,7 @@ public final class ArenaTree {
   /** Adds the new right sibling of {@code node} to their parent. */
   private void attachSibling(long node, long sibling, long separatorAddress, long movedWeight) {
     if (node == root) {
-      root = nodes.createNode(node);
+      root = nodes.createInnerNode(node);
       nodes.addWeight(root, nodes.getWeight(node));
       nodes.setParent(node, root);
       innerLevelCount++;

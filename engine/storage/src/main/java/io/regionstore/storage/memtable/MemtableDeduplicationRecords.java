@@ -1,5 +1,7 @@
 package io.regionstore.storage.memtable;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.RowEntryCursor;
@@ -11,6 +13,8 @@ import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Slice;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.PriorityQueue;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,26 +23,39 @@ import org.jspecify.annotations.Nullable;
  * arena of their own.
  *
  * <pre>
- * record = lsn:8 length:4 result
+ * record = result:8 length:4 deduplicationKey
+ * result = lsn:8 length:4 bytes
  * </pre>
+ *
+ * <p>A record is in its client's {@link ClientOperations}, or in a tree if it arrived out of order.
  */
 public final class MemtableDeduplicationRecords {
   private static final int RESULT_OFFSET = 8;
 
-  /** An estimate of the heap that an entry of {@link #completedByClientId} takes. */
-  private static final int COMPLETED_RANGE_BYTES = 128;
+  private static final int KEY_OFFSET = 8;
+
+  // Estimates of the heap that a client, and each of its appended operations, take.
+  private static final int CLIENT_BYTES = 192;
+  private static final int APPENDED_OPERATION_BYTES = 24;
+
+  /** The next record of a sorted sequence, and the rest of it. */
+  private record RunHead(Slice key, long record, PrimitiveIterator.OfLong laterRecords) {}
 
   private final Arena arena;
   private final ArenaTree tree;
-  private final Map<Long, CompletedOperations> completedByClientId = new HashMap<>();
+  private final Map<Long, ClientOperations> operationsByClientId = new HashMap<>();
+  private long appendedCount;
   private long maxOperationTimeNanos = Long.MIN_VALUE;
 
   /** Shared by the jobs that flush the memtable. Guarded by this object's monitor. */
-  private long @Nullable [] uncompletedAddresses;
+  private long @Nullable [] uncompletedRecords;
 
   // Scratch state of the thread that fills the memtable.
   private final ByteWriter keyBuffer = new ByteWriter(0);
-  private final Slice scratch = new Slice();
+  private final Slice entryKey = new Slice();
+  private final Slice entryResult = new Slice();
+  private long lastClientId = RowEntryCursor.NO_CLIENT_ID;
+  private ClientOperations lastClient = new ClientOperations();
 
   MemtableDeduplicationRecords(ChunkPool pool) {
     arena = new Arena(pool);
@@ -47,36 +64,47 @@ public final class MemtableDeduplicationRecords {
 
   /** Adds the deduplication record of the current entry, or returns false if it is present. */
   boolean addDeduplicationRecord(RowEntryCursor entry, long lsn) {
+    long timeNanos = entry.getOperationTimeNanos();
     keyBuffer.truncate(0);
-    scratch.set(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
-    DeduplicationKeys.writeKey(
-        keyBuffer, entry.getOperationTimeNanos(), entry.getClientId(), scratch);
-    scratch.set(keyBuffer.getArray(), 0, keyBuffer.getLength());
-    if (tree.prepareUpdate(scratch) != Arena.NULL_ADDRESS) {
+    entryKey.set(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+    DeduplicationKeys.writeKey(keyBuffer, timeNanos, entry.getClientId(), entryKey);
+    entryKey.set(keyBuffer.getArray(), 0, keyBuffer.getLength());
+    ClientOperations client = getOrCreateClient(entry.getClientId());
+    boolean isInOrder = client.canAppend(timeNanos);
+    if (!isInOrder
+        && (findAppendedRecord(client, entryKey) != Arena.NULL_ADDRESS
+            || tree.prepareUpdate(entryKey) != Arena.NULL_ADDRESS)) {
       return false;
     }
-    scratch.set(entry.getArray(), entry.getResultOffset(), entry.getResultLength());
-    long record = arena.allocateSlice(RESULT_OFFSET, scratch);
-    arena.setLong(record, lsn);
-    scratch.set(keyBuffer.getArray(), 0, keyBuffer.getLength());
-    tree.commitUpdate(scratch, record, 0);
-    maxOperationTimeNanos = Math.max(maxOperationTimeNanos, entry.getOperationTimeNanos());
+    entryResult.set(entry.getArray(), entry.getResultOffset(), entry.getResultLength());
+    long result = arena.allocateSlice(RESULT_OFFSET, entryResult);
+    arena.setLong(result, lsn);
+    long record = arena.allocateSlice(KEY_OFFSET, entryKey);
+    arena.setLong(record, result);
+    if (isInOrder) {
+      client.appendRecord(timeNanos, record);
+      appendedCount++;
+    } else {
+      tree.commitUpdate(entryKey, record, 0);
+    }
+    maxOperationTimeNanos = Math.max(maxOperationTimeNanos, timeNanos);
     return true;
   }
 
   void markOperationsCompleted(CompletedOperations completed) {
-    completedByClientId.put(completed.getClientId(), completed);
+    getOrCreateClient(completed.getClientId()).markCompleted(completed);
   }
 
   /** Returns the result in the deduplication record, or null if there is none. */
   public byte @Nullable [] findResult(byte[] deduplicationKey, RequestContext context) {
-    long record = tree.findValue(Slice.wrap(deduplicationKey));
+    long record = findRecord(Slice.wrap(deduplicationKey));
     if (record == Arena.NULL_ADDRESS) {
       return null;
     }
-    context.observeLsn(arena.getLong(record));
+    long resultAddress = arena.getLong(record);
+    context.observeLsn(arena.getLong(resultAddress));
     var result = new Slice();
-    arena.readSlice(record + RESULT_OFFSET, result);
+    arena.readSlice(resultAddress + RESULT_OFFSET, result);
     return result.toByteArray();
   }
 
@@ -86,15 +114,21 @@ public final class MemtableDeduplicationRecords {
   }
 
   boolean isEmpty() {
-    return tree.isEmpty();
+    return appendedCount == 0 && tree.isEmpty();
   }
 
   long getSizeBytes() {
-    return arena.getSizeBytes() + (long) COMPLETED_RANGE_BYTES * completedByClientId.size();
+    return arena.getSizeBytes()
+        + (long) CLIENT_BYTES * operationsByClientId.size()
+        + APPENDED_OPERATION_BYTES * appendedCount;
   }
 
-  void freeMemory() {
+  /** A compaction may keep a released memtable reachable. */
+  synchronized void freeMemory() {
     arena.freeAllChunks();
+    operationsByClientId.clear();
+    lastClient = new ClientOperations();
+    uncompletedRecords = null;
   }
 
   /**
@@ -102,50 +136,93 @@ public final class MemtableDeduplicationRecords {
    * written.
    */
   public SourceCursor openUncompleted() {
-    long[] addresses = getUncompletedAddresses();
+    long[] records = getUncompletedRecords();
     return new SourceCursor() {
-      private int index = -2;
+      private int index = -1;
 
       @Override
       public Step advance() {
-        if ((index += 2) >= addresses.length) {
+        if (++index >= records.length) {
           return Step.END;
         }
-        arena.readSlice(addresses[index], key);
+        arena.readSlice(records[index] + KEY_OFFSET, key);
         return Step.ENTRY;
       }
 
       @Override
       public void emitValues(ValueSink sink) {
-        arena.readSlice(addresses[index + 1] + RESULT_OFFSET, value);
+        arena.readSlice(arena.getLong(records[index]) + RESULT_OFFSET, value);
         sink.addOlderValue(value, null);
       }
     };
   }
 
-  /** Returns the addresses of each uncompleted deduplication record's key and record. */
-  private synchronized long[] getUncompletedAddresses() {
-    if (uncompletedAddresses == null) {
-      LongStream.Builder addresses = LongStream.builder();
-      var key = new Slice();
-      for (var position = tree.openPosition(KeyBounds.ALL, /* isReverse= */ false);
-          position.advance(); ) {
-        arena.readSlice(position.getKeyAddress(0), key);
-        if (!isCompleted(key)) {
-          addresses.add(position.getKeyAddress(0)).add(position.getValue(0));
-        }
+  private synchronized long[] getUncompletedRecords() {
+    if (uncompletedRecords == null) {
+      var heads = new PriorityQueue<RunHead>((left, right) -> left.key.compareTo(right.key));
+      addRunHead(heads, streamUncompletedTreeRecords().iterator());
+      for (ClientOperations client : operationsByClientId.values()) {
+        addRunHead(heads, client.streamUncompletedRecords().iterator());
       }
-      uncompletedAddresses = addresses.build().toArray();
+      LongStream.Builder records = LongStream.builder();
+      for (RunHead head = heads.poll(); head != null; head = heads.poll()) {
+        records.add(head.record);
+        addRunHead(heads, head.laterRecords);
+      }
+      uncompletedRecords = records.build().toArray();
     }
-    return uncompletedAddresses;
+    return uncompletedRecords;
   }
 
-  private boolean isCompleted(Slice deduplicationKey) {
-    CompletedOperations completed =
-        completedByClientId.get(DeduplicationKeys.getClientId(deduplicationKey));
-    long timeNanos = DeduplicationKeys.getOperationTimeNanos(deduplicationKey);
-    return completed != null
-        && timeNanos >= completed.getFirstTimeNanos()
-        && timeNanos <= completed.getLastTimeNanos();
+  private void addRunHead(PriorityQueue<RunHead> heads, PrimitiveIterator.OfLong records) {
+    if (records.hasNext()) {
+      long record = records.nextLong();
+      heads.add(new RunHead(readKey(record), record, records));
+    }
+  }
+
+  private LongStream streamUncompletedTreeRecords() {
+    LongStream.Builder records = LongStream.builder();
+    for (var position = tree.openPosition(KeyBounds.ALL, /* isReverse= */ false);
+        position.advance(); ) {
+      Slice key = readKey(position.getValue(0));
+      if (!requireNonNull(findClient(key))
+          .isCompleted(DeduplicationKeys.getOperationTimeNanos(key))) {
+        records.add(position.getValue(0));
+      }
+    }
+    return records.build();
+  }
+
+  private ClientOperations getOrCreateClient(long clientId) {
+    if (clientId != lastClientId) {
+      lastClient = operationsByClientId.computeIfAbsent(clientId, _ -> new ClientOperations());
+      lastClientId = clientId;
+    }
+    return lastClient;
+  }
+
+  private @Nullable ClientOperations findClient(Slice key) {
+    return operationsByClientId.get(DeduplicationKeys.getClientId(key));
+  }
+
+  private long findRecord(Slice key) {
+    ClientOperations client = findClient(key);
+    long record = client == null ? Arena.NULL_ADDRESS : findAppendedRecord(client, key);
+    return record != Arena.NULL_ADDRESS ? record : tree.findValue(key);
+  }
+
+  /** The same operation id may have been used for another row. */
+  private long findAppendedRecord(ClientOperations client, Slice key) {
+    long record = client.findRecord(DeduplicationKeys.getOperationTimeNanos(key));
+    return record != Arena.NULL_ADDRESS && readKey(record).compareTo(key) == 0
+        ? record
+        : Arena.NULL_ADDRESS;
+  }
+
+  private Slice readKey(long record) {
+    var key = new Slice();
+    arena.readSlice(record + KEY_OFFSET, key);
+    return key;
   }
 }

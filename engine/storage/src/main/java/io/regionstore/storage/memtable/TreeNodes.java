@@ -30,9 +30,10 @@ final class TreeNodes {
   private static final int SLOT_BYTES = 32;
 
   private static final int NODE_BYTES = HEADER_BYTES + CAPACITY * SLOT_BYTES;
-  private static final int CACHE_LINE_BYTES = 64;
 
   private final Arena arena;
+  private final Arena.SlabAllocator leafAllocator;
+  private final Arena.SlabAllocator innerNodeAllocator;
 
   /** Keeps the compiler from removing the loads of {@link #touchNodes}. */
   @SuppressWarnings("UnusedVariable")
@@ -40,10 +41,19 @@ final class TreeNodes {
 
   TreeNodes(Arena arena) {
     this.arena = arena;
+    leafAllocator = arena.new SlabAllocator(NODE_BYTES);
+    innerNodeAllocator = arena.new SlabAllocator(NODE_BYTES);
   }
 
-  long createNode(long leftLink) {
-    long node = arena.allocate(NODE_BYTES);
+  long createLeaf(long previousLeaf) {
+    return initializeNode(leafAllocator.allocateElement(), previousLeaf);
+  }
+
+  long createInnerNode(long firstChild) {
+    return initializeNode(innerNodeAllocator.allocateElement(), firstChild);
+  }
+
+  private long initializeNode(long node, long leftLink) {
     int offset = Arena.getOffset(node);
     Arrays.fill(arena.getChunk(node), offset, offset + NEXT_LEAF_OFFSET, (byte) 0);
     setNextLeaf(node, Arena.NULL_ADDRESS);
@@ -52,28 +62,23 @@ final class TreeNodes {
     return node;
   }
 
-  /** Loads every cache line of {@code nodes}. No load depends on a cold one. */
+  /**
+   * Loads the used cache lines of {@code nodes}: first all headers, so that their misses overlap.
+   */
   void touchNodes(long[] nodes) {
     int sum = 0;
-    // The bounds checks below read the header of each chunk, which may be cold too.
     for (long node : nodes) {
-      sum += arena.getChunk(node).length;
+      sum += getSlotCount(node);
     }
     touchedSum += sum;
     for (long node : nodes) {
-      touchNode(node);
+      touchedSum += arena.touchBytes(node, HEADER_BYTES + (getSlotCount(node) + 1) * SLOT_BYTES);
     }
   }
 
   /** Loads every cache line of {@code node} at once. A search would wait for three in turn. */
   void touchNode(long node) {
-    byte[] chunk = arena.getChunk(node);
-    int nodeOffset = Arena.getOffset(node);
-    int sum = 0;
-    for (int offset = 0; offset < NODE_BYTES; offset += CACHE_LINE_BYTES) {
-      sum += chunk[nodeOffset + offset];
-    }
-    touchedSum += sum;
+    touchedSum += arena.touchBytes(node, NODE_BYTES);
   }
 
   int getSlotCount(long node) {

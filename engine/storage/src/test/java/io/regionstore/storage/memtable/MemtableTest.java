@@ -19,10 +19,12 @@ import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +106,33 @@ final class MemtableTest {
                     TestData.toBytes("key"), 7, 123, fixture.engine.createReadContext()))
         .asString()
         .isEqualTo("123");
+  }
+
+  @Test
+  void detectsRepeatedOperationsInAnyOrderBeforeAndAfterAFlush() {
+    record Operation(String key, long clientId, long timeNanos) {}
+    Predicate<Operation> applyOperation =
+        operation ->
+            region.applyEntry(
+                TestData.createEntry(
+                    operation.key,
+                    operation.clientId,
+                    operation.timeNanos,
+                    "",
+                    List.of(new Cell(2, "q", 1, "v"))));
+    var random = new Random(1);
+    var operations = new HashSet<Operation>();
+    for (int count = 0; count < 5_000; count++) {
+      // Times mostly ascend, and ids recur with the same and with another key.
+      long timeNanos = 1_000 * fixture.nowMicros + count / 4 + random.nextInt(3);
+      var operation = new Operation("key" + random.nextInt(2), random.nextInt(1, 4), timeNanos);
+
+      assertThat(applyOperation.test(operation)).isEqualTo(operations.add(operation));
+    }
+
+    assertThat(operations).noneMatch(applyOperation);
+    region.flushMemtables();
+    assertThat(operations).noneMatch(applyOperation);
   }
 
   @Test
