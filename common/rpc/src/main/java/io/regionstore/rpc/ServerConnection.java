@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.NetUtil;
+import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -156,13 +157,15 @@ final class ServerConnection extends Connection {
       return;
     }
     runningCallCount++;
+    var arrays = new ArrayScope();
     try {
-      new CurrentCaller(describeCaller(), WireFormat.decodeTimeoutNanos(callId))
+      new CurrentCaller(describeCaller(), WireFormat.decodeTimeoutNanos(callId), arrays)
           .invokeHandler(
               () -> requireNonNull(guard).invokeHandler(method, request, endpoint.handler()))
-          .whenComplete((response, failure) -> finishCall(method, callId, response, failure));
+          .whenComplete(
+              (response, failure) -> finishCall(method, callId, arrays, response, failure));
     } catch (RuntimeException | Error failure) {
-      finishCall(method, callId, null, failure);
+      finishCall(method, callId, arrays, null, failure);
     }
   }
 
@@ -179,9 +182,13 @@ final class ServerConnection extends Connection {
   }
 
   private <R> void finishCall(
-      RpcMethod<?, R> method, long callId, @Nullable R response, @Nullable Throwable failure) {
+      RpcMethod<?, R> method,
+      long callId,
+      ArrayScope arrays,
+      @Nullable R response,
+      @Nullable Throwable failure) {
     if (!channel.eventLoop().inEventLoop()) {
-      channel.eventLoop().execute(() -> finishCall(method, callId, response, failure));
+      channel.eventLoop().execute(() -> finishCall(method, callId, arrays, response, failure));
       return;
     }
     runningCallCount--;
@@ -197,6 +204,7 @@ final class ServerConnection extends Connection {
         sendDefect(method, callId, encodingFailure);
       }
     }
+    arrays.releaseArrays();
   }
 
   private void sendFailure(RpcMethod<?, ?> method, long callId, Throwable failure) {

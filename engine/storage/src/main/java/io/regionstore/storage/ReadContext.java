@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import io.regionstore.runtime.ArrayScope;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -30,6 +31,12 @@ public interface ReadContext {
    * costly filter. A request that writes depending on what it reads must call this first.
    */
   void requireCurrentRows();
+
+  /**
+   * Lets reads take decoded blocks and pages from {@code arrays}. Results are then valid only as
+   * long as those.
+   */
+  void setArrayScope(ArrayScope arrays);
 
   /** Ends the page of a scan with a costly filter once {@code condition} is true. */
   void setYieldCondition(BooleanSupplier condition);

@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import io.regionstore.protocol.Rejection;
 import io.regionstore.region.RequestTrace.Phase;
+import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -61,7 +62,7 @@ final class RequestRunner {
 
   /** Runs a request of this process itself, ahead of all queued ones. */
   <T> CompletableFuture<T> runImmediately(Step<T> step) {
-    var execution = new Execution<>(step);
+    var execution = new Execution<>(step, ArrayScope.UNPOOLED);
     execution.runStep();
     return execution.result;
   }
@@ -81,8 +82,9 @@ final class RequestRunner {
     return scheduler.isContended();
   }
 
-  private ReadContext createContext() {
+  private ReadContext createContext(ArrayScope arrays) {
     ReadContext context = engine.createReadContext();
+    context.setArrayScope(arrays);
     context.setLongStepListener(longStepListener);
     context.setYieldCondition(scheduler::shouldBulkStepYield);
     return context;
@@ -100,11 +102,14 @@ final class RequestRunner {
   private class Execution<T> {
     final CompletableFuture<T> result = new CompletableFuture<>();
     private final Step<T> step;
-    private ReadContext context = createContext();
+    private final ArrayScope arrays;
+    private ReadContext context;
     private int failedLoadCount;
 
-    Execution(Step<T> step) {
+    Execution(Step<T> step, ArrayScope arrays) {
       this.step = step;
+      this.arrays = arrays;
+      context = createContext(arrays);
     }
 
     void runStep() {
@@ -136,7 +141,7 @@ final class RequestRunner {
       // A compaction may have replaced the file, and the collector deleted it.
       if (StoreException.getCode(failure) == ErrorCode.NOT_FOUND
           && failedLoadCount++ < MAX_FAILED_LOADS) {
-        context = createContext();
+        context = createContext(arrays);
         resumeExecution();
       } else {
         result.completeExceptionally(describeFailedLoad(failure));
@@ -157,7 +162,7 @@ final class RequestRunner {
         IntSupplier sizeBytes,
         Function<Rejection, T> createRejection,
         Step<T> step) {
-      super(step);
+      super(step, trace.isWrite() ? ArrayScope.UNPOOLED : trace.getCaller().arrays());
       this.trace = trace;
       this.isBulk = isBulk;
       this.sizeBytes = sizeBytes;

@@ -8,6 +8,7 @@ import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -122,7 +123,10 @@ final class Connection {
       this.method = method;
       this.result = result;
       this.caller =
-          new CurrentCaller(client.getAddress().toString(), TimeUnit.NANOSECONDS.convert(timeout));
+          new CurrentCaller(
+              client.getAddress().toString(),
+              TimeUnit.NANOSECONDS.convert(timeout),
+              new ArrayScope());
       this.timer = simulation.schedule(timeout, () -> client.deliverTask(() -> expire(timeout)));
     }
 
@@ -198,6 +202,7 @@ final class Connection {
                                       .getHandler(shardIndex, method)
                                       .apply(method.requestCodec().decode(input)))))
           .thenApply(response -> encode(method.responseCodec(), response))
+          .whenComplete((_, _) -> caller.arrays().releaseArrays())
           .whenComplete(
               (response, failure) ->
                   receiver.emitEffect(

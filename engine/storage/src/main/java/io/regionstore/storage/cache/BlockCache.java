@@ -1,10 +1,12 @@
 package io.regionstore.storage.cache;
 
+import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.storage.MemoryBudget;
 import io.regionstore.storage.file.BlockCodec;
 import io.regionstore.storage.file.BlockHandle;
+import io.regionstore.storage.file.SortedBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,21 +86,29 @@ public final class BlockCache {
     return decodedBlocks.findEntry(fileId, offset);
   }
 
-  /** Decodes a block of the compressed tier, or returns null. */
-  @Nullable Cacheable decodeCompressedBlock(BlockId id, boolean countsAsUse) {
+  /**
+   * Decodes a block of the compressed tier, or returns null. A data block is valid as long as
+   * {@code arrays}.
+   */
+  @Nullable Cacheable decodeCompressedBlock(BlockId id, boolean countsAsUse, ArrayScope arrays) {
     CompressedBlockCache.Hit hit =
         compressedBlocks.findBlock(id.fileId(), id.offset(), countsAsUse);
     if (hit == null) {
       return null;
     }
     hitCount++;
-    Cacheable block = BlockCodec.decodeBlock(hit.array(), hit.offset(), id.fileId());
     byte kind = BlockCodec.getKind(hit.array(), hit.offset());
+    Cacheable block =
+        kind == BlockCodec.DATA_KIND
+            ? BlockCodec.decodeDataBlock(hit.array(), hit.offset(), id.fileId(), arrays)
+            : BlockCodec.decodeBlock(hit.array(), hit.offset(), id.fileId());
     if ((kind != BlockCodec.DATA_KIND && kind != BlockCodec.VALUE_KIND)
         || decodedBlocks.hasFreeSpace(block)
         || (countsAsUse
             ? hit.useCount() >= ADMISSION_USE_COUNT
             : tryAdmitScannedBlock(id, block))) {
+
+      block = kind == BlockCodec.DATA_KIND ? ((SortedBlock) block).copyBlock() : block;
       decodedBlocks.addBlock(id, block);
     }
     return block;

@@ -147,7 +147,7 @@ public final class BlockLoader {
     if (loadedBlock != null) {
       return loadedBlock.decodeBlock();
     }
-    Cacheable block = cache.decodeCompressedBlock(id, countsAsUse);
+    Cacheable block = cache.decodeCompressedBlock(id, countsAsUse, context.getArrayScope());
     if (block != null) {
       context.retainBlock(new LoadedBlock(id, block));
     }

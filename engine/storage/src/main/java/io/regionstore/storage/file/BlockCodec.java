@@ -1,5 +1,6 @@
 package io.regionstore.storage.file;
 
+import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.compression.AdaptiveCompressor;
@@ -103,13 +104,13 @@ public final class BlockCodec {
             != computeChecksum(array, offset, handle.length(), handle.offset())) {
       throw createCorruptionException(fileId, "the checksum or length of " + handle + " is wrong");
     }
-    return Bytes.getInt(array, offset + CONTENT_LENGTH_OFFSET);
+    return getContentLength(array, offset);
   }
 
   /** Writes the content of a verified block to the start of {@code target}. */
   static void extractContent(byte[] array, int offset, long fileId, byte[] target) {
     int payloadLength = Bytes.getInt(array, offset + PAYLOAD_LENGTH_OFFSET);
-    int contentLength = Bytes.getInt(array, offset + CONTENT_LENGTH_OFFSET);
+    int contentLength = getContentLength(array, offset);
     boolean isZstd = (array[offset + KIND_OFFSET] & ZSTD_FLAG) != 0;
     Codec codec = payloadLength == contentLength ? Codec.NONE : isZstd ? Codec.ZSTD : Codec.LZ4;
     try {
@@ -119,9 +120,23 @@ public final class BlockCodec {
     }
   }
 
+  /** Returns the content length of the verified block at {@code offset}. */
+  public static int getContentLength(byte[] array, int offset) {
+    return Bytes.getInt(array, offset + CONTENT_LENGTH_OFFSET);
+  }
+
+  /** Decodes a verified data block into an array of {@code arrays}, so it must not be cached. */
+  public static SortedBlock decodeDataBlock(
+      byte[] array, int offset, long fileId, ArrayScope arrays) {
+    int length = getContentLength(array, offset);
+    byte[] content = arrays.acquireArray(length);
+    extractContent(array, offset, fileId, content);
+    return SortedBlock.decode(content, length);
+  }
+
   /** Decodes the verified block at {@code offset}. */
   public static Cacheable decodeBlock(byte[] array, int offset, long fileId) {
-    byte[] content = new byte[Bytes.getInt(array, offset + CONTENT_LENGTH_OFFSET)];
+    byte[] content = new byte[getContentLength(array, offset)];
     extractContent(array, offset, fileId, content);
     byte kind = getKind(array, offset);
     return switch (kind) {

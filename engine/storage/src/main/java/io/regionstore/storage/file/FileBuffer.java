@@ -18,6 +18,12 @@ import java.util.concurrent.CompletableFuture;
 public final class FileBuffer {
   public static final int MAX_RETAINED_BYTES = 4 << 20;
 
+  /** Holds what a job's steps write between two appends. */
+  private static final int USUAL_BYTES = 1 << 20;
+
+  /** Below this length the array doubles, which keeps small files cheap. */
+  private static final int MAX_SMALL_BYTES = 64 << 10;
+
   private byte[] array = Bytes.EMPTY;
   private int pendingLength;
   private long fileSizeBytes;
@@ -123,8 +129,11 @@ public final class FileBuffer {
 
   private void reserve(int length) {
     if (length > array.length - pendingLength) {
-      array =
-          Arrays.copyOf(array, Math.max(Math.addExact(pendingLength, length), 2 * array.length));
+      int grownLength =
+          array.length < MAX_SMALL_BYTES
+              ? 2 * array.length
+              : Math.max(USUAL_BYTES, 2 * array.length);
+      array = Arrays.copyOf(array, Math.max(Math.addExact(pendingLength, length), grownLength));
     }
   }
 }

@@ -99,7 +99,7 @@ public final class FileCursor extends SourceCursor {
     if (!rows.describeRows().isSelectedBy(request.filter())) {
       return 0;
     }
-    long fittingCount = request.maxBytes() * rows.getEntryCount() / rows.getContent().length;
+    long fittingCount = request.maxBytes() * rows.getEntryCount() / rows.getContentLength();
     int laterCount =
         (int)
             Math.min(
@@ -149,7 +149,8 @@ public final class FileCursor extends SourceCursor {
   /** Returns the offset of the current entry, as if its block were evenly compressed. */
   long estimateFileOffset() {
     BlockHandle handle = getBlockHandle();
-    return handle.offset() + (long) handle.length() * key.getOffset() / key.getArray().length;
+    return handle.offset()
+        + (long) handle.length() * key.getOffset() / requireNonNull(block).getContentLength();
   }
 
   private void readValue() {

@@ -61,8 +61,13 @@ public final class SortedBlock implements Cacheable {
   }
 
   static SortedBlock decode(byte[] content) {
+    return decode(content, content.length);
+  }
+
+  /** Decodes the first {@code length} bytes of {@code content}. */
+  static SortedBlock decode(byte[] content, int length) {
     var reader = new ByteReader();
-    reader.reset(content, 0, content.length);
+    reader.reset(content, 0, length);
     int[] entryOffsets = new int[32];
     int entryCount = 0;
     while (reader.hasRemaining()) {
@@ -76,6 +81,16 @@ public final class SortedBlock implements Cacheable {
     return new SortedBlock(content, Arrays.copyOf(entryOffsets, entryCount + 1));
   }
 
+  /** Returns an equal block that has an array of its own. */
+  public SortedBlock copyBlock() {
+    return new SortedBlock(Arrays.copyOf(content, getContentLength()), entryOffsets);
+  }
+
+  int getContentLength() {
+    return entryOffsets[entryCount];
+  }
+
+  /** The array of a data block may be longer than its entries. */
   public byte[] getContent() {
     return content;
   }
@@ -118,7 +133,7 @@ public final class SortedBlock implements Cacheable {
   /** Returns the cell index of a large delta. Call it on the event loop. */
   @Nullable CellIndex findCellIndex(int index) {
     if (index != getEntryCount() - 1
-        || content.length - entryOffsets[index] < MIN_INDEXED_DELTA_BYTES) {
+        || getContentLength() - entryOffsets[index] < MIN_INDEXED_DELTA_BYTES) {
       return null;
     }
     if (lastCellIndex == null) {
@@ -203,6 +218,6 @@ public final class SortedBlock implements Cacheable {
 
   @Override
   public long getSizeBytes() {
-    return content.length + (long) (Integer.BYTES + Long.BYTES) * entryCount;
+    return getContentLength() + (long) (Integer.BYTES + Long.BYTES) * entryCount;
   }
 }

@@ -3,6 +3,7 @@ package io.regionstore.storage.read;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.runtime.ArrayScope;
 import io.regionstore.storage.file.SortedBlock;
 import io.regionstore.storage.row.Slice;
 
@@ -23,13 +24,21 @@ public final class PageWriter {
 
   private ByteWriter buffer = new ByteWriter(0);
   private int rowCount;
+  private ArrayScope arrays = ArrayScope.UNPOOLED;
 
   static ByteWriter resetBuffer(ByteWriter buffer) {
     buffer.truncate(0);
     return buffer.getArray().length > MAX_RETAINED_BUFFER_BYTES ? new ByteWriter(0) : buffer;
   }
 
+  /** Begins a page that is valid as long as the arrays of {@code pageArrays}. */
+  void startPage(ArrayScope pageArrays) {
+    clear();
+    arrays = pageArrays;
+  }
+
   void clear() {
+    arrays = ArrayScope.UNPOOLED;
     rowCount = 0;
     sharedPart = ByteString.EMPTY;
     buffer = resetBuffer(buffer);
@@ -68,6 +77,12 @@ public final class PageWriter {
   }
 
   ByteString toByteString() {
-    return buffer.getLength() == 0 ? sharedPart : sharedPart.concat(buffer.toByteString());
+    int length = buffer.getLength();
+    if (length == 0) {
+      return sharedPart;
+    }
+    byte[] copy = arrays.acquireArray(length);
+    System.arraycopy(buffer.getArray(), 0, copy, 0, length);
+    return sharedPart.concat(UnsafeByteOperations.unsafeWrap(copy, 0, length));
   }
 }

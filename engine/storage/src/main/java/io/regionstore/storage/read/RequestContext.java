@@ -2,6 +2,7 @@ package io.regionstore.storage.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -28,6 +29,7 @@ public final class RequestContext implements ReadContext {
   private static final long MAX_EXTERNAL_BYTES = 8 << 20;
 
   private List<ExternalValue> externalValues = List.of();
+  private ArrayScope arrays = ArrayScope.UNPOOLED;
   private long newestLsn;
   private long filterCostBytes;
   private BooleanSupplier yieldCondition = () -> false;
@@ -61,6 +63,15 @@ public final class RequestContext implements ReadContext {
   @Override
   public void requireCurrentRows() {
     requiresCurrentRows = true;
+  }
+
+  @Override
+  public void setArrayScope(ArrayScope arrays) {
+    this.arrays = arrays;
+  }
+
+  public ArrayScope getArrayScope() {
+    return arrays;
   }
 
   @Override

@@ -102,7 +102,7 @@ public final class RowReader {
         new KeyBounds(request.getStartKey().toByteArray(), request.getEndKey().toByteArray());
     KeyBounds scanBounds = requestBounds.intersect(sources.bounds());
     boolean isReverse = request.getIsReverse();
-    page.clear();
+    page.startPage(context.getArrayScope());
     byte[] resumeKey = isReverse ? sources.bounds().start() : sources.bounds().end();
     if (!scanBounds.isEmpty()) {
       int maxRowCount = request.getMaxRowCount() > 0 ? request.getMaxRowCount() : Integer.MAX_VALUE;

@@ -28,9 +28,10 @@ public record PlainCells(int familyId, long oldestTimestampMicros) {
 
   /** Returns the description of both these rows and the {@code other} ones. */
   public PlainCells combineWith(PlainCells other) {
-    return familyId == other.familyId
-        ? new PlainCells(familyId, Math.min(oldestTimestampMicros, other.oldestTimestampMicros))
-        : NONE;
+    if (familyId != other.familyId) {
+      return NONE;
+    }
+    return oldestTimestampMicros <= other.oldestTimestampMicros ? this : other;
   }
 
   /** Holds the cursors of an inspection, for reuse by one thread. */

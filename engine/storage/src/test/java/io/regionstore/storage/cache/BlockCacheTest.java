@@ -2,6 +2,7 @@ package io.regionstore.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.Simulation;
 import io.regionstore.storage.file.BlockCodec;
@@ -68,7 +69,8 @@ final class BlockCacheTest {
         hitCount++;
       } else {
         cache.addCompressedBlock(fileId, new BlockHandle(offset, length), block, 0);
-        cache.decodeCompressedBlock(new BlockId(fileId, offset), /* countsAsUse= */ false);
+        cache.decodeCompressedBlock(
+            new BlockId(fileId, offset), /* countsAsUse= */ false, ArrayScope.UNPOOLED);
       }
     }
     return hitCount;
