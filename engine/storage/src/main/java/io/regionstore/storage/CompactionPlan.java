@@ -15,6 +15,7 @@ import java.util.List;
 public record CompactionPlan(
     List<FileReference> inputs, List<FileReference> olderFiles, double priority) {
   public static final double DEFERRABLE_PRIORITY = 0;
+  public static final double MAX_DEFERRABLE_MERGE_PRIORITY = 0.05;
 
   /** Returns a plan for the elements of {@code files} in [startIndex, endIndex). */
   public static CompactionPlan createPlan(
@@ -28,6 +29,13 @@ public record CompactionPlan(
   /** Returns whether the plan only removes references, which a later merge may do at no cost. */
   public boolean isDeferrable() {
     return priority <= DEFERRABLE_PRIORITY;
+  }
+
+  /**
+   * Returns whether the plan only lowers the file count of a busy server, which may not need it.
+   */
+  public boolean isDeferrableMerge() {
+    return priority > DEFERRABLE_PRIORITY && priority <= MAX_DEFERRABLE_MERGE_PRIORITY;
   }
 
   /** Returns whether no older file exists, so that deletes can be dropped. */

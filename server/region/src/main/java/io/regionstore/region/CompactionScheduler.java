@@ -1,18 +1,17 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.region.CompactionQueue.Assessment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.storage.CompactionPlan;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the most useful compactions of a host, a bounded number at a time. */
@@ -28,18 +27,10 @@ final class CompactionScheduler {
   private static final Duration MAX_DEFERRAL = Duration.ofMinutes(10);
 
   /**
-   * What is due for a region whose record is at {@code recordVersion}.
-   *
-   * @param regionNumber orders the regions by their first assessment
-   * @param deferralEndNanos the time from which the region's deferrable plans no longer wait
+   * A busy server starts deferrable merges only above this many files per region. That keeps the
+   * count level while splits multiply the regions. See journal/file-count-target.md.
    */
-  private record Assessment(
-      Region region,
-      long regionNumber,
-      long deferralEndNanos,
-      long recordVersion,
-      long expiryNanos,
-      Optional<CompactionPlan> plan) {}
+  private static final int TARGET_MEAN_FILE_COUNT = 16;
 
   private final HostContext host;
   private final Compactor compactor;
@@ -51,19 +42,12 @@ final class CompactionScheduler {
   /** Planning every region after every compaction would take milliseconds of the event loop. */
   private final Map<Region, Assessment> assessmentsByRegion = new HashMap<>();
 
-  /**
-   * The assessments with a plan that has not started, most useful first. Deferrable ones are last,
-   * oldest region first.
-   */
-  private final NavigableSet<Assessment> dueAssessments =
-      new TreeSet<>(
-          Comparator.<Assessment>comparingDouble(
-                  assessment -> -assessment.plan.orElseThrow().priority())
-              .thenComparingLong(Assessment::regionNumber));
+  private final CompactionQueue duePlans = new CompactionQueue();
+  private final CompactionQueue deferredMerges = new CompactionQueue();
+  private final CompactionQueue deferredRewrites = new CompactionQueue();
 
   private final Set<Region> regionsNearFileLimit = new HashSet<>();
-  private long dueInputBytes;
-  private long deferrableInputBytes;
+
   private long nextRegionNumber;
 
   CompactionScheduler(HostContext host, Compactor compactor) {
@@ -88,21 +72,26 @@ final class CompactionScheduler {
     sink.addGauge(
         "compaction.backlog.bytes",
         "The input of running, due and deferred compactions",
-        (double) (compactor.getRunningInputBytes() + dueInputBytes + deferrableInputBytes));
+        (double)
+            (compactor.getRunningInputBytes()
+                + duePlans.getInputBytes()
+                + deferredMerges.getInputBytes()
+                + deferredRewrites.getInputBytes()));
   }
 
   private void startCompactions() {
     cursor.takeNextRegions().forEach(this::updateAssessment);
     host.engine().setCompactionBacklog(getBacklogBytes());
-    for (int count = 0;
-        count < RegionCursor.REGIONS_PER_CHECK && hasFreeSlot() && hasStartablePlan();
-        count++) {
-      Assessment assessment = dueAssessments.first();
+    for (int count = 0; count < RegionCursor.REGIONS_PER_CHECK && hasFreeSlot(); count++) {
+      Assessment assessment = findStartablePlan().orElse(null);
+      if (assessment == null) {
+        return;
+      }
       dequeueAssessment(assessment);
-      if (canCompact(assessment.region) && isCurrent(assessment)) {
+      if (canCompact(assessment.region()) && isCurrent(assessment)) {
         startCompaction(assessment);
       } else {
-        updateAssessment(assessment.region);
+        updateAssessment(assessment.region());
       }
     }
   }
@@ -115,23 +104,34 @@ final class CompactionScheduler {
     return compactor.hasWaiter() || regionsNearFileLimit.stream().anyMatch(this::hasPlan)
         ? Long.MAX_VALUE
         : compactor.getRunningInputBytes()
-            + dueInputBytes
-            + (long) (deferrableInputBytes * getExcessReferenceShare());
+            + duePlans.getInputBytes()
+            + (hasExcessFiles() ? deferredMerges.getInputBytes() : 0)
+            + (long) (deferredRewrites.getInputBytes() * getExcessReferenceShare());
   }
 
   private boolean hasPlan(Region region) {
     Assessment assessment = assessmentsByRegion.get(region);
-    return assessment != null && assessment.plan.isPresent();
+    return assessment != null && assessment.plan().isPresent();
   }
 
-  private boolean hasStartablePlan() {
-    if (dueAssessments.isEmpty()) {
-      return false;
-    }
-    Assessment next = dueAssessments.first();
-    return !next.plan.orElseThrow().isDeferrable()
-        || getExcessReferenceShare() > 0
-        || host.environment().getEventLoop().getMonotonicNanos() - next.deferralEndNanos >= 0;
+  private Optional<Assessment> findStartablePlan() {
+    return duePlans
+        .findFirst()
+        .or(
+            () ->
+                hasExcessFiles() || !host.engine().isBusy()
+                    ? deferredMerges.findFirst()
+                    : Optional.empty())
+        .or(
+            () ->
+                getExcessReferenceShare() > 0
+                    ? deferredRewrites.findFirst().or(deferredMerges::findFirst)
+                    : Optional.empty());
+  }
+
+  private boolean hasExcessFiles() {
+    return host.regions().getSharedFileUsage().getFileCount()
+        > TARGET_MEAN_FILE_COUNT * host.regions().getRegionCount();
   }
 
   /** Returns the share of the host's partial references that may not be deferred. */
@@ -155,9 +155,9 @@ final class CompactionScheduler {
   private void startCompaction(Assessment assessment) {
     Futures.logFailure(
         compactor
-            .startCompaction(assessment.region, assessment.plan.orElseThrow())
+            .startCompaction(assessment.region(), assessment.plan().orElseThrow())
             .thenRunAsync(this::startCompactions, host.environment().getEventLoop()),
-        "The compaction of " + assessment.region);
+        "The compaction of " + assessment.region());
   }
 
   private static boolean canCompact(Region region) {
@@ -179,28 +179,35 @@ final class CompactionScheduler {
       assessment = assessRegion(region, assessment);
       assessmentsByRegion.put(region, assessment);
     }
-    if (assessment.plan.isPresent()) {
-      dueAssessments.add(assessment);
-      countInputBytes(assessment.plan.get(), 1);
+    if (assessment.plan().isPresent()) {
+      selectQueue(assessment, assessment.plan().get()).addAssessment(assessment);
     }
+  }
+
+  private CompactionQueue selectQueue(Assessment assessment, CompactionPlan plan) {
+    boolean hasOverdueReference =
+        host.environment().getEventLoop().getMonotonicNanos() - assessment.deferralEndNanos() >= 0
+            && assessment.region().getRecord().getFilesList().stream()
+                .anyMatch(FileReference::getIsPartial);
+    if (hasOverdueReference || regionsNearFileLimit.contains(assessment.region())) {
+      return duePlans;
+    }
+    if (plan.isDeferrableMerge()) {
+      return deferredMerges;
+    }
+    return plan.isDeferrable() ? deferredRewrites : duePlans;
   }
 
   private boolean isCurrent(Assessment assessment) {
-    return assessment.recordVersion == assessment.region.getRecord().getVersion()
-        && host.environment().getEventLoop().getMonotonicNanos() - assessment.expiryNanos < 0;
+    return assessment.recordVersion() == assessment.region().getRecord().getVersion()
+        && host.environment().getEventLoop().getMonotonicNanos() - assessment.expiryNanos() < 0;
   }
 
   private void dequeueAssessment(@Nullable Assessment assessment) {
-    if (assessment != null && assessment.plan.isPresent() && dueAssessments.remove(assessment)) {
-      countInputBytes(assessment.plan.get(), -1);
-    }
-  }
-
-  private void countInputBytes(CompactionPlan plan, int sign) {
-    if (plan.isDeferrable()) {
-      deferrableInputBytes += sign * plan.getInputBytes();
-    } else {
-      dueInputBytes += sign * plan.getInputBytes();
+    if (assessment != null) {
+      duePlans.removeAssessment(assessment);
+      deferredMerges.removeAssessment(assessment);
+      deferredRewrites.removeAssessment(assessment);
     }
   }
 
@@ -217,8 +224,8 @@ final class CompactionScheduler {
     RegionRecord record = region.getRecord();
     return new Assessment(
         region,
-        previous == null ? nextRegionNumber++ : previous.regionNumber,
-        previous == null ? nowNanos + MAX_DEFERRAL.toNanos() : previous.deferralEndNanos,
+        previous == null ? nextRegionNumber++ : previous.regionNumber(),
+        previous == null ? nowNanos + MAX_DEFERRAL.toNanos() : previous.deferralEndNanos(),
         record.getVersion(),
         nowNanos + lifetimeNanos,
         host.engine()

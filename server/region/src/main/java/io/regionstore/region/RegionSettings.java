@@ -56,7 +56,7 @@ public final class RegionSettings {
   public static final Setting<Integer> MAX_DEFERRED_REFERENCES =
       Setting.ofCount(
           "region.max-deferred-references",
-          "128",
+          "384",
           "The partial references that a server under heavy writes leaves to later merges, for at"
               + " most 10 minutes. It rewrites the oldest beyond this count.");
   public static final Setting<Boolean> AUTOMATIC_COMPACTION =

@@ -18,6 +18,7 @@ final class SharedFileUsage {
 
   private final Map<Long, Usage> usagesByFileId = new HashMap<>();
   private int referenceCount;
+  private int fileCount;
 
   void addRecord(RegionRecord record) {
     countFiles(record, 1);
@@ -35,6 +36,11 @@ final class SharedFileUsage {
         usage.rewrittenBytes += file.getSizeEstimateBytes();
       }
     }
+  }
+
+  /** Returns the number of all files and references, shared or not. */
+  int getFileCount() {
+    return fileCount;
   }
 
   /** Returns the number of partial references. */
@@ -55,6 +61,7 @@ final class SharedFileUsage {
   }
 
   private void countFiles(RegionRecord record, int sign) {
+    fileCount += sign * record.getFilesCount();
     for (FileReference file : record.getFilesList()) {
       referenceCount += file.getIsPartial() ? sign : 0;
       if (FileReferences.isShared(file)) {

@@ -62,7 +62,8 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
         SortedRun.groupFiles(
             files, Math.min(maxFileBytes / 4, SplitGuards.getMinFileBytes(retention.schema())));
     return Stream.concat(
-            windows.partitionRuns(runs).stream().map(window -> planWindow(files, window, windows)),
+            windows.partitionRuns(runs).stream()
+                .map(window -> planWindow(files, window, windows, isBusy)),
             Stream.of(
                 new ReclaimPolicy(retention, minOperationTimeNanos).planReclaim(files),
                 planReferenceRewrite(files, isMostlyLive, windows),
@@ -76,7 +77,7 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
 
   /** Plans a merge among the {@code runs} of one window. A closed window becomes one run. */
   private Optional<CompactionPlan> planWindow(
-      List<FileReference> files, List<SortedRun> runs, TimeWindows windows) {
+      List<FileReference> files, List<SortedRun> runs, TimeWindows windows, boolean isBusy) {
     if (runs.size() == 1) {
       return Optional.empty();
     }
@@ -85,12 +86,15 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
       return Optional.of(createPlan(files, runs.getFirst().startIndex(), endIndex, MERGE_PRIORITY));
     }
     // A scan of a series opens few of the files, and rows in windows do not justify many rewrites.
+    boolean hasSeries = retention.schema().getSeriesPrefixLength() > 0;
     Tiering tiering =
-        retention.schema().getSeriesPrefixLength() > 0 || windows.isEnabled()
-            ? Tiering.forFewRewrites(files)
-            : Tiering.FEW_RUNS;
+        hasSeries || windows.isEnabled() ? Tiering.forFewRewrites(files) : Tiering.FEW_RUNS;
     double readCost = (double) runs.size() / tiering.maxRunCount;
-    double priority = readCost > 1 ? RUN_LIMIT_PRIORITY + readCost : MERGE_PRIORITY + 2 * readCost;
+    double usualPriority =
+        isBusy && hasSeries
+            ? CompactionPlan.MAX_DEFERRABLE_MERGE_PRIORITY * readCost
+            : MERGE_PRIORITY + 2 * readCost;
+    double priority = readCost > 1 ? RUN_LIMIT_PRIORITY + readCost : usualPriority;
     // Above the run limit, take the highest growth factor that the sizes allow.
     int minGrowthFactor = readCost > 1 ? 1 : tiering.growthFactor;
     return IntStream.iterate(
