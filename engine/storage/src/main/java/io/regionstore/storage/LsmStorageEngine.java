@@ -58,6 +58,9 @@ import java.util.stream.Stream;
 public final class LsmStorageEngine implements StorageEngine {
   private static final int MAX_BLOCK_BYTES = 16 << 20;
 
+  /** A merge joins the rows of each series, which are read together. See journal/codecs.md. */
+  private static final int MERGED_SERIES_BLOCK_FACTOR = 2;
+
   /** A smaller flush says little about how well its table compresses. */
   private static final long MIN_RATIO_SAMPLE_BYTES = 64 << 10;
 
@@ -165,6 +168,7 @@ public final class LsmStorageEngine implements StorageEngine {
                 throttle,
                 Futures::completedVoid,
                 /* cachesOutput= */ true,
+                jobResources.blockBytes(),
                 (long) expectedFileBytes),
             inputs,
             nowMicros,
@@ -290,7 +294,7 @@ public final class LsmStorageEngine implements StorageEngine {
                   keepsDeletes,
                   minOperationTimeNanos,
                   FileHistory.ofMerge(files, nowMicros));
-          var job = new MergeJob(selectResources(plan), input, discardedOperationTimeNanos);
+          var job = new MergeJob(selectResources(plan, schema), input, discardedOperationTimeNanos);
           return ((LsmRegionStore) store)
               .findGuards(SplitGuards.selectFileCount(sumSizes(files), schema))
               .thenCompose(job::runJob);
@@ -352,12 +356,14 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   /** A small output replaces its inputs in the cache. A large one would evict everything else. */
-  private MergeJob.Resources selectResources(CompactionPlan plan) {
+  private MergeJob.Resources selectResources(CompactionPlan plan, TableSchema schema) {
     long inputBytes = plan.getInputBytes();
     return jobResources.withOutput(
         compactionPacer.getThrottle(),
         compactionPacer::awaitStepPermit,
         inputBytes <= maxCachedOutputBytes,
+        jobResources.blockBytes()
+            * (schema.getSeriesPrefixLength() > 0 ? MERGED_SERIES_BLOCK_FACTOR : 1),
         inputBytes);
   }
 

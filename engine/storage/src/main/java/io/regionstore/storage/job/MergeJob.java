@@ -65,12 +65,13 @@ public final class MergeJob {
         Throttle outputThrottle,
         Supplier<CompletableFuture<Void>> outputStepPermits,
         boolean cachesOutput,
+        int outputBlockBytes,
         long outputBytes) {
       return new Resources(
           environment,
           fileAccess,
           cache,
-          blockBytes,
+          outputBlockBytes,
           maxFileBytes,
           outputThrottle,
           outputStepPermits,
