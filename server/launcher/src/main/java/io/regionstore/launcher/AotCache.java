@@ -2,8 +2,9 @@ package io.regionstore.launcher;
 
 import java.io.File;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,45 +13,89 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JVM's ahead-of-time cache for lean region servers. It holds their linked classes, and names
- * the methods to compile at the start. See journal/dense-machines.md.
+ * the methods to compile at the start. See journal/lean-servers.md.
  */
 public final class AotCache {
   private static final Duration JVM_TIMEOUT = Duration.ofMinutes(2);
 
-  private final Path cacheFile;
+  private final Path directory;
   private final Path logFile;
-  private final Path trainingDirectory;
+  private final List<Path> classPath;
 
   public AotCache(Path directory) {
-    cacheFile = directory.toAbsolutePath().resolve("region-server.aot");
-    logFile = cacheFile.resolveSibling("region-server.aot.log");
-    trainingDirectory = cacheFile.resolveSibling("region-server.aot.training");
+    this(
+        directory,
+        Pattern.compile(File.pathSeparator)
+            .splitAsStream(LocalProcess.getAbsoluteClassPath())
+            .map(Path::of)
+            .toList());
+  }
+
+  AotCache(Path directory, List<Path> classPath) {
+    this.directory = directory.toAbsolutePath();
+    this.logFile = this.directory.resolve("aot-training.log");
+    this.classPath = classPath;
   }
 
   /**
-   * Records the cache, unless the JVM accepts the existing one for this JDK and jar. Calls for one
+   * Records the cache unless one exists for this JDK and jar, and deletes the others. Calls for one
    * directory must not overlap. The servers run without a cache if it cannot be recorded.
    *
    * @return whether the cache exists
    */
   public boolean recordIfStale() throws IOException {
-    Files.deleteIfExists(logFile);
-    if (Files.exists(cacheFile)
-        && runJvm("-XX:AOTMode=on", "-XX:AOTCache=" + cacheFile, "-version")) {
-      return true;
+    Path cacheFile = computeCacheFile();
+    if (cacheFile == null) {
+      return false;
     }
-    Files.deleteIfExists(cacheFile);
-    return !hasDirectoryOnClassPath() && runTraining();
+    Files.createDirectories(directory);
+    try (var files = Files.newDirectoryStream(directory, "region-server*.aot")) {
+      for (Path file : files) {
+        if (!file.equals(cacheFile)) {
+          Files.delete(file);
+        }
+      }
+    }
+    return Files.exists(cacheFile) || runTraining(cacheFile);
   }
 
-  List<String> getJvmOptions() {
-    return Files.exists(cacheFile) ? List.of("-XX:AOTCache=" + cacheFile) : List.of();
+  List<String> getJvmOptions() throws IOException {
+    Path cacheFile = computeCacheFile();
+    return cacheFile != null && Files.exists(cacheFile)
+        ? List.of("-XX:AOTCache=" + cacheFile)
+        : List.of();
   }
 
-  private boolean runTraining() throws IOException {
+  /**
+   * Names the cache by the content of the jars, because JDK 25.0.3 would run the cached classes of
+   * a jar that has been replaced. Returns null if the class path has a directory, which the JVM
+   * cannot cache.
+   */
+  @Nullable Path computeCacheFile() throws IOException {
+    if (!classPath.stream().allMatch(Files::isRegularFile)) {
+      return null;
+    }
+    long sizeBytes = 0;
+    try (var output = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C())) {
+      output.write(
+          (Runtime.version() + LocalProcess.getJavaExecutable() + classPath)
+              .getBytes(StandardCharsets.UTF_8));
+      for (Path jar : classPath) {
+        sizeBytes += Files.copy(jar, output);
+      }
+      return directory.resolve(
+          "region-server-%x-%08x.aot".formatted(sizeBytes, output.getChecksum().getValue()));
+    }
+  }
+
+  private boolean runTraining(Path cacheFile) throws IOException {
+    Path trainingDirectory = directory.resolve("aot-training");
     // An interrupted training can have left its cluster running.
     LocalCluster.openOrCreate(trainingDirectory).destroy();
     LocalCluster trainingCluster = LocalCluster.openOrCreate(trainingDirectory);
@@ -75,7 +120,7 @@ public final class AotCache {
   }
 
   /** Runs a JVM with the options of a lean server, and returns whether it succeeded in time. */
-  private boolean runJvm(String... arguments) throws IOException {
+  boolean runJvm(String... arguments) throws IOException {
     var command = new ArrayList<>(List.of(LocalProcess.getJavaExecutable()));
     command.addAll(JvmOptionFile.COMMON.readOptions());
     command.addAll(JvmOptionFile.LEAN.readOptions());
@@ -83,17 +128,10 @@ public final class AotCache {
     command.addAll(List.of(arguments));
     Process jvm =
         new ProcessBuilder(command)
-            .redirectOutput(Redirect.appendTo(logFile.toFile()))
+            .redirectOutput(logFile.toFile())
             .redirectErrorStream(true)
             .start();
     jvm.onExit().completeOnTimeout(jvm, JVM_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
     return jvm.destroyForcibly().onExit().join().exitValue() == 0;
-  }
-
-  /** The JVM caches only classes from jars. */
-  private static boolean hasDirectoryOnClassPath() {
-    return Pattern.compile(File.pathSeparator)
-        .splitAsStream(LocalProcess.getAbsoluteClassPath())
-        .anyMatch(entry -> Files.isDirectory(Path.of(entry)));
   }
 }

@@ -102,6 +102,15 @@ class ClusterDefinitionTest {
     }
   }
 
+  @Test
+  void leanServersTakePairsOfCpusInRotation() {
+    var cpus = new CpuList("2-5,9");
+
+    assertThat(List.of(0, 1, 2, 3))
+        .map(serverIndex -> cpus.selectPair(serverIndex).text())
+        .containsExactly("2,3", "4,5", "9,2", "3,4");
+  }
+
   private static int getCacheGrowthFactor(long memoryBytes, Map<String, String> userValues) {
     return new ResourcePlan(8, memoryBytes, 3)
         .getDefaultSettings(Role.REGION_SERVER, new Settings(userValues))
