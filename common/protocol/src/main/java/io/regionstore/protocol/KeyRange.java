@@ -7,8 +7,7 @@ import java.util.Comparator;
 /** The row keys in [start, end), in unsigned byte order. An empty end is unbounded. */
 public record KeyRange(ByteString start, ByteString end) {
   public static final KeyRange ALL = new KeyRange(ByteString.EMPTY, ByteString.EMPTY);
-  public static final Comparator<ByteString> KEY_ORDER =
-      ByteString.unsignedLexicographicalComparator();
+  public static final Comparator<ByteString> KEY_ORDER = KeyRange::compareKeys;
 
   /** Returns the first key above those that start with {@code prefix}. Empty means unbounded. */
   public static byte[] computePrefixEnd(byte[] prefix) {
@@ -66,5 +65,17 @@ public record KeyRange(ByteString start, ByteString end) {
   public String toString() {
     return "[%s, %s)"
         .formatted(ByteText.format(start.toByteArray()), ByteText.format(end.toByteArray()));
+  }
+
+  /** Unlike protobuf's comparator, this allocates no iterators. */
+  private static int compareKeys(ByteString first, ByteString second) {
+    int commonLength = Math.min(first.size(), second.size());
+    for (int index = 0; index < commonLength; index++) {
+      int order = Byte.compareUnsigned(first.byteAt(index), second.byteAt(index));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(first.size(), second.size());
   }
 }

@@ -38,7 +38,8 @@ final class MapPropagator {
   }
 
   boolean canSendUrgentUpdate(ServerSession session) {
-    return session.mapVersion < urgentMapVersion && canSendUpdate(session);
+    return session.mapVersion < Math.max(urgentMapVersion, session.urgentMapVersion)
+        && canSendUpdate(session);
   }
 
   /** Adds an update to {@code request} if one may be sent, or else a new server's first schemas. */

@@ -94,7 +94,7 @@ final class RegionAdmin {
   /** Repeats {@code attempt} after transient failures, and then waits for the cluster map. */
   CompletableFuture<Empty> runToCompletion(Supplier<CompletableFuture<Void>> attempt) {
     return term.retryFor(RETRY_TIMEOUT, attempt)
-        .thenCompose(_ -> monitor.awaitMapPropagated())
+        .thenCompose(_ -> monitor.awaitLocationsPropagated())
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,12 @@ final class ServerMonitor {
    * The replays of a takeover, and their clients' backlog, slow servers down for about this long.
    */
   private static final Duration REPLAY_PERIOD = Duration.ofSeconds(10);
+
+  /**
+   * In a larger cluster, only a region's old and new owner learn of its move before their next
+   * periodic heartbeat. See journal/lean-servers.md.
+   */
+  private static final int MAX_BROADCAST_SERVER_COUNT = 32;
 
   private final MasterTerm term;
   private final MetadataStore store;
@@ -200,8 +207,21 @@ final class ServerMonitor {
 
   /** Completes once every server that may be serving has the present map, or is dead. */
   CompletableFuture<Void> awaitMapPropagated() {
-    CompletableFuture<Void> propagated = propagator.addWaiter();
     pushMap();
+    return addMapWaiter();
+  }
+
+  /** As {@link #awaitMapPropagated}, but a large cluster waits for its periodic heartbeats. */
+  CompletableFuture<Void> awaitLocationsPropagated() {
+    return isTooLargeForBroadcasts() ? addMapWaiter() : awaitMapPropagated();
+  }
+
+  private boolean isTooLargeForBroadcasts() {
+    return sessionsById.size() > MAX_BROADCAST_SERVER_COUNT;
+  }
+
+  private CompletableFuture<Void> addMapWaiter() {
+    CompletableFuture<Void> propagated = propagator.addWaiter();
     propagator.completeWaiters(this::isPropagated);
     return term.bind(propagated);
   }
@@ -271,7 +291,17 @@ final class ServerMonitor {
 
   private void publishChanges(List<RowChange> changes) {
     publisher.publishChanges(changes);
-    if (changes.stream().anyMatch(RowChange::isOwnerChange)) {
+    List<RowChange> ownerChanges = changes.stream().filter(RowChange::isOwnerChange).toList();
+    if (isTooLargeForBroadcasts()) {
+      ownerChanges.stream()
+          .flatMap(change -> Stream.of(change.oldRow(), change.newRow()))
+          .flatMap(row -> Stream.ofNullable(findSession(row.getRegion().getOwnerId())))
+          .forEach(
+              owner -> {
+                owner.urgentMapVersion = publisher.getMap().getVersion();
+                pushMapTo(owner);
+              });
+    } else if (!ownerChanges.isEmpty()) {
       pushMap();
     }
   }

@@ -30,6 +30,10 @@ final class ServerSession {
   boolean isNewProcess;
   boolean isWarmingUp;
   long mapVersion;
+
+  /** The last version that changed this server's regions, in a cluster too large for broadcasts. */
+  long urgentMapVersion;
+
   long mapDigest;
   boolean isMapUpdateInFlight;
   ServerLoad load;

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -132,6 +133,54 @@ class LargeClusterTest {
     assertThat(cluster.listRegions()).allMatch(region -> region.getFileCount() == 1);
     assertThat(cluster.listStoreFileIds()).hasSizeLessThanOrEqualTo(2);
     cluster.assertRows(200);
+  }
+
+  @Test
+  void pushesMoveOnlyToItsOwnersAmongManyServers() {
+    var cluster = new TestCluster(1, 40, Map.of(MasterSettings.BALANCER_ENABLED.key(), "false"));
+    cluster.waitUntil(() -> cluster.countRegionsPerServer().size() == 40);
+    cluster.createTable(1);
+    long regionId = cluster.listRegions().getFirst().getRegionId();
+    IntConsumer mover =
+        serverIndex ->
+            cluster.callMaster(
+                AdminMethods.MOVE_REGION,
+                MoveRegionRequest.newBuilder()
+                    .setRegionId(regionId)
+                    .setServerName("server-" + serverIndex)
+                    .build());
+    mover.accept(1);
+    NetworkRule ownerHeartbeats = countHeartbeats(cluster, "server-0");
+    NetworkRule otherHeartbeats = countHeartbeats(cluster, "server-2");
+
+    IntStream.range(0, 20).map(moveIndex -> moveIndex % 2).forEach(mover);
+    cluster.simulation.runFor(Duration.ofMillis(200));
+
+    assertThat(ownerHeartbeats.getMatchCount() - otherHeartbeats.getMatchCount())
+        .isGreaterThanOrEqualTo(20);
+    var lookup = LocateRequest.newBuilder().setTableName(TestCluster.TABLE_NAME).build();
+    var locations =
+        cluster.await(
+            cluster
+                .client
+                .transport()
+                .call(
+                    TestCluster.getAddress("server-2"),
+                    DataMethods.LOCATE,
+                    lookup,
+                    TestCluster.TIMEOUT));
+    assertThat(locations.getLocations(0).getAddress())
+        .isEqualTo(TestCluster.getAddress("server-1").toString());
+  }
+
+  private static NetworkRule countHeartbeats(TestCluster cluster, String serverName) {
+    return cluster
+        .simulation
+        .getNetwork()
+        .delayMessages(
+            NetworkRule.matchRequests(ClusterMethods.HEARTBEAT)
+                .and(message -> message.destination().equals(TestCluster.getAddress(serverName))),
+            Duration.ZERO);
   }
 
   @Test

@@ -169,6 +169,9 @@ public final class ClusterMap {
     digest ^= hashLocation(location) ^ hashLocation(replaced);
     invalidateCachedLocations(location);
     invalidateCachedLocations(replaced);
+    if (replaced != null && replaced.getEndKey().equals(location.getEndKey())) {
+      return;
+    }
     for (ByteString nextKey;
         (nextKey = locations.higherKey(location.getStartKey())) != null
             && KeyRange.of(location).contains(nextKey); ) {
