@@ -143,7 +143,6 @@ final class Sockets {
   private static void configureChannel(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-    CongestionControl.configureChannel(channel);
     channel
         .config()
         .setAllocator(PooledByteBufAllocator.DEFAULT)
