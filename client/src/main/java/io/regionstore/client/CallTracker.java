@@ -38,6 +38,15 @@ final class CallTracker {
     long unresponsiveSinceNanos;
     int writeCallCount;
     long lastWriteNanos;
+    long lastWriteLatencyNanos;
+
+    /** Fewer requests relieve a network or server that is limited by their number. */
+    long getWriteIntervalNanos() {
+      if (writeCallCount > 1 && lastWriteLatencyNanos > CONGESTED_LATENCY_NANOS) {
+        return Math.min(MAX_WRITE_INTERVAL_NANOS, lastWriteLatencyNanos / 2);
+      }
+      return writeCallCount < MAX_UNPACED_WRITE_CALLS ? 0 : MIN_WRITE_INTERVAL_NANOS;
+    }
 
     boolean hasReducedWindow() {
       return queuesByKind.values().stream()
@@ -58,6 +67,8 @@ final class CallTracker {
   /** Half of a server's group commit interval, for which a write to a busy log waits anyway. */
   private static final long MIN_WRITE_INTERVAL_NANOS = 500_000;
 
+  private static final long MAX_WRITE_INTERVAL_NANOS = 16_000_000;
+  private static final long CONGESTED_LATENCY_NANOS = 8_000_000;
   private static final int MAX_UNPACED_WRITE_CALLS = 3;
 
   /** How long a reduced window outlives the last call to its server. */
@@ -144,9 +155,10 @@ final class CallTracker {
    */
   long getWriteLingerNanos(Address server) {
     ServerCalls serverCalls = callsByServer.get(server);
-    return serverCalls == null || serverCalls.writeCallCount < MAX_UNPACED_WRITE_CALLS
+    return serverCalls == null
         ? 0
-        : MIN_WRITE_INTERVAL_NANOS - context.timing.getElapsedNanos(serverCalls.lastWriteNanos);
+        : serverCalls.getWriteIntervalNanos()
+            - context.timing.getElapsedNanos(serverCalls.lastWriteNanos);
   }
 
   boolean hasQueuedCalls() {
@@ -245,6 +257,9 @@ final class CallTracker {
   }
 
   private void finishCall(ServerCalls serverCalls, SendQueue queue, Call<?> call, long sentNanos) {
+    if (call.isWrite) {
+      serverCalls.lastWriteLatencyNanos = context.timing.getElapsedNanos(sentNanos);
+    }
     if (call.overloadDelay == null) {
       queue.window.recordLatency(call, context.timing.getElapsedNanos(sentNanos));
       releaseCall(serverCalls, queue, call);

@@ -53,6 +53,26 @@ class WriteTest extends SimulatedClientTest {
   }
 
   @Test
+  void spacesSmallWritesByHalfOfALongLatency() {
+    await(putValue("first", "v"));
+    network.delayMessages(NetworkRule.matchReplies(DataMethods.WRITE), Duration.ofMillis(20));
+
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    for (int index = 0; index < 300; index++) {
+      if (index == 100) {
+        firstServer.writeRequests.clear();
+      }
+      writes.add(putValue(formatKey(index), "v"));
+      runForMillis(1);
+    }
+    await(Futures.awaitAll(writes));
+
+    // One for about each 10 ms of the last 200 ms.
+    assertThat(firstServer.writeRequests).hasSizeBetween(18, 22);
+    assertThat(cluster.cellsByKey).hasSize(301);
+  }
+
+  @Test
   void boundsSizeOfRequests() {
     String value = "x".repeat(100_000);
     await(

@@ -23,7 +23,23 @@ import org.jspecify.annotations.Nullable;
 /** The outbound connections of a process, and their timeouts. Confined to the event loop. */
 final class RpcClient {
   /** What a connection is opened for. */
-  record Route(Address address, TrafficClass trafficClass) {}
+  record Route(Address address, TrafficClass trafficClass) {
+    // The generated methods use method handles, which cost a lean server 4% of its CPU time.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Route route
+          && trafficClass == route.trafficClass
+          && address.port() == route.address.port()
+          && address.shardIndex() == route.address.shardIndex()
+          && address.host().equals(route.address.host());
+    }
+
+    @Override
+    public int hashCode() {
+      int processHash = 65_599 * address.host().hashCode() + address.port();
+      return 67 * processHash + address.shardIndex() + trafficClass.hashCode();
+    }
+  }
 
   private final Sockets sockets;
   private final EventLoop loop;
