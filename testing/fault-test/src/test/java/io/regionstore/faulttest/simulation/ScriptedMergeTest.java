@@ -150,7 +150,41 @@ class ScriptedMergeTest {
   }
 
   @Test
-  void inheritsMemtableThatFreezesDuringCommitAndDefersItsFlush() {
+  void flushesRecoveredMemtablesFirst() {
+    putRows("logged", "b", "o");
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    servers.stream().filter(server -> !server.equals(otherServer)).forEach(Node::losePower);
+    script.await(script.runAtFailpoint(otherServer, Failpoint.OPEN_REPLAYED, () -> {}));
+    script.await(startMerge());
+    owner.start();
+    script.crashOwner("a");
+    assertKeys("a", "b", "n", "o");
+  }
+
+  @Test
+  void defersFlushOfOneParentWhileMergeIsPrepared() {
+    List<String> movedKeys = List.of("z1", "z2", "z3", "z4", "z5", "z6");
+    movedKeys.forEach(script::splitAt);
+    network.setLatency(Duration.ofNanos(30_000));
+    network
+        .delayMessages(
+            NetworkRule.matchReplies(ClusterMethods.PROBE_MASTER), Duration.ofMillis(900))
+        .limitTo(1);
+    CompletableFuture<Void> merge = startMerge();
+    script.await(script.runAtFailpoint(owner, Failpoint.MERGE_PREPARED, () -> {}));
+    script.put("o", "logged");
+    // Each move freezes a memtable of the lower parent, and six make its flush due.
+    for (String key : movedKeys) {
+      putRows("logged", "b", key);
+      script.moveRegion(key, otherServer);
+    }
+    assertThat(merge).isNotDone();
+    script.await(script.runAtFailpoint(owner, Failpoint.MERGE_COMMITTED, owner::losePower));
+    assertThat(script.get("o")).contains("logged");
+  }
+
+  @Test
+  void inheritsMemtableThatFreezesDuringCommit() {
     putRows("logged", "b", "o", "z");
     CompletableFuture<Void> merge = startMergeWithDelayedCommit(Duration.ofMillis(800));
     CompletableFuture<Void> move =
