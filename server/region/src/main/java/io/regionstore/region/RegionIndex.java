@@ -60,6 +60,7 @@ final class RegionIndex {
       }
       recordChange(region);
       region.close();
+      removalListeners.forEach(listener -> listener.accept(region));
     }
   }
 

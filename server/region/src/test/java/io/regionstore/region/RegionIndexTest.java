@@ -11,6 +11,7 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.simulation.Simulation;
 import io.regionstore.storage.LsmStorageEngine;
 import io.regionstore.storage.StorageEngine;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -57,6 +58,19 @@ class RegionIndexTest {
 
     assertThat(steps).extracting(List::size).containsExactly(1000, 1000, 500, 1000);
     assertThat(steps.stream().limit(3).flatMap(List::stream).toList()).isEqualTo(index.listAll());
+  }
+
+  @Test
+  void notifiesListenersOfRemoval() {
+    var removedRegions = new ArrayList<Region>();
+    index.addRemovalListener(removedRegions::add);
+    addRegion(createRange(1, 2));
+    Region region = index.listAll().getFirst();
+
+    index.remove(region);
+    index.remove(region);
+
+    assertThat(removedRegions).containsExactly(region);
   }
 
   @Test
