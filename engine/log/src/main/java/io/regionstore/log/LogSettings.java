@@ -28,13 +28,8 @@ public final class LogSettings {
           "Compresses group commits of 2 KiB to 2 MiB with zstd or LZ4. This saves network and disk bandwidth, and"
               + " costs time on the region server's event loop.");
 
-  /** Saves commits, but costs two hand-offs between threads. See journal/shards.md. */
-  public static final Setting<Boolean> SHARED =
-      Setting.ofBoolean(
-          "log.shared", "false", "Whether the shards of a region server write one log.");
-
   public static final List<Setting<?>> ALL =
-      List.of(SHARED, SEGMENT_SIZE, GROUP_COMMIT_INTERVAL, COMPRESSION);
+      List.of(SEGMENT_SIZE, GROUP_COMMIT_INTERVAL, COMPRESSION);
 
   private LogSettings() {}
 }

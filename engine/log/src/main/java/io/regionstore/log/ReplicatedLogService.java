@@ -71,48 +71,6 @@ public final class ReplicatedLogService implements LogService {
 
   @Override
   public CompletableFuture<Void> fenceLog(long logId) {
-    return fenceOwnSegments(logId)
-        .thenCompose(_ -> records.readState(logId))
-        .thenCompose(
-            state ->
-                getPhysicalLogId(state) == 0
-                    ? Futures.completedVoid()
-                    : fenceOwnSegments(getPhysicalLogId(state)));
-  }
-
-  /** Creates the record of a shard's log, whose entries are in another. */
-  CompletableFuture<Void> createAlias(long logId, long physicalLogId) {
-    return records
-        .createRecord(logId, LogRecordStore.createBuilder().setPhysicalLogId(physicalLogId).build())
-        .thenCompose(_ -> records.readState(logId))
-        .thenCompose(
-            state ->
-                state instanceof Open
-                    ? Futures.completedVoid()
-                    : failedFuture(new LogFencedException(logId)));
-  }
-
-  private static long getPhysicalLogId(LogState state) {
-    return switch (state) {
-      case Open open -> open.logRecord().getPhysicalLogId();
-      case Fenced fenced -> fenced.logRecord().getPhysicalLogId();
-      case NeverCreated _, Deleted _ -> 0;
-    };
-  }
-
-  private CompletableFuture<Void> deleteIfUnused(long physicalLogId) {
-    return physicalLogId == 0
-        ? Futures.completedVoid()
-        : listLogIds()
-            .thenCompose(ids -> Futures.collectAll(ids.stream().map(records::readState).toList()))
-            .thenCompose(
-                states ->
-                    states.stream().anyMatch(state -> getPhysicalLogId(state) == physicalLogId)
-                        ? Futures.completedVoid()
-                        : deleteLog(physicalLogId));
-  }
-
-  private CompletableFuture<Void> fenceOwnSegments(long logId) {
     return fenceRecord(logId)
         .thenCompose(
             fenced -> {
@@ -137,22 +95,16 @@ public final class ReplicatedLogService implements LogService {
 
   @Override
   public CompletableFuture<Void> replayLog(long logId, long fromLsn, EntryConsumer consumer) {
-    return records
-        .readState(logId)
-        .thenCompose(
-            state ->
-                getPhysicalLogId(state) != 0
-                    ? replayLog(
-                        getPhysicalLogId(state),
-                        0,
-                        ShardLog.filterEntries(logId, fromLsn, consumer))
-                    : new LogReplay(environment, fileService, logId, fromLsn, consumer)
-                        .replaySegments(
-                            requireFenced(logId, state),
-                            fencedLogs
-                                .takeLog(logId)
-                                .map(FencedLog::getSegmentRecordsMap)
-                                .orElse(Map.of())));
+    var replay = new LogReplay(environment, fileService, logId, fromLsn, consumer);
+    return fencedLogs
+        .takeLog(logId)
+        .map(log -> replay.replaySegments(log.getRecord(), log.getSegmentRecordsMap()))
+        .orElseGet(
+            () ->
+                records
+                    .readState(logId)
+                    .thenCompose(
+                        state -> replay.replaySegments(requireFenced(logId, state), Map.of())));
   }
 
   @Override
@@ -190,9 +142,7 @@ public final class ReplicatedLogService implements LogService {
 
   @Override
   public CompletableFuture<List<Long>> listLogIds() {
-    return records
-        .listLogIds()
-        .thenApply(ids -> ids.stream().filter(id -> id < SharedLog.PHYSICAL_ID_FLAG).toList());
+    return records.listLogIds();
   }
 
   private CompletableFuture<Void> sealSegments(long logId, LogRecord logRecord) {
@@ -255,8 +205,7 @@ public final class ReplicatedLogService implements LogService {
         .thenCompose(_ -> records.createTombstone(logId))
         .thenCompose(_ -> deleteFiles(logRecord.getSegmentIdsList()))
         .thenCompose(_ -> records.deleteRecord(logId))
-        .thenRun(() -> fencedLogs.takeLog(logId))
-        .thenCompose(_ -> deleteIfUnused(logRecord.getPhysicalLogId()));
+        .thenRun(() -> fencedLogs.takeLog(logId));
   }
 
   private CompletableFuture<Void> deleteFiles(List<Long> fileIds) {

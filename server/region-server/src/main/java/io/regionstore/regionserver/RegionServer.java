@@ -6,8 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.log.LogService;
 import io.regionstore.log.ReplicatedLogService;
-import io.regionstore.log.SharedLog;
 import io.regionstore.log.WriteAheadLog;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMethods;
@@ -73,8 +73,7 @@ public final class RegionServer implements Service {
 
   private final ProcessContext process;
   private final FileServiceClient fileService;
-  private final ReplicatedLogService logService;
-  private @Nullable SharedLog sharedLog;
+  private final LogService logService;
   private final MasterConnection master;
   private final ClusterReplica cluster;
   private final String addressText;
@@ -172,12 +171,6 @@ public final class RegionServer implements Service {
     return hasServedLoad;
   }
 
-  /** Makes {@code shards}, which have not started, write one log on this shard's loop. */
-  void shareLog(List<RegionServer> shards) {
-    var log = new SharedLog(process.environment().getEventLoop(), logService);
-    shards.forEach(shard -> shard.sharedLog = log);
-  }
-
   /** Returns the name of the table with {@code tableId}, or null if this server knows none. */
   public @Nullable String findTableName(long tableId) {
     TableSchema schema = cluster.findSchema(tableId);
@@ -244,10 +237,7 @@ public final class RegionServer implements Service {
         .thenCompose(
             response -> {
               membership = new Joining(response.getServerId());
-              return sharedLog == null
-                  ? logService.createLog(response.getServerId())
-                  : sharedLog.createShardLog(
-                      process.environment().getEventLoop(), response.getServerId());
+              return logService.createLog(response.getServerId());
             });
   }
 

@@ -1,7 +1,6 @@
 package io.regionstore.regionserver;
 
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.log.LogSettings;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
@@ -62,9 +61,6 @@ public final class ShardedRegionServer implements Service {
               context
                   .withSettings(ShardSettings.divideSettings(context.settings(), contexts.size()))
                   .withTransport(contexts.size() == 1 ? context.transport() : routers.getLast())));
-    }
-    if (contexts.getFirst().settings().get(LogSettings.SHARED)) {
-      shards.getFirst().server.shareLog(shards.stream().map(shard -> shard.server).toList());
     }
   }
 
