@@ -36,21 +36,6 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   private static final long FILE_SERVER_USUAL_HEAP_BYTES = 80 * MIB;
   private static final long OTHER_HEAP_BYTES = 768 * MIB;
 
-  /**
-   * A larger heap is collected every second. Until its first collection, the event loop would
-   * otherwise take a page fault for all that it allocates. See journal/heap-sizing.md.
-   */
-  private static final long LARGE_HEAP_BYTES = 2048 * MIB;
-
-  /**
-   * Generational Shenandoah compares its soft limit with the young generation alone. A low limit
-   * leaves the reserve for an overload untouched, and so not resident. See journal/heap-sizing.md.
-   */
-  private static final int REGION_SOFT_LIMIT_DIVISOR = 4;
-
-  /** A collection starts at the latest when this much of the heap is free. */
-  private static final int MIN_FREE_HEAP_PERCENT = 10;
-
   static ResourcePlan createForMachine(ClusterDefinition cluster) {
     return new ResourcePlan(
         cluster.cpuList().countCpus(),
@@ -110,10 +95,11 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
 
   /** Returns the JVM options for a process of {@code role} that runs with {@code settings}. */
   List<String> getJvmOptions(Role role, Settings settings) {
-    // Under overload, requests and jobs fill the base heap. The collector needs as much again.
+    // Under overload, requests and jobs fill the base heap. With less than three times as much
+    // room, the collector then runs continuously. See journal/heap-sizing.md.
     long heapBytes =
         role.hostsRegions()
-            ? getRegionMemoryBytes(settings) * 9 / 8 + 2 * REGION_BASE_HEAP_BYTES
+            ? getRegionMemoryBytes(settings) * 9 / 8 + 4 * REGION_BASE_HEAP_BYTES
             : OTHER_HEAP_BYTES;
     var options = new ArrayList<>(JvmOptionFile.COMMON.readOptions());
     options.add("-Djava.net.preferIPv4Stack=true");
@@ -130,10 +116,10 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           case REGION_SERVER ->
               isLean(role)
                   ? JvmOptionFile.LEAN.readOptions()
-                  : getLowPauseCollectorOptions(heapBytes, REGION_SOFT_LIMIT_DIVISOR);
+                  : getLowPauseCollectorOptions(heapBytes);
+
           // Queued appends can fill the heap in a burst. It returns to the smaller size afterwards.
-          case FILE_SERVER ->
-              getLowPauseCollectorOptions(FILE_SERVER_USUAL_HEAP_BYTES, /* softLimitDivisor= */ 1);
+          case FILE_SERVER -> getG1Options(FILE_SERVER_USUAL_HEAP_BYTES);
           case GATEWAY -> List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn128m");
           case MASTER, COORDINATOR ->
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
@@ -160,21 +146,18 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
     return role == Role.REGION_SERVER && regionServerCount > MAX_FULL_SERVERS_PER_CPU * cpuCount;
   }
 
-  private static List<String> getLowPauseCollectorOptions(
-      long usualHeapBytes, int softLimitDivisor) {
-    var options = new ArrayList<>(List.of("-Xms" + usualHeapBytes / MIB + "m"));
-    if (hasShenandoah()) {
-      options.add("-XX:SoftMaxHeapSize=" + usualHeapBytes / softLimitDivisor / MIB + "m");
-      options.addAll(JvmOptionFile.SHENANDOAH.readOptions());
-      // The option is a percentage of the soft limit.
-      options.add("-XX:ShenandoahMinFreeThreshold=" + MIN_FREE_HEAP_PERCENT * softLimitDivisor);
-      if (usualHeapBytes > LARGE_HEAP_BYTES) {
-        options.add("-XX:ShenandoahGuaranteedYoungGCInterval=1000");
-      }
-    } else {
-      options.add("-XX:+UseG1GC");
-      options.addAll(JvmOptionFile.G1.readOptions());
+  private static List<String> getLowPauseCollectorOptions(long usualHeapBytes) {
+    if (!hasShenandoah()) {
+      return getG1Options(usualHeapBytes);
     }
+    var options = new ArrayList<>(List.of("-Xms" + usualHeapBytes / MIB + "m"));
+    options.addAll(JvmOptionFile.SHENANDOAH.readOptions());
+    return options;
+  }
+
+  private static List<String> getG1Options(long usualHeapBytes) {
+    var options = new ArrayList<>(List.of("-Xms" + usualHeapBytes / MIB + "m", "-XX:+UseG1GC"));
+    options.addAll(JvmOptionFile.G1.readOptions());
     return options;
   }
 
