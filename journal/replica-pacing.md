@@ -44,3 +44,13 @@ With no slow server, three alternating runs gave 250,000, 287,000 and 234,000 ro
 With twelve spinning processes and `bench fleet --rate 40000`, the rate held, and the longest write took 0.8 s without pacing and 0.5 s with it.
 
 In `StoreFilePacingTest`, five of eight tests fail without the change, and one without the smaller window alone.
+
+## When all disks are slow
+
+A change of placement drew other random numbers, and the test with three saturated disks lost two replicas. The old code failed it in 1 of 12 seeds too.
+All pacers were suspended, two servers had capacity after a large commit, and the full windows that followed overflowed the third.
+
+| option | failing seeds |
+| --- | --- |
+| Suspend a pacer only once the server has fallen behind by a whole interval's bytes | 3 of 150 |
+| **A suspended server does not count toward the quorum that allows a full window** | 0 of 150 |
