@@ -15,6 +15,9 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [absent-replicas](absent-replicas.md) | Why a seal waits for an absent replica, and the evidence that avoids the wait |
 | [file-fencing](file-fencing.md) | Fencing, sealing and repair of replicated files |
 | [continuous-repair](continuous-repair.md) | Failed disks, the order of repair, and false reports of loss |
+| [repair-rate](repair-rate.md) | A repair rate that grows with the cluster, and a scrubber with a deadline |
+| [copysets](copysets.md) | Few replica sets, placement by free space, and rebalancing |
+| [large-catalog](large-catalog.md) | `check` and a master failover with 650,000 files |
 | [replica-pacing](replica-pacing.md) | Slowing flushes and compactions to the third replica |
 | [resource-plateaus](resource-plateaus.md) | What grew in the soak, and the bounds that replaced it |
 | [write-ahead-log](write-ahead-log.md) | Group commit, read barriers and segment rolls |
