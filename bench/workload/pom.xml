@@ -18,6 +18,11 @@
   <dependencies>
     <dependency>
       <groupId>io.regionstore</groupId>
+      <artifactId>regionstore-option-parsing</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.regionstore</groupId>
       <artifactId>regionstore-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -29,11 +29,5 @@
       <artifactId>zstd-jni</artifactId>
       <optional>true</optional>
     </dependency>
-    <dependency>
-      <!-- For ParsingConverter, which only the modules with commands load. -->
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-      <optional>true</optional>
-    </dependency>
   </dependencies>
 </project>

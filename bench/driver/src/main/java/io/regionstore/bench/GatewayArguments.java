@@ -1,7 +1,7 @@
 package io.regionstore.bench;
 
+import io.regionstore.options.ParsingConverter;
 import io.regionstore.rpc.Address;
-import io.regionstore.runtime.ParsingConverter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -1,6 +1,6 @@
 package io.regionstore.workload;
 
-import io.regionstore.runtime.ParsingConverter;
+import io.regionstore.options.ParsingConverter;
 import io.regionstore.runtime.Units;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.regionstore.workload;
 
-import io.regionstore.runtime.ParsingConverter;
+import io.regionstore.options.ParsingConverter;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;

@@ -9,7 +9,7 @@ import io.regionstore.faulttest.injection.JvmUsage;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
-import io.regionstore.runtime.ParsingConverter;
+import io.regionstore.options.ParsingConverter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.regionstore.cli;
 
 import io.regionstore.launcher.ClusterOptions;
-import io.regionstore.runtime.ParsingConverter;
+import io.regionstore.options.ParsingConverter;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.regionstore.cli;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.commandsupport.ClientArguments;
-import io.regionstore.runtime.ParsingConverter;
+import io.regionstore.options.ParsingConverter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;

@@ -2,7 +2,7 @@ package io.regionstore.cli;
 
 import io.regionstore.client.FamilyDefinition;
 import io.regionstore.launcher.Role;
-import io.regionstore.runtime.ParsingConverter;
+import io.regionstore.options.ParsingConverter;
 
 /** The converters of argument values that only this module has. */
 final class Converters {

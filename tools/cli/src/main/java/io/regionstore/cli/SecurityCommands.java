@@ -2,10 +2,10 @@ package io.regionstore.cli;
 
 import io.regionstore.commandsupport.ClientArguments;
 import io.regionstore.commandsupport.OutputArguments;
+import io.regionstore.options.ParsingConverter;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.PemFile;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.ParsingConverter;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.Grant;
 import io.regionstore.security.Policies;

@@ -1,5 +1,7 @@
-package io.regionstore.runtime;
+package io.regionstore.options;
 
+import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.Units;
 import java.time.Duration;
 import java.util.function.Function;
 import picocli.CommandLine.ITypeConverter;

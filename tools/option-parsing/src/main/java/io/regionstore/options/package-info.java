@@ -1,0 +1,5 @@
+/** The conversion of command-line values. */
+@NullMarked
+package io.regionstore.options;
+
+import org.jspecify.annotations.NullMarked;
