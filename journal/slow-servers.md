@@ -14,6 +14,7 @@ counts only unbroken silence. The balancer saw the server's low rate, and gave i
 | Latencies reported by clients | Not built: old clients send none, and one slow client would blame every server |
 | CPU time | Not built: it does not tell a stopped process from an idle one |
 | Execution time of requests | Used only to limit what a target may receive. It omits socket work and flushes, so it underestimates saturation |
+| The event loop's busy time | Added [later](#saturation). It is not proportional to the load, so it cannot limit what a target receives |
 
 Each latency is compared with the median of the shards that have it. With idle shards counted as 0 ms, a slow file service would make every writing shard an outlier.
 
@@ -33,6 +34,7 @@ In the simulation (`BalancerTest`, 4 servers with 30 regions each):
 
 ## Measurements
 
+These are of the first design. The later sections have what followed from them.
 Each row is one run of `bench local --scenario`, with 40,000 vehicles, 3 region servers on 8 CPUs, and 3 s to measure capacity. "Shared" CPUs also ran builds.
 No run had a wrong answer.
 
@@ -58,7 +60,77 @@ The run at 90% disproved two rules:
 - An overloaded cluster did not wait for the warm-up. The cold server's first moves then took 9 s, and the p99 rose from 0.5 to 6 s. It now always waits.
 - A shard with a p90 of 512 ms was demoted beside a median of 128 ms. Request latencies now count only while the median is within the thresholds.
 
-A machine that has lost half its CPU, and separate machines, were not measured.
+## A stalled server cannot move its regions
+
+"VM" figures below are single runs on 8-core virtual machines, with the servers on five cores, data in memory and 30,000 vehicles. The same cluster's capacity varied
+up to twofold between runs there, so they show mechanisms, and no small differences. To compare at equal load, the generator's rate was fixed.
+
+Detection took 3 s, but at 70,000 to 130,000 rows/s the evictions then took 14 to 21 s, in six of six runs. The p99 passed 7 s, and in five runs operations failed.
+A log line per step showed why, on a server with half its CPU: the first flush took 3.7 s, the copies of the entries overflowed, the second took 6.2 s, and the third ran offline for 1.2 s.
+
+| option | verdict |
+| --- | --- |
+| Run urgent flushes at normal priority | Built. They had competed with compactions and the JIT compiler for what the event loops left |
+| Hand over each region whose copy is complete, and halve a batch with many unflushed bytes | Built. One hot region had sent its whole batch to the offline flush. With both changes, four runs logged no offline flush, and most flushes took under 0.6 s. They were not measured apart |
+| Stream the copy to the target while online | Not built. It needs a second kind of uncommitted state on the target |
+| **Fence the server, and replay its log elsewhere** | Built, for evictions that take over a second. It needs nothing from the stalled process. Alone, it ended the backlog 7 and 12 s after the fault began, against 22 and 23 s |
+| Fence at once, without trying to move | Not built. It would save a second, but a lightly loaded server moves its regions without the stall of a recovery |
+
+Fencing can cascade, because a replay delays the new owner's heartbeats. So a replay gives 10 s of immunity, and the regions get the cooldown of an eviction.
+
+## Saturation
+
+A server that was stopped for 5 ms of every 10 had a p90 of 32 ms beside a median of 16, and heartbeats 8 ms late, while its clients waited 1.7 s. The backlog was in socket buffers and in the clients.
+Its execution time was 42%, but its event loop was 99% busy. Latencies alone found it after 10 to 25 s, and once not in 35 s. With the busy time it took 4 to 11 s, the longer times in clusters that were overloaded already.
+
+Three guesses were wrong:
+
+- **That a saturated server is a slow one.** A survivor with 91% busy time beside 70% lost weight, although it only had more load. The execution time per row tells the two apart: it was 1.5 to 2.3 times the median with half the CPU.
+- **That the weight may change while moves run.** It fell from 0.7 to 0.3 before the first eviction had ended. On a new server it ran ahead, and eleven regions arrived at once.
+- **That 20 ms of heartbeat delay is a stall.** Bulk transfers between machines caused that much on idle shards, and whole machines were emptied. The weight now falls to 0 only above 30 ms.
+
+HALFCPU
+
+## The return of a server
+
+At equal load, the slow start helped while the survivors kept up, and harmed when they did not.
+
+| VM, worst p99 of a second after the return | 0.1, no slow start | first slow start |
+| --- | --- | --- |
+| 3 servers, 150,000 rows/s | 167 ms; 3 seconds above 100 ms | 147 ms; 1 second |
+| 2 servers, 180,000 rows/s, the survivor 85 to 95% busy | 721 ms, and none above 100 ms after 15 s | 306 ms; the first move came after 15 s, and the last second above 100 ms after 26 s |
+
+The warm-up takes 7 s on idle cores, and 12 to 22 s on busy ones. In one run the survivor's p99 rose to 6 s during that wait and the ramp. The servers of a move also sat out three reports,
+so the ramp came in steps of 3 to 14 regions.
+
+The master now carries a region's rate along with its move or split, so a ramp needs no pause, and moves one or two regions a second. The survivors' busy time selects the fast ramp, and their saturation ends the wait for the warm-up.
+A step of 0.2 a second saturated the cold server, which was then demoted, so the fast step is 0.1.
+
+**The early start has not shown a gain.** With one survivor at 190,000 rows/s, the first move came 5 s after the start instead of 16. But the p99 fell below 1 s after 39 s, against 33 s before, in one run each. All cores
+were busy, so the new process took its CPU time from the survivor. The rule is kept for a server that brings a machine of its own, which was not measured.
+
+No ramp can help the first seconds if the survivors have a backlog. If two servers carry 75% of capacity, 20 s at 90% leave 3 s of work, and the spare 10% clear that in 30 s.
+
+## Before and after
+
+Commit `03b5103` against `ffe4c82`, by turns on a 32-core virtual machine. Both scenarios ran at once, each with 8 CPUs for the servers and 8 for the generator, and with data in memory. The options were
+`--vehicles 40000 --warmup 11s --capacity-duration 3s --baseline 5s`, and the killed server was down for 8 s. No operation failed and no answer was wrong, except that the first old `server-restart` run was cut off before its report.
+
+| three runs each | before | after |
+| --- | --- | --- |
+| `slow-server`: capacity, thousand rows/s | 212; 131; 160 | 249; 263; 249 |
+| Seconds until the p99 stays within 50 ms | over 22; 11; 16 | 6; 6; 6 |
+| Worst second, ms | 1,292; 1,409; 2,802 | 2,600; 2,022; 2,584 |
+| `server-restart` at 70%: capacity | unknown; 165; 172 | 243; 248; 240 |
+| Worst second after the return, ms | 109; 20; 17 | 63; **3,087**; 32 |
+
+The new code had half as much load again, because its capacity this soon after a start is higher. The probable cause is that urgent flushes no longer wait behind the compiler.
+In its second run, the kill left a backlog of 8.7 s, for an unknown reason, which lasted 4 s into the return. That run's ramp had one second of 114 ms.
+
+## Planning
+
+At 50,000 regions, on 3 or 600 servers, a plan took 1 to 70 ms, and evictions to nearly full targets up to 102 ms, with the optimizing compiler. Planning now runs on a background thread, from a snapshot whose cost
+depends only on the servers and the recent moves. The event loop checks each move again before it starts it.
 
 ## Hand-over
 

@@ -92,8 +92,10 @@ record LatencySample(
     return getRelativeSpeed(median) < MIN_NORMAL_SPEED;
   }
 
+  /** A server with a low speed has long queues after each burst, well before it is saturated. */
   boolean isSaturationOutlier(LatencySample median) {
-    return busyShare > Math.max(SATURATED_BUSY_SHARE, median.busyShare + MIN_BUSY_SHARE_DIFFERENCE);
+    double threshold = hasLowSpeed(median) ? LOW_BUSY_SHARE : SATURATED_BUSY_SHARE;
+    return busyShare > Math.max(threshold, median.busyShare + MIN_BUSY_SHARE_DIFFERENCE);
   }
 
   private boolean exceedsThresholds() {
