@@ -1,5 +1,6 @@
 package io.regionstore.rpc;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -41,6 +42,7 @@ public final class NettyRuntime implements AutoCloseable {
   private final String threadNamePrefix;
   private final int maxConnectionCount;
   private final Executor resolverExecutor;
+  private final List<Channel> listeningChannels = new CopyOnWriteArrayList<>();
   private final List<NettyShard> shards = new CopyOnWriteArrayList<>();
 
   // The parts of shard 0, which accepts the connections.
@@ -186,6 +188,24 @@ public final class NettyRuntime implements AutoCloseable {
           ErrorCode.UNAVAILABLE,
           "cannot listen on " + address + ": " + failure.getMessage(),
           failure);
+    }
+    listeningChannels.add(binding.channel());
+  }
+
+  /**
+   * Closes the ports and the accepted connections. Blocks, so it must not be called on an event
+   * loop.
+   */
+  public void stopListening() {
+    for (Channel channel : listeningChannels) {
+      channel.close().awaitUninterruptibly(Sockets.CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+    for (NettyShard shard : shards) {
+      shard
+          .sockets
+          .getLoop()
+          .submit(shard.server::close)
+          .awaitUninterruptibly(Sockets.CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
   }
 

@@ -105,6 +105,21 @@ class NettyRuntimeTest {
   }
 
   @Test
+  void failsCallsAfterItStopsListening() {
+    Supplier<CompletableFuture<BytesValue>> call =
+        () -> client.getTransport().call(address, ECHO, PAYLOAD, LONG_TIMEOUT);
+    assertThat(runOnClient(call).join()).isEqualTo(PAYLOAD);
+
+    server.stopListening();
+
+    // The first call may still use the closed connection.
+    assertThat(runOnClient(call).handle((response, failure) -> failure).join()).isNotNull();
+    assertThat(
+            runOnClient(call).handle((response, failure) -> StoreException.getCode(failure)).join())
+        .isEqualTo(ErrorCode.CONNECTION_REFUSED);
+  }
+
+  @Test
   void reportsTheTransferLoopsFailuresOnTheEventLoop() {
     RpcMethod<BytesValue, BytesValue> method = defineMethod(503, TrafficClass.BULK);
     var arrival = new CompletableFuture<BytesValue>();

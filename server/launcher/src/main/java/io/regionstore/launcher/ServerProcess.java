@@ -89,7 +89,8 @@ public final class ServerProcess {
     CompletableFuture<Void> startup = Futures.invokeOn(loop, service::start);
     loop.execute(() -> startNodeHeartbeats(configuration, loop, target.transport(), service));
     Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> stopService(service, loop, stopTimeout), "shutdown"));
+        .addShutdownHook(
+            new Thread(() -> stopService(service, loop, runtime, stopTimeout), "shutdown"));
     Monitoring.serve(
         configuration.role().getHttpAddress(configuration.address()),
         target,
@@ -149,10 +150,13 @@ public final class ServerProcess {
     }
   }
 
-  private static void stopService(Service service, EventLoop loop, Duration timeout) {
+  private static void stopService(
+      Service service, EventLoop loop, NettyRuntime runtime, Duration timeout) {
     LOGGER.info("stopping");
     try {
       Futures.invokeOn(loop, service::stop).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      // The JVM takes over 300 ms to exit, during which a request to it would get no response.
+      runtime.stopListening();
       LOGGER.info("stopped");
     } catch (ExecutionException | InterruptedException | TimeoutException failure) {
       LOGGER.warn("exiting without a complete handover: {}", failure.toString());
