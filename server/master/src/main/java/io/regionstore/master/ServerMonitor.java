@@ -1,7 +1,6 @@
 package io.regionstore.master;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.protocol.ClusterMethods;
@@ -68,7 +67,7 @@ final class ServerMonitor {
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
   private LongConsumer deathListener = _ -> {};
-  private final Map<Address, ServerWeight> fencedWeightsByAddress = new HashMap<>();
+  private final Map<Address, ServerWeight> weightsByAddress = new HashMap<>();
   private long lastJoinNanos;
   private long replayPeriodEndNanos;
 
@@ -188,7 +187,6 @@ final class ServerMonitor {
 
   /** Has the regions of a live server recovered as after its death. It then registers again. */
   void fenceSlowServer(ServerSession session, String reason) {
-    fencedWeightsByAddress.put(session.address, session.weight);
     declareDead(session.getId(), reason);
   }
 
@@ -280,7 +278,10 @@ final class ServerMonitor {
   private void addSession(ServerRecord server) {
     var session = new ServerSession(server, term.getNowNanos());
     session.weight =
-        requireNonNullElse(fencedWeightsByAddress.remove(session.address), session.weight);
+        weightsByAddress.merge(
+            session.address,
+            session.weight,
+            (previous, initial) -> previous.getLostWeight() > 0 ? previous : initial);
     sessionsById.put(session.getId(), session);
     detector.addPeer(session.getId(), server.getAddress(), mayBeServing(session));
   }
@@ -438,6 +439,9 @@ final class ServerMonitor {
     }
     LOGGER.info("{} with serverId={} is dead: {}", session.record.getName(), serverId, reason);
     detector.removePeer(serverId);
+    if (session.weight.getLostWeight() == 0) {
+      weightsByAddress.remove(session.address, session.weight);
+    }
     deathListener.accept(serverId);
     session.pendingCalls.failAll(
         new StoreException(ErrorCode.OUTCOME_UNKNOWN, session.record.getName() + " is dead"));

@@ -20,7 +20,7 @@ final class ServerSession {
 
   final LatencyTracker latency = new LatencyTracker();
 
-  /** A server that was fenced for being slow keeps it in its next session. */
+  /** A slow server keeps it in its next session. */
   ServerWeight weight = new ServerWeight();
 
   /** Whether the server has responded to a heartbeat of this term. */

@@ -75,6 +75,17 @@ class ServerWeightTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0.7, 0.5", "0.45, 1"})
+  void fallsForLowSpeedUnlessServerIsMostlyIdle(double busyShare, double expectedWeight) {
+    for (int second = 0; second < 3; second++) {
+      weight.update(
+          createBusySample(busyShare, 2_000), createBusySample(0.2, 1_000), false, false, 1);
+    }
+
+    assertThat(weight.getValue()).isEqualTo(expectedWeight);
+  }
+
+  @ParameterizedTest
   @CsvSource({"8, 1, 1", "20, 3, 0.25", "110, 3, 0", "110, 100, 1"})
   void fallsToZeroOnlyForLongHeartbeatDelays(
       double delayMillis, double medianMillis, double expectedWeight) {

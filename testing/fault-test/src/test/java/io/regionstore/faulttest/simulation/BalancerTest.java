@@ -97,6 +97,21 @@ class BalancerTest {
   }
 
   @Test
+  void keepsWeightOfSlowServerThatMissesFailureTimeout() {
+    startLoad(REGION_COUNT);
+    runForSeconds(30); // A younger process would get a slow start.
+    pauseRepeatedly(List.of(server), 10);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
+
+    pauseOnce(List.of(server), Duration.ofSeconds(5));
+    runForSeconds(5);
+
+    assertThat(registrations.getMatchCount()).isPositive();
+    assertThat(moves.getMatchCount()).isZero();
+  }
+
+  @Test
   void fencesNoServerWhoseEventLoopResponds() {
     startLoad(REGION_COUNT);
     NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
