@@ -76,6 +76,10 @@ A log line per step showed why, on a server with half its CPU: the first flush t
 | **Fence the server, and replay its log elsewhere** | Built, for evictions that take over a second. It needs nothing from the stalled process. Alone, it ended the backlog 7 and 12 s after the fault began, against 22 and 23 s |
 | Fence at once, without trying to move | Not built. It would save a second, but a lightly loaded server moves its regions without the stall of a recovery |
 
+A slow host was modelled by stopping 24 of 72 servers on one VM, with 4,800 regions at 2,000 rows/s. With 256 evictions at a time, regions were still moving after 29 s, and the p99 never fell below 300 ms.
+Evictions may now be eight times as many. All 24 servers were fenced after 4 s, and the replays raised the p99 to 4.7 s, until 11 s. It then stayed at 50 to 600 ms, as before the fault in that run.
+Two of the slow servers came back with the full weight, and got regions again. The weight now belongs to the address, however the earlier session ended.
+
 Fencing can cascade, because a replay delays the new owner's heartbeats. So a replay gives 10 s of immunity, and the regions get the cooldown of an eviction.
 
 ## Saturation
@@ -89,7 +93,8 @@ Three guesses were wrong:
 - **That the weight may change while moves run.** It fell from 0.7 to 0.3 before the first eviction had ended. On a new server it ran ahead, and eleven regions arrived at once.
 - **That 20 ms of heartbeat delay is a stall.** Bulk transfers between machines caused that much on idle shards, and whole machines were emptied. The weight now falls to 0 only above 30 ms.
 
-HALFCPU
+At half of capacity, `half-cpu` then moved nothing in two runs: the slow loop stayed below 90% in most seconds. A low speed now counts from 50%. Four runs on VMs began to evict
+after 3, 3, 7 and 11 s. The eviction itself raised the p99 to between 0.3 and 1.2 s for up to 5 s. It then returned to 20 to 240 ms. The baseline on those machines had the same range, so the target of 50 ms could not be checked.
 
 ## The return of a server
 
@@ -143,6 +148,14 @@ regions, the simulation needs 18 hand-over requests instead of 152. A batch stil
 | Batches of 256, and the request warm-up | 2.4 s | 373 ms | 127 ms |
 
 So more regions share each stall. Batches are still per table, so a server with one region in each of many tables gains nothing.
+
+| SIGTERM with 1,260 regions, 30,000 rows/s and 5 splits a second, on VMs | until exit, s | p99 of the second of the exit, ms |
+| --- | --- | --- |
+| Flushes at low priority, one run | 18.5 | 411 |
+| At normal priority, five runs | 4.4 to 7.5 | 338 to 600 |
+| Also closing the connections before the exit, and prefetching the next batch early, three runs | 5.0 to 7.5 | 115 to 176 |
+
+The JVM took 450 ms to exit, and clients with stale locations waited for its open sockets meanwhile. The early prefetch gained nothing, and was dropped.
 
 `tableId=N does not exist` came from a target that had answered its first heartbeat, and would get the cluster map with its second. With that gap stretched to 300 ms, 40 regions
 needed 136 attempts. A server is now a target only once it has a map, and they need 40.
