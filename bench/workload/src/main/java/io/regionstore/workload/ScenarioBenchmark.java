@@ -107,6 +107,7 @@ public final class ScenarioBenchmark implements Benchmark {
         capacity,
         baselineFactor,
         (event, timeline) -> run.startLoad(event, surge, timeline).senders());
+    run.replaceConnections(() -> driver.openConnection(options.tableName));
   }
 
   private void runHeavyWork(BenchmarkRun run, double capacity) throws InterruptedException {
