@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubmissionQueue {
   /** The calls that one task starts. Netty may run 64 tasks between two polls of its sockets. */
-  private static final long MAX_STEP_BYTES = 128 << 10;
+  private static final long MAX_STEP_BYTES = 512 << 10;
 
   private static final long MIN_MAX_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -80,7 +80,7 @@ final class SubmissionQueue {
   }
 
   private void scheduleStep() {
-    if (isStepScheduled.compareAndSet(false, true) && !context.tryExecute(this::runStep)) {
+    if (!isStepScheduled.get() && isStepScheduled.compareAndSet(false, true) && !context.tryExecute(this::runStep)) {
       isStepScheduled.set(false);
       for (Submission<?> submission; (submission = submissions.poll()) != null; ) {
         failAsClosed(submission);
