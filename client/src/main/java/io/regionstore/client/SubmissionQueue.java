@@ -80,7 +80,9 @@ final class SubmissionQueue {
   }
 
   private void scheduleStep() {
-    if (!isStepScheduled.get() && isStepScheduled.compareAndSet(false, true) && !context.tryExecute(this::runStep)) {
+    if (!isStepScheduled.get()
+        && isStepScheduled.compareAndSet(false, true)
+        && !context.tryExecute(this::runStep)) {
       isStepScheduled.set(false);
       for (Submission<?> submission; (submission = submissions.poll()) != null; ) {
         failAsClosed(submission);

@@ -100,7 +100,12 @@ public final class RegionHost {
             log::getPendingBytes);
     announcer = new LongStepAnnouncer(process.environment().getEventLoop());
     var runner =
-        new RequestRunner(engine, scheduler, host.statistics(), announcer::announceLongStep);
+        new RequestRunner(
+            engine,
+            scheduler,
+            host.statistics(),
+            host.cluster()::getClusterTimeMicros,
+            announcer::announceLongStep);
     var presorter = new RequestPresorter(process.environment());
     readHandler = new ReadHandler(host, router, runner);
     multiScanHandler = new MultiScanHandler(host, router, runner, readHandler);

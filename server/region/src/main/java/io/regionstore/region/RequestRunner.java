@@ -9,9 +9,11 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.StorageEngine;
 import io.regionstore.storage.WouldBlockException;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestRunner {
   /** How often a request starts again because a file that it needs has been deleted. */
   private static final int MAX_FAILED_LOADS = 3;
+
+  /** Each client gets a new random priority this often, so that none starves. */
+  private static final long PRIORITY_PERIOD_MICROS = 4_000_000;
 
   /** The work of a request within one task of the event loop. */
   interface Step<T> {
@@ -34,13 +39,16 @@ final class RequestRunner {
   private final StorageEngine engine;
   private final RequestScheduler scheduler;
   private final RequestStatistics statistics;
+  private final LongSupplier clusterTimeMicros;
   private final Runnable longStepListener;
 
   RequestRunner(
       StorageEngine engine,
       RequestScheduler scheduler,
       RequestStatistics statistics,
+      LongSupplier clusterTimeMicros,
       Runnable longStepListener) {
+    this.clusterTimeMicros = clusterTimeMicros;
     this.engine = engine;
     this.scheduler = scheduler;
     this.statistics = statistics;
@@ -192,6 +200,12 @@ final class RequestRunner {
     @Override
     public boolean isExpired(long nowNanos) {
       return nowNanos - trace.getStartNanos() >= trace.getCaller().timeoutNanos();
+    }
+
+    @Override
+    public double getOverloadPriority() {
+      long periodIndex = clusterTimeMicros.getAsLong() / PRIORITY_PERIOD_MICROS;
+      return new SplittableRandom(trace.getClientId() + periodIndex).nextDouble();
     }
 
     @Override

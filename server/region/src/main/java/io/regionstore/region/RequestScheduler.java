@@ -38,7 +38,10 @@ final class RequestScheduler {
   /** A queue that has not been empty for this long holds no burst, but an overload. */
   static final Duration OVERLOAD_INTERVAL = Duration.ofSeconds(1);
 
-  /** Replaces {@link #MAX_QUEUE_DELAY} for small requests during an overload. */
+  /**
+   * Replaces {@link #MAX_QUEUE_DELAY} for small requests during an overload. Their priority extends
+   * it up to twofold.
+   */
   static final Duration MAX_OVERLOAD_QUEUE_DELAY = Duration.ofMillis(250);
 
   /** Bulk work yields to small requests for this long after one has arrived. */
@@ -82,6 +85,12 @@ final class RequestScheduler {
 
     /** Returns whether the client has stopped waiting for the response. */
     boolean isExpired(long nowNanos);
+
+    /**
+     * Returns a number in [0, 1) that is equal for the parts of a batch on all servers. So they
+     * reject the same batches, instead of one part of most.
+     */
+    double getOverloadPriority();
 
     /** Returns the encoded size of the request. */
     int getSizeBytes();
@@ -354,8 +363,11 @@ final class RequestScheduler {
     }
     boolean isOverloaded =
         !queue.key.isBulk() && nowNanos - queue.createdNanos > OVERLOAD_INTERVAL.toNanos();
-    Duration maxDelay = isOverloaded ? MAX_OVERLOAD_QUEUE_DELAY : MAX_QUEUE_DELAY;
-    return step.isFirst && nowNanos - step.enqueuedNanos > maxDelay.toNanos()
+    double maxDelayNanos =
+        isOverloaded
+            ? MAX_OVERLOAD_QUEUE_DELAY.toNanos() * (1 + step.request.getOverloadPriority())
+            : (double) MAX_QUEUE_DELAY.toNanos();
+    return step.isFirst && nowNanos - step.enqueuedNanos > maxDelayNanos
         ? OverloadCause.QUEUE_DELAY
         : null;
   }

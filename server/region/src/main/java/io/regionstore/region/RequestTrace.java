@@ -28,6 +28,9 @@ final class RequestTrace {
   private long phaseStartNanos;
   private long rowCount;
 
+  /** A request without an operation id is identified by its connection. */
+  private long clientId = caller.description().hashCode();
+
   RequestTrace(Kind kind, long tableId, ByteString firstKey, long startNanos) {
     this.kind = kind;
     this.tableId = tableId;
@@ -54,6 +57,14 @@ final class RequestTrace {
 
   CurrentCaller getCaller() {
     return caller;
+  }
+
+  long getClientId() {
+    return clientId;
+  }
+
+  void setClientId(long clientId) {
+    this.clientId = clientId;
   }
 
   long getTableId() {

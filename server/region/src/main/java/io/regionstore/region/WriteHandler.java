@@ -83,9 +83,7 @@ final class WriteHandler {
       return completedFuture(createRejection(Rejections.createOverloaded(OverloadCause.LOG_DELAY)));
     }
     boolean needsSort = inspectEntries(request);
-    RequestTrace trace =
-        host.statistics()
-            .startTrace(SlowRequest.Kind.WRITE, request.tableId(), copyFirstKey(request));
+    RequestTrace trace = startTrace(request);
     int length = request.length();
     heldBytes += length;
     return (needsSort
@@ -107,11 +105,19 @@ final class WriteHandler {
     }
   }
 
-  private ByteString copyFirstKey(WriteRequest request) {
+  private RequestTrace startTrace(WriteRequest request) {
     entry.reset(request.entries(), 0, request.length());
-    return entry.advance()
-        ? ByteString.copyFrom(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength())
-        : ByteString.EMPTY;
+    boolean hasRow = entry.advance();
+    ByteString firstKey =
+        hasRow
+            ? ByteString.copyFrom(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength())
+            : ByteString.EMPTY;
+    RequestTrace trace =
+        host.statistics().startTrace(SlowRequest.Kind.WRITE, request.tableId(), firstKey);
+    if (hasRow && entry.getClientId() != RowEntryCursor.NO_CLIENT_ID) {
+      trace.setClientId(entry.getClientId());
+    }
+    return trace;
   }
 
   /** A large row goes to the log in fragments first, if small requests would wait behind it. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -199,6 +200,22 @@ class RequestSchedulerTest {
     assertThat(rejectedNames).hasSizeBetween(495, 500);
   }
 
+  @Test
+  void executesTheRequestsOfHighestPriorityDuringAnOverload() {
+    var random = new SplittableRandom(1);
+    for (int turnIndex = 0; turnIndex < 1_000; turnIndex++) {
+      // A turn executes two of these.
+      for (double priority : random.doubles(6).toArray()) {
+        scheduler.startRequest(
+            createRequest(
+                priority > 0.6 ? "high" : "low", request -> request.overloadPriority = priority));
+      }
+      loop.runNextTimer();
+    }
+
+    assertThat(executedNames.subList(1_000, 2_000)).containsOnly("high");
+  }
+
   private FakeRequest createRequest(String name, Consumer<FakeRequest> customizer) {
     var request = new FakeRequest(name, 1, HALF_TURN, 0);
     customizer.accept(request);
@@ -218,6 +235,7 @@ class RequestSchedulerTest {
     private final Duration cost;
     private final int sizeBytes;
     String client = "";
+    double overloadPriority;
     boolean isBulk;
     boolean isWrite = true;
     long deadlineNanos = Long.MAX_VALUE;
@@ -252,6 +270,11 @@ class RequestSchedulerTest {
     @Override
     public boolean isExpired(long nowNanos) {
       return nowNanos >= deadlineNanos;
+    }
+
+    @Override
+    public double getOverloadPriority() {
+      return overloadPriority;
     }
 
     @Override
