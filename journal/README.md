@@ -30,6 +30,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [relaxed-retention](relaxed-retention.md) | Revealing no overwritten value when a retention rule is relaxed |
 | [large-rows](large-rows.md) | The row size limit, and the memory that large rows take |
 | [overload](overload.md) | Deadlines, send windows, shedding whole batches, and fair shares |
+| [large-puts](large-puts.md) | Logging a 16 MiB put in fragments, between small writes |
 | [request-scheduling](request-scheduling.md) | The time budget of the event loop, and requests that took servers down |
 | [shared-memtable](shared-memtable.md) | One memtable per server and table, flushed into one packed file |
 | [flush-and-replay](flush-and-replay.md) | Flushes under saturation, the replay after a crash, and splits by load |

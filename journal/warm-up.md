@@ -29,7 +29,7 @@ Ten rounds took 7 s, and 21 s of CPU time, of which the warm-up's own thread use
 
 - There are six rounds, which take 15 s of CPU time, and have about 27,000 reads.
 - They start once the server is ready, on a low-priority thread of their own. `FailoverWarmup` stays before that, because it [shortens the first failover](recovery-time.md).
-- They end early when a shard serves 1,000 rows of reads and of writes in one report.
+- They end early when a shard serves 1,000 rows in one report. At first it had to serve that many of both kinds: see below.
 - `cluster start` omits them above one region server per CPU.
 
 Two consecutive starts of the default cluster took 3.86 s with this warm-up, and 3.88 s without it. The balancer [waits for the warm-up](slow-servers.md), for at most 30 s after the start of the process, unless the other servers are saturated.
@@ -38,3 +38,21 @@ Two consecutive starts of the default cluster took 3.86 s with this warm-up, and
 
 With ten rounds, the worst second of the first reads on the shared CPUs had a p99 of 20 ms, against the 10.7 s above. That is one run each, after 15 s of only writes at a quarter of
 capacity, and the builds' load was lower in the later run. Six rounds, dedicated CPUs, minutes of writes, and the effect on the sustained rate were not measured.
+
+## Beside a write load, the warm-up gained nothing
+
+Under a load of only writes, the three servers' warm-up threads took 0.7 cores and their compilers 2.1. `first-reads` on 8-core virtual machines, with 60 to 120 s of writes, one run per figure:
+
+| request warm-up | cores of servers; generator | worst second's p99, ms | seconds to preload 900,000 rows |
+| --- | --- | --- | --- |
+| All rounds | 6; 2 | 64, 92, 186, 204 | 6 to 9 |
+| None | 6; 2 | 224, 260, 310, 411 | 3 to 8 |
+| None, on servers that had already served reads | 6; 2 | 902 | |
+| All rounds | 4; 4 | 55 | |
+| None | 4; 4 | 45, 50 | |
+| None, on servers that had already served reads | 4; 4 | 35 | |
+| None, with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 4; 4 | 68 | |
+| **Until any real load arrives** | 5; 3 | 36, 62 | |
+
+The first two rows suggested that the warm-up matters. The third shows that the generator's own cold code was the limit on 2 cores. With more, the target of 100 ms holds without
+the rounds, so they now use only idle time. Compiling without speculation gained nothing, and was not kept.
