@@ -46,7 +46,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>regionstore-workload,regionstore-runtime,picocli,HdrHistogram</includeArtifactIds>
+              <includeArtifactIds>regionstore-workload,regionstore-option-parsing,regionstore-runtime,picocli,HdrHistogram</includeArtifactIds>
             </configuration>
           </execution>
         </executions>
