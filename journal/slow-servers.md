@@ -80,7 +80,8 @@ A slow host was modelled by stopping 24 of 72 servers on one VM, with 4,800 regi
 Evictions may now be eight times as many. All 24 servers were fenced after 4 s, and the replays raised the p99 to 4.7 s, until 11 s. It then stayed at 50 to 600 ms, as before the fault in that run.
 Two of the slow servers came back with the full weight, and got regions again. The weight now belongs to the address, however the earlier session ended.
 
-Fencing can cascade, because a replay delays the new owner's heartbeats. So a replay gives 10 s of immunity, and the regions get the cooldown of an eviction.
+Fencing can cascade, because a replay delays the new owner's heartbeats. Immunity for the new owner alone was too little: after a cold start of 120 servers, four healthy ones were fenced.
+Now no server is fenced for 10 s after any takeover. Saturated links also had a healthy server fenced, so the event loop must be mostly busy as well. A wait that outlasts its timeout counts as busy.
 
 ## Saturation
 
@@ -108,11 +109,12 @@ At equal load, the slow start helped while the survivors kept up, and harmed whe
 The warm-up takes 7 s on idle cores, and 12 to 22 s on busy ones. In one run the survivor's p99 rose to 6 s during that wait and the ramp. The servers of a move also sat out three reports,
 so the ramp came in steps of 3 to 14 regions.
 
-The master now carries a region's rate along with its move or split, so a ramp needs no pause, and moves one or two regions a second. The survivors' busy time selects the fast ramp, and their saturation ends the wait for the warm-up.
+The master now carries a region's rate along with its move or split, so a ramp needs no pause, and moves one or two regions a second. The survivors' busy time selects the fast ramp.
 A step of 0.2 a second saturated the cold server, which was then demoted, so the fast step is 0.1.
 
-**The early start has not shown a gain.** With one survivor at 190,000 rows/s, the first move came 5 s after the start instead of 16. But the p99 fell below 1 s after 39 s, against 33 s before, in one run each. All cores
-were busy, so the new process took its CPU time from the survivor. The rule is kept for a server that brings a machine of its own, which was not measured.
+**Skipping the wait for the warm-up failed again.** Commit `ffe4c82` does so while the survivors are over 90% busy. With one survivor at 190,000 rows/s, the first move came 5 s after the start instead of 16. But the p99 fell below 1 s after 39 s, against 33 s before, in one run each. All cores
+were busy, so the new process took its CPU time from the survivor. In `server-restart` at 90%, busy survivors held a p99 below 100 ms, until two regions on the cold server raised it to 3 s and operations failed.
+The rule was removed. A server that brings a machine of its own was not measured.
 
 No ramp can help the first seconds if the survivors have a backlog. If two servers carry 75% of capacity, 20 s at 90% leave 3 s of work, and the spare 10% clear that in 30 s.
 

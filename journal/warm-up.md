@@ -32,7 +32,7 @@ Ten rounds took 7 s, and 21 s of CPU time, of which the warm-up's own thread use
 - They end early when a shard serves 1,000 rows in one report. At first it had to serve that many of both kinds: see below.
 - `cluster start` omits them above one region server per CPU.
 
-Two consecutive starts of the default cluster took 3.86 s with this warm-up, and 3.88 s without it. The balancer [waits for the warm-up](slow-servers.md), for at most 30 s after the start of the process, unless the other servers are saturated.
+Two consecutive starts of the default cluster took 3.86 s with this warm-up, and 3.88 s without it. The balancer [waits for the warm-up](slow-servers.md), for at most 30 s after the start of the process.
 
 ## Result
 

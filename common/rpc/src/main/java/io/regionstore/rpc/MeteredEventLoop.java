@@ -8,6 +8,11 @@ import java.util.concurrent.ThreadFactory;
 
 /** A Netty event loop that measures how long it waits for events. */
 final class MeteredEventLoop extends SingleThreadIoEventLoop {
+  /**
+   * A wait that outlasts its timeout by more than this was a pause of the process, and is not idle.
+   */
+  private static final long MAX_WAKE_UP_DELAY_NANOS = 10_000_000;
+
   /** Equals the superclass's private context, except for the use of the active time. */
   private final IoHandlerContext context =
       new IoHandlerContext() {
@@ -60,8 +65,10 @@ final class MeteredEventLoop extends SingleThreadIoEventLoop {
   protected int runIo() {
     activeNanosOfPoll = 0;
     long startNanos = System.nanoTime();
+    long timeoutNanos = delayNanos(startNanos);
     int handleCount = ioHandler().run(context);
-    idleNanos += System.nanoTime() - startNanos - activeNanosOfPoll;
+    long waitNanos = System.nanoTime() - startNanos - activeNanosOfPoll;
+    idleNanos += waitNanos - timeoutNanos > MAX_WAKE_UP_DELAY_NANOS ? timeoutNanos : waitNanos;
     return handleCount;
   }
 }

@@ -91,7 +91,10 @@ final class Balancer {
 
   private void balanceServers() {
     slowServerDetector.updateWeights(mover.listMovingServerIds());
-    fenceStalledServers();
+    // Replays stall their whole hosts, and each fence would add another.
+    if (!monitor.isInReplayPeriod()) {
+      fenceStalledServers();
+    }
     if (!planning.isDone()) {
       return;
     }

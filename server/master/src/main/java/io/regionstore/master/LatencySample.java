@@ -63,12 +63,9 @@ record LatencySample(
     return !Double.isNaN(readP90Millis) || !Double.isNaN(writeP90Millis);
   }
 
+  /** Late heartbeats of a mostly idle event loop are due to the network. A pause counts as busy. */
   boolean isStalled() {
-    return heartbeatDelayMillis > STALL_THRESHOLD_MILLIS;
-  }
-
-  boolean isSaturated() {
-    return busyShare > SATURATED_BUSY_SHARE;
+    return heartbeatDelayMillis > STALL_THRESHOLD_MILLIS && busyShare > LOW_BUSY_SHARE;
   }
 
   boolean lacksHeadroom() {

@@ -111,11 +111,10 @@ final class ServerWeight {
     }
   }
 
-  /** A cold server delays its requests less than saturated ones do, whose backlog keeps growing. */
+  /** Even beside saturated servers, load during the warm-up does more harm than good. */
   private static boolean canContinueSlowStart(
       LatencySample sample, LatencySample median, boolean isWarmingUp) {
-    return (!isWarmingUp || median.isSaturated())
-        && !(sample.lacksHeadroom() && sample.isBusierThan(median));
+    return !isWarmingUp && !(sample.lacksHeadroom() && sample.isBusierThan(median));
   }
 
   private double computeReducedValue(LatencySample sample, LatencySample median) {

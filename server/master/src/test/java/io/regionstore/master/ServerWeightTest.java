@@ -35,7 +35,7 @@ class ServerWeightTest {
     "0.3, 0.6, false, 0.2",
     "0.3, 0.8, false, 0.4",
     "0.3, 0.8, true, 0",
-    "0.3, 0.98, true, 0.4",
+    "0.3, 0.98, true, 0",
     "0.85, 0.8, false, 0"
   })
   void risesFasterBesideBusyServers(

@@ -112,6 +112,25 @@ class BalancerTest {
   }
 
   @Test
+  void fencesNoServerBehindCongestedLink() {
+    startLoad(REGION_COUNT);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
+    server.getProcess().setBackgroundLatency(Duration.ofMinutes(1));
+
+    simulation
+        .getNetwork()
+        .delayMessages(
+            NetworkRule.matchRequests(ClusterMethods.HEARTBEAT)
+                .and(message -> message.destination().equals(server.getAddress())),
+            Duration.ofMillis(100));
+    runForSeconds(15);
+
+    assertThat(moves.getMatchCount()).isPositive();
+    assertThat(registrations.getMatchCount()).isZero();
+  }
+
+  @Test
   void fencesNoServerWhoseEventLoopResponds() {
     startLoad(REGION_COUNT);
     NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
@@ -336,9 +355,11 @@ class BalancerTest {
   }
 
   private void pauseOnce(List<Node> nodes, Duration duration) {
+    nodes.forEach(node -> node.getProcess().setLoopBusyShare(1));
     nodes.forEach(node -> node.getProcess().pause());
     simulation.runFor(duration);
     nodes.forEach(node -> node.getProcess().resume());
+    nodes.forEach(node -> node.getProcess().setLoopBusyShare(0));
   }
 
   private void runForSeconds(int durationSeconds) {
