@@ -65,7 +65,7 @@ The run at 90% disproved two rules:
 "VM" figures below are single runs on 8-core virtual machines, with the servers on five cores, data in memory and 30,000 vehicles. The same cluster's capacity varied
 up to twofold between runs there, so they show mechanisms, and no small differences. To compare at equal load, the generator's rate was fixed.
 
-Detection took 3 s, but at 70,000 to 130,000 rows/s the evictions then took 14 to 21 s, in six of six runs. The p99 passed 7 s, and in five runs operations failed.
+Detection took 3 s, but at 70,000 to 130,000 rows/s the evictions then took 14 to 21 s, in six of six runs. The p99 passed 7 s, and in most runs operations failed.
 A log line per step showed why, on a server with half its CPU: the first flush took 3.7 s, the copies of the entries overflowed, the second took 6.2 s, and the third ran offline for 1.2 s.
 
 | option | verdict |
@@ -133,6 +133,13 @@ Commit `03b5103` against `ffe4c82`, by turns on a 32-core virtual machine. Both 
 
 The new code had half as much load again, because its capacity this soon after a start is higher. The probable cause is that urgent flushes no longer wait behind the compiler.
 In its second run, the kill left a backlog of 8.7 s, for an unknown reason, which lasted 4 s into the return. That run's ramp had one second of 114 ms.
+
+| final rules, one run each on a VM | result |
+| --- | --- |
+| `server-restart` at 70% | **A miss:** 9 of 35 seconds above 100 ms, the worst 346 ms, nearly all during the ramp. The baseline had 9 of 15, the worst 354 ms |
+| `server-restart` at 90% | No backlog and no failure, but **a miss:** the warm-up took 27 s, and the p99 then reached 298 ms |
+| `slow-server` | A p99 of 38 ms after 7 s, and one later second of 66 ms |
+| 24 of 72 servers slow | All fenced after 5 s, and 57 ms after 7 s. Evening out the new owners then took 490 moves, with seconds of up to 279 ms until 15 s |
 
 ## Planning
 
