@@ -42,8 +42,9 @@ public final class FileStatistics {
     this.seriesPrefixLength = seriesPrefixLength;
   }
 
+  /** Adds a row. Rows arrive in key order, before all deduplication records. */
   void addRow(Slice key, Slice delta) {
-    rowKeys.addValue(key);
+    rowKeys.addHighestValue(key);
     rowCount++;
     minKeyHash =
         Math.min(minKeyHash, BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength()));
@@ -152,6 +153,14 @@ public final class FileStatistics {
       if (value.compareTo(max.getArray(), 0, max.getLength()) > 0) {
         replaceContent(max, value);
       }
+      isEmpty = false;
+    }
+
+    void addHighestValue(Slice value) {
+      if (isEmpty) {
+        replaceContent(min, value);
+      }
+      replaceContent(max, value);
       isEmpty = false;
     }
 
