@@ -22,8 +22,8 @@ final class TakeoverPlacement {
   /** Each new owner reads the dead server's whole log, so few servers share its regions. */
   private static final int MAX_FAN_OUT = 4;
 
-  /** The replays that one host is taken to have cores for. */
-  private static final int PARALLEL_REPLAYS_PER_HOST = 4;
+  /** The replays that one host is taken to have cores and network bandwidth for. */
+  private static final int PARALLEL_REPLAYS_PER_HOST = 2;
 
   /** The file servers and the network carry a whole log for each replay. */
   private static final int PARALLEL_REPLAYS_PER_CLUSTER = 48;
@@ -44,8 +44,9 @@ final class TakeoverPlacement {
     long hostCount = servers.stream().map(server -> server.address.host()).distinct().count();
     long parallelReplayCount =
         Math.min(
-            Math.min(servers.size(), PARALLEL_REPLAYS_PER_CLUSTER),
-            PARALLEL_REPLAYS_PER_HOST * hostCount);
+            servers.size(),
+            Math.clamp(
+                PARALLEL_REPLAYS_PER_HOST * hostCount, MAX_FAN_OUT, PARALLEL_REPLAYS_PER_CLUSTER));
     return Math.clamp(Math.ceilDiv(parallelReplayCount, logCount), 1, MAX_FAN_OUT);
   }
 

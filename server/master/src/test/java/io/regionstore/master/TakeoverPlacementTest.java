@@ -41,7 +41,7 @@ class TakeoverPlacementTest {
     List<ServerSession> serversOfOneHost = Collections.nCopies(12, servers.getFirst());
 
     assertThat(TakeoverPlacement.chooseFanOut(servers, 1)).isEqualTo(4);
-    assertThat(TakeoverPlacement.chooseFanOut(servers, 4)).isEqualTo(3);
+    assertThat(TakeoverPlacement.chooseFanOut(servers, 4)).isEqualTo(2);
     assertThat(TakeoverPlacement.chooseFanOut(serversOfOneHost, 1)).isEqualTo(4);
     assertThat(TakeoverPlacement.chooseFanOut(serversOfOneHost, 4)).isEqualTo(1);
   }
