@@ -22,7 +22,7 @@ A put is staged only beside small requests, because one fragment at a time is sl
 
 ## Wrong guesses
 
-- **The segment may roll once the delta is queued.** It then rolled before the delta was sent, and about every second entry was stored twice. The test that counted stored bytes
+- **The segment may roll once the delta is queued.** It then rolled before the delta was sent, and the entry was stored twice. The test that counted stored bytes
   passed, because a segment with fragments alone is deleted at once. The profile showed it.
 - **Staging cannot affect admission.** With a small `region.log-max-size`, the fragments filled the log, the put was rejected, and each retry did the same. A put is now staged only if both fit.
 

@@ -59,7 +59,7 @@ The faster decrease, the term for equal shares and the check of the log's delay 
 ## Why goodput still fell
 
 The figures below are single runs on 8-core virtual machines with data in memory, whose speed varied by tens of percent. At 3 times the capacity the servers' loops
-were 9 to 46% of one core in all, and the client's were saturated.
+were 9 to 56% of one core in all, and the client's were saturated.
 
 | cause | change | evidence |
 | --- | --- | --- |
