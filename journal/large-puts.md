@@ -38,6 +38,7 @@ A put is staged only beside small requests, because one fragment at a time is sl
 | No load of the [overwritten value](large-rows.md) | 0.05 | 93 | 11.6; 0.54 |
 | No early roll, a reused entry buffer, and frames received into components | 0.05 | 33 | 11.6; 0.83 |
 | The same | 0.25 | 81 | 7.6; 0.75 |
+| With later changes elsewhere, on another machine, two runs | 0.25 | 51, 45 | 11.9; 0.80, 0.82 |
 
 ## Open
 

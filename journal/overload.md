@@ -95,6 +95,7 @@ One run stalled small writes for 3 s when the backfill filled the memtables, so 
 | Also turns of 0.5 ms | 29, 27; 30 |
 
 Only the inline execution was kept, since shorter turns take the scans below half of their rate. Whole runs show no gain from it: 37 and 42 ms before, and 38 to 75 ms after, against 8 to 19 ms without scans.
+One later run, with other changes too and a capacity of 453,000 rows/s, had 23 ms while the scans kept 69% of their rate.
 [large-puts](large-puts.md) has the third kind of heavy work.
 
 ## Cost in a healthy cluster
@@ -109,7 +110,10 @@ Shares of CPU samples at half of capacity, by the innermost class of this projec
 | `CallTracker`, which also tracks calls for rerouting | 3.1% of the client |
 | `SubmissionQueue`, with the futures that its predecessor had too | 1.3% of the client |
 
+A profile hides the cache misses that callers and the loop cause each other. In `bench workload puts`, a `SubmissionQueue` on a lock-free queue and a shared counter gave
+161, 138 and 129 thousand puts a second, against 154, 151 and 148 without any. It now swaps buffers under a lock: 168, 157 and 146, alternating with 158, 154 and 155 without any, and 158, 154 and 137 lock-free.
+
 ## Open
 
-- The target of 25 ms beside heavy work is missed on these machines.
+- The target of 25 ms is missed on these machines beside a backfill and large puts.
 - Flushes and compactions fall behind during an overload. When the memtables are full, a server rejects all writes until a flush ends, which took 4 s on 2 cores.

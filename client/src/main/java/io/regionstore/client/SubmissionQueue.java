@@ -2,10 +2,9 @@ package io.regionstore.client;
 
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +31,19 @@ final class SubmissionQueue {
 
   private final ClientContext context;
   private final long maxDelayNanos;
-  private final Queue<Submission<?>> submissions = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean isStepScheduled = new AtomicBoolean();
 
-  /** The heap that queued and started calls hold. */
-  private final AtomicLong pendingBytes = new AtomicLong();
+  /** Only the loop adds to it. Callers read it only near the limit, to spare its cache line. */
+  private final AtomicLong releasedBytes = new AtomicLong();
+
+  // Guarded by this object's monitor, which the loop takes twice per step and not per call.
+  private Queue<Submission<?>> newSubmissions = new ArrayDeque<>();
+  private boolean isStepScheduled;
+  private long oldestSubmitNanos;
+  private long submittedBytes;
+  private long knownReleasedBytes;
+
+  /** Precedes {@link #newSubmissions}. Belongs to the thread that runs the step. */
+  private Queue<Submission<?>> backlog = new ArrayDeque<>();
 
   SubmissionQueue(ClientContext context) {
     this.context = context;
@@ -45,26 +52,48 @@ final class SubmissionQueue {
   }
 
   <T> CompletableFuture<T> submitAction(long sizeBytes, Supplier<CompletableFuture<T>> action) {
-    long nowNanos = context.loop.getMonotonicNanos();
-    String rejectionReason = findRejectionReason(nowNanos);
-    if (rejectionReason != null) {
-      return rejectCall(new RequestRefusedException(rejectionReason));
+    var submission =
+        new Submission<>(
+            context.loop.getMonotonicNanos(), sizeBytes, action, new CompletableFuture<T>());
+    String rejectionReason;
+    boolean needsStep = false;
+    synchronized (this) {
+      rejectionReason = findRejectionReason(submission.submitNanos());
+      if (rejectionReason == null) {
+        needsStep = addSubmission(submission);
+      }
     }
-    var result = new CompletableFuture<T>();
-    pendingBytes.addAndGet(sizeBytes);
-    submissions.add(new Submission<>(nowNanos, sizeBytes, action, result));
-    scheduleStep();
-    return result;
+    if (needsStep) {
+      scheduleStep();
+    }
+    return rejectionReason == null
+        ? submission.result()
+        : rejectCall(new RequestRefusedException(rejectionReason));
+  }
+
+  /** Returns whether the caller must schedule a step. */
+  private boolean addSubmission(Submission<?> submission) {
+    submittedBytes += submission.sizeBytes();
+    newSubmissions.add(submission);
+    if (isStepScheduled) {
+      return false;
+    }
+    isStepScheduled = true;
+    oldestSubmitNanos = submission.submitNanos();
+    return true;
   }
 
   private @Nullable String findRejectionReason(long nowNanos) {
-    long heldBytes = pendingBytes.get();
-    if (heldBytes >= context.options.maxPendingBytes()) {
-      return "outstanding operations hold %d bytes, and maxPendingBytes is %d; wait for them, or use a BulkWriter"
-          .formatted(heldBytes, context.options.maxPendingBytes());
+    long maxBytes = context.options.maxPendingBytes();
+    if (submittedBytes - knownReleasedBytes >= maxBytes) {
+      knownReleasedBytes = releasedBytes.get();
     }
-    Submission<?> oldest = submissions.peek();
-    return oldest != null && nowNanos - oldest.submitNanos() > maxDelayNanos
+    long heldBytes = submittedBytes - knownReleasedBytes;
+    if (heldBytes >= maxBytes) {
+      return "outstanding operations hold %d bytes, and maxPendingBytes is %d; wait for them, or use a BulkWriter"
+          .formatted(heldBytes, maxBytes);
+    }
+    return isStepScheduled && nowNanos - oldestSubmitNanos > maxDelayNanos
         ? "the client's I/O thread is behind by over half of operationTimeout; use more clients, and do not block in callbacks"
         : null;
   }
@@ -79,32 +108,48 @@ final class SubmissionQueue {
     return result;
   }
 
+  /** If the loop has stopped, the calling thread fails all calls in place of the step. */
   private void scheduleStep() {
-    if (!isStepScheduled.get()
-        && isStepScheduled.compareAndSet(false, true)
-        && !context.tryExecute(this::runStep)) {
-      isStepScheduled.set(false);
-      for (Submission<?> submission; (submission = submissions.poll()) != null; ) {
-        failAsClosed(submission);
-      }
+    if (!context.tryExecute(this::runStep)) {
+      do {
+        refillBacklog();
+        while (!backlog.isEmpty()) {
+          failAsClosed(backlog.remove());
+        }
+      } while (endStep());
     }
   }
 
   private void runStep() {
     try {
-      long stepBytes = 0;
-      for (Submission<?> submission;
-          stepBytes < MAX_STEP_BYTES && (submission = submissions.poll()) != null; ) {
+      refillBacklog();
+      for (long stepBytes = 0; stepBytes < MAX_STEP_BYTES && !backlog.isEmpty(); ) {
+        Submission<?> submission = backlog.remove();
         stepBytes += submission.sizeBytes();
         startSubmission(submission);
       }
     } finally {
-      // A thread that found the flag set has added its call before, so the check below sees it.
-      isStepScheduled.set(false);
-      if (!submissions.isEmpty()) {
+      if (endStep()) {
         scheduleStep();
       }
     }
+  }
+
+  private synchronized void refillBacklog() {
+    if (backlog.isEmpty()) {
+      backlog = newSubmissions;
+      newSubmissions = new ArrayDeque<>();
+    }
+  }
+
+  /** Returns whether the caller must schedule another step. */
+  private synchronized boolean endStep() {
+    Submission<?> oldest = backlog.isEmpty() ? newSubmissions.peek() : backlog.peek();
+    isStepScheduled = oldest != null;
+    if (oldest != null) {
+      oldestSubmitNanos = oldest.submitNanos();
+    }
+    return isStepScheduled;
   }
 
   private <T> void startSubmission(Submission<T> submission) {
@@ -115,12 +160,12 @@ final class SubmissionQueue {
     long sizeBytes = submission.sizeBytes();
     Futures.forward(
         Futures.invoke(submission.action())
-            .whenComplete((value, failure) -> pendingBytes.addAndGet(-sizeBytes)),
+            .whenComplete((value, failure) -> releasedBytes.addAndGet(sizeBytes)),
         submission.result());
   }
 
   private void failAsClosed(Submission<?> submission) {
-    pendingBytes.addAndGet(-submission.sizeBytes());
+    releasedBytes.addAndGet(submission.sizeBytes());
     submission
         .result()
         .completeExceptionally(new RequestRefusedException(ClientContext.CLOSED_MESSAGE));
