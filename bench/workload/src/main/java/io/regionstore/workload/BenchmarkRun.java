@@ -103,13 +103,13 @@ final class BenchmarkRun implements AutoCloseable {
             .mapToObj(series -> table.getFormat().encodeKey(Positions.pack(series, 0)))
             .toList();
     TablePartition partition = table.getFormat().getPartition();
-    var layout =
-        new StoreDriver.TableLayout(
-            options.tableName, partition.replicateSplitKeys(splitKeys), seriesPrefixLength);
     if (partition.equals(TablePartition.WHOLE_TABLE)) {
-      driver.createTable(layout);
+      driver.createTable(
+          new StoreDriver.TableLayout(options.tableName, splitKeys, seriesPrefixLength));
     } else {
-      driver.createTableIfAbsent(layout);
+      driver.createTableIfAbsent(
+          new StoreDriver.TableLayout(
+              options.tableName, partition.replicateSplitKeys(splitKeys), seriesPrefixLength));
       checkPartitionIsEmpty(partition);
     }
     while (connections.size() < options.clientCount) {

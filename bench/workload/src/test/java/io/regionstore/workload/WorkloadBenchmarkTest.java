@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,6 +30,17 @@ class WorkloadBenchmarkTest {
     assertThat(report)
         .containsEntry("failed_write_count", 0L)
         .containsEntry("failed_read_count", 0L);
+  }
+
+  @Test
+  void startsEachRegionAtAPreloadedRow() throws Exception {
+    var store = new InMemoryStore();
+
+    runWorkload(store, "gets --keep-table");
+
+    assertThat(store.listRegions("").stream().skip(1))
+        .hasSize(47)
+        .allMatch(region -> store.rowsByKey.containsKey(region.startKey()));
   }
 
   @ParameterizedTest
