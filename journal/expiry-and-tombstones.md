@@ -73,6 +73,25 @@ until the region rejected writes at 201 files. The faster load, on a server with
 
 The region no longer reaches the limit, but it stays near 100 files, and **misses the target of 1.15**. A rate that rises with the file count was not built, because it would change the pacing of every table.
 
+## Smaller windows
+
+The runs above left no margin. Later ones measured a file server's replica files every 0.1 s, [as docs/scaling.md describes](../docs/scaling.md#expiry), and so included the file format and
+the merge that closes a window. These are the median and peak space of one region with wrong timestamps and no series prefix, in one run each:
+
+| | 2 flushes a second | 10 flushes a second |
+| --- | --- | --- |
+| Windows of a twelfth of the limit | 1.13, 1.26 | 1.18, 1.32 |
+| A 24th, and the oldest expiring file is rewritten once three quarters of it have expired | 1.07, 1.16 | 1.13, 1.25 |
+| **That, also behind small remainders of earlier rewrites** | 1.06, 1.12 | 1.11, 1.17 |
+
+The last row ran on machines of its own, and the others shared theirs. The simulation separates the two changes of the second row. At 50 flushes a day, windows of a 12th, 20th and 24th
+peak at 1.08, 1.05 and 1.04, write each byte 3.7, 3.3 and 3.2 times, and have 45, 50 and 53 files. With 0.1% future cells, which keep every window from being dropped, the peak
+stayed at 1.11 until the early rewrite lowered it to 1.04. The simulation did not show the remainders.
+
+An age limit of 200 s gave medians of 1.22 to 1.30 with the old windows. That was below `storage.receipt-retention`, and a file with live deduplication records is not dropped.
+
+`table compact` now rewrites one window at a time. That lowered its case in the simulation from 5.6 writes a byte to 4.04, and the smaller windows to 3.6. The requested rewrite is 0.4 of them.
+
 ## Tombstones
 
 A file's tombstone count triggers a merge from the oldest file on. That misses tombstones in the memtable, and those that are a small share of a long queue. So scans

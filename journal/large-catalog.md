@@ -23,6 +23,10 @@ The changes of the second row were not measured separately. A failover does not 
 
 With 67,000 regions, `region list` and `table flush` of a table of 50,000 now delay the loop by less than 32 ms: it copies references, and a background thread does the rest.
 `check` indexes a copy of the rows in the background, and confirms only its findings against the current state. The sweeper filters 5,000 files per turn.
+A listing still delayed the loop by up to 256 ms, when the responses for 64 buckets arrived together. With a turn for each bucket, ten checks delayed it by at most 64 ms.
+
+**Not solved:** after a restart of all processes, the first `check` took four minutes. A file server reads each replica's length from its disk when it first lists it, and each had
+490,000 replicas here, 15 times the design point's. That is the probable cause, and was not isolated.
 
 ## What went wrong in the experiment
 
