@@ -10,7 +10,7 @@ The master moves two adjacent regions to one shard, which replaces them in place
 | option | why not |
 | --- | --- |
 | One hand-over that also merges | It saves one commit, but needs the rollback of a move and of a merge at once. After a separate move, a failure leaves two ordinary regions |
-| Flush both parents offline | The stall would include a flush, which [can take a second](moves-and-debt.md) |
+| Flush both parents offline | The stall would include a flush, as that of [moves once did](moves-and-debt.md) |
 | A journal record, as for a split | Nothing needs rolling forward, and a dead owner is revoked, so its delayed commit fails. Moves have none either |
 | Wait for running compactions | That can take minutes. They abandon their output instead, as after a move, and `table compact` repeats them |
 | Join two references to one store file | It would need an order of files that agrees with both parents. See the last section for what this omission costs |
@@ -37,7 +37,7 @@ A timer in the master protects recent splits, and a failover only restarts it. I
 or protect a split by load overnight. So each record stores the cause and time of its start boundary. Records of 0.1.0 have neither, and merge only if one side is empty.
 
 The planner examines 500 regions a second. With 40,000 regions, a call took 0.4 ms of CPU time at the median if all boundaries were protected, and 0.6 ms (p99 1.8) if
-none was. The first call of each run took 13 and 26 ms. On a local cluster with a quiet time of 5 s, 24 regions became one within 40 s.
+none was. The first call of each run took 13 and 26 ms. On a local cluster with a quiet time of 5 s, 24 regions became one in about 40 s.
 
 ## The stall
 
