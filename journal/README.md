@@ -57,6 +57,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [stampede](stampede.md) | Releasing 50,000 clients with stale locations at once |
 | [region-merge](region-merge.md) | Merging two regions in one commit, and which regions merge automatically |
 | [split-guards](split-guards.md) | Merging a byte about once while regions split |
+| [file-count-target](file-count-target.md) | Keeping files per region level while regions multiply |
 | [expiry-and-tombstones](expiry-and-tombstones.md) | Time windows, wrong timestamps, and compactions that deletes trigger |
 | [unpacking](unpacking.md) | When to rewrite a packed file |
 | [dense-machines](dense-machines.md) | Latency with 24 servers on a machine, local and delayed replicas, replays that shared one machine, and the CPU time of a start |

@@ -65,4 +65,12 @@ simulation with scarce memory then failed with a malformed entry, where an array
 
 - **Caching flushed blocks on the background thread.** The cache would need a lock that a thread of low priority holds while the loop waits, to save 1.5% of the loop.
 - **Memtables outside the heap.** Pooled chunks already cost the collector nothing, the engine's cursors work on `byte[]`, and the resident memory was garbage, not memtables.
-- **Pooled scan pages.** A page waits for the read barrier inside a protobuf message, which has no release. It is now the largest allocation.
+
+## Pooled reads
+
+A page waits for the read barrier inside a protobuf message, which has no release. So the transport owns an `ArrayScope` for each call, and releases it once the response is encoded.
+A read takes its pages from that scope, and the blocks that it decodes for itself alone. A block that enters the cache is copied. Calls that are forwarded to another shard get ordinary arrays.
+
+Pages and decoded blocks had been 31% of the allocation. At 400,000 rows/s, the pool's misses are now 4.7 MB/s of a server's 166, and the cache's copies 5.9.
+**No gain in a read's own CPU time was measured.** The rest of the allocation is flat: no site has over 7%.
+Restructuring `PlainCells`, one of the two largest, for escape analysis changed nothing.

@@ -109,3 +109,18 @@ that are requested during the warm-up replace splits by size: one run of 17 s wi
 
 The higher target at first broke the default job. Its limit fell just under a quarter of the largest preloaded region, where the plan used a much
 larger limit instead, and a run had 18 splits by size in 40 s. That threshold is now a fifth, and `FleetPlanTest` covers the default rate.
+
+## LZ4 for short-lived bytes, and larger merged blocks
+
+160,000 rows/s with 100,000 vehicles and 16 MiB regions, for 30 s after 50 s, with the servers on 5 cores. Cells are one run on each of two virtual machines. CPU time is in % of a core.
+
+| variant | flushes and compactions | log compression | file servers | server µs a row | disk MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Merged series in blocks of 8 KiB | 101; 103 | 31; 25 | 81; 85 | 28.1; 28.9 | 181; 202 |
+| **16 KiB** | 102; 75 | 34; 25 | 79; 84 | 28.2; 25.9 | 175; 172 |
+| 32 KiB | 109; 78 | 29; 25 | 83; 87 | 29.0; 26.8 | 196; 174 |
+| 16 KiB, and LZ4 for flushes | 76; 47 | 33; 23 | 95; 88 | 27.9; 24.7 | 212; 209 |
+| 16 KiB, and LZ4 for the log | 110; 76 | 22; 18 | 84; 89 | 28.2; 26.3 | 232; 224 |
+
+LZ4 for flushes saves 0.3 to 1.2 µs a row for a fifth more bytes, and for the log it saves nothing in total. **Neither was kept.**
+The runs with 202 and 196 MB/s began with a backlog of compactions, so these runs do not separate the block sizes. 16 KiB follows from the table of codecs above: 9% fewer bytes in the files that are kept for 100 days.

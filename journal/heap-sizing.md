@@ -56,3 +56,27 @@ A JDK that compared the soft limit with the whole heap would collect continuousl
 
 Offered twice their capacity for 20 s, in one run, the heaps peaked at 1,365 MiB without a degenerated or full collection, and the cluster served again afterwards.
 Its clients had no send window yet, and nearly all their writes timed out meanwhile. That run was stopped during its audit, and not repeated without the soft limit.
+
+## One generation
+
+In one start, a region server ended with a `SIGSEGV` in generational Shenandoah's `update_references_in_remembered_set`, on JDK 25.0.3. Adoptium's issue 1386 reports rare crashes of that mode too.
+The heap was also too tight: under overload, 1,170 MiB of 1,456 stayed in use, and collections ran back to back.
+
+Memtables and cache slabs are now arrays that are never copied, and a server has about 300,000 objects. So one generation, which had cost four times the CPU, was tried again.
+Cells are the three region servers' collectors at 400,000 rows/s, in one run each. The last two had a slower host.
+
+| collector | % of a core | notes |
+| --- | --- | --- |
+| Generational Shenandoah | 32 | |
+| Serial, with a young generation of 24 MiB | 14 | A full collection of 86 to 198 ms every 10 s |
+| G1 | 6, without its concurrent threads | Pauses of 8 and 18 ms in the log's last cycle |
+| Shenandoah, after each 133 MiB of allocation | 36 | Method entry barriers took another 4% of the event loop |
+| **Shenandoah, after each 380 MiB** | 12 | |
+
+**Wrong guess:** that Shenandoah's barriers made the event loops slow. Their CPU time was within 4% under the first three.
+
+The heap now has 1,904 MiB, of which only the live data and the allocation between two collections are touched. A collection also starts every 5 s, which keeps that small at low rates.
+File servers use G1, because Shenandoah with one generation took 18% of a core in the four of them, against 3%. Their pauses of about 5 to 10 ms come every 8 s, and a quorum does not wait for one.
+
+With 133 MiB, the peak of all servers at 80,000 rows/s was 5,886 and 6,080 MiB, against 6,552 and 6,589 before. The larger step gives that up for a quarter of a core at the peak rate,
+since the preload and the audit run at full speed.

@@ -13,7 +13,7 @@ and five processes did worse than three.
 | Shared connections | Shards, but a client has one connection per process, and the receiving shard forwards the rows | `061c514`, removed by `ba851da` |
 | Pipelining | One loop runs the handlers. An I/O thread reads, decodes, encodes and writes for accepted connections | `484db2f`, removed by `ba851da` |
 
-A **shared log was not built**. Only its message rate was imitated, by doubling `log.group-commit-interval` for two shards.
+A [shared log](#a-shared-log) was built later. Here its message rate was imitated, by doubling `log.group-commit-interval` for two shards.
 
 ## Measurements
 
@@ -96,3 +96,20 @@ unpinned runs had the busier second cluster beside them. Longer runs [restored i
 
 With 3 × 2 at 80,000 rows/s on 16 cores, six kills stalled a range for 281 to 617 ms. With 3 × 3 at 40,000 rows/s on overloaded cores, one run had a median of 0.9 s, and another 5.5 s with
 three false detections, against 1.5 s for 3 × 1. The cause of that run's stalls was not established.
+
+## A shared log
+
+`4b29029e` lets all shards write one log, and `f4296932` removes it. Each shard keeps its log id and LSNs, and passes each turn's entries and barriers to the loop of shard 0 in one task.
+Its log record points to the physical log, which a replay filters.
+
+`bench fleet --vehicles 50000` for 20 s after 35 s, with the servers on 5 cores of an 8-core virtual machine. Cells are server µs a row in two runs, with separate logs and then with a shared one. No run had a violation.
+
+| layout | 80,000 rows/s | shared | 160,000 rows/s | shared |
+| --- | --- | --- | --- | --- |
+| 3 × 1 | 36.5; 40.1 | | 23.5; 25.8 | |
+| 3 × 2 | 51.5; 46.8 | 43.1; 44.5 | 29.8; 27.7 | 30.2; 25.8 |
+| 1 × 3 | 45.3; 44.2 | 37.7; 40.6 | 28.2; 27.4 | 28.9; 27.3 |
+
+It saves 5 to 17% at the lower rate, and nothing near saturation, where commits are large anyway. No layout with it beat 3 × 1, so it does not raise the peak rate.
+With 1 × 3 it also raised the write p50 from 3.7 to 6.5 ms. By design, fencing one shard fences all, a long step of shard 0 delays every commit, and a replay reads the other shards' entries.
+So it was **not kept**. Its recovery is untested: the cluster simulation had finished no run with it when it was stopped after 80 s.
