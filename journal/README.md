@@ -61,6 +61,8 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [expiry-and-tombstones](expiry-and-tombstones.md) | Time windows, wrong timestamps, and compactions that deletes trigger |
 | [unpacking](unpacking.md) | When to rewrite a packed file |
 | [dense-machines](dense-machines.md) | Latency with 24 servers on a machine, local and delayed replicas, replays that shared one machine, and the CPU time of a start |
+| [lean-servers](lean-servers.md) | Collector pauses, compilers, the ahead-of-time cache and wake-ups of many small servers |
+| [network-limits](network-limits.md) | Why cores stay idle at high rates on many machines |
 | [moves-and-debt](moves-and-debt.md) | Batched moves, the hand-over of log entries, filling an empty server, and reads and compaction in reference debt |
 | [client-retries](client-retries.md) | Deadlines, backoff and silent servers in the Java client |
 | [cluster-time](cluster-time.md) | Why hosts that are down still count in the vote on the time |

@@ -65,14 +65,15 @@ commit `caae46d`, which the next one reverts. The first, which looked better in 
 ## The CPU time of a start
 
 With 100 region servers on 16 cores, a restart of all JVMs took 45 to 53 s. One default server needs 8.8 CPU seconds, and 109 times that is 60 s of 16 cores.
-[docs/scaling.md](../docs/scaling.md#many-servers-on-one-machine) has the figures of the lean options. These are the others, 5 s after the server was ready:
+These are the CPU seconds of a server without regions, 5 s after the server was ready:
 
 | JVM | warm-up | CPU seconds |
 | --- | --- | --- |
 | Default | off | 3.6 |
+| Lean | on; off | 4.2; 2.4 |
 | Default, with a class data archive | on; off | 7.4; 2.1 |
 | Lean, with a class data archive | on; off | 2.9; 1.6 |
-| Lean, with an ahead-of-time cache | on | 2.4 |
+| Lean, with an ahead-of-time cache | on; off | 2.4; 1.6 |
 | Default, with a cache that a lean server recorded | on | 2.6 |
 
 The last row is a trap. Without the replay of the cache's profiles it took 3.7 s, so those profiles probably keep methods from the optimizing compiler.

@@ -42,7 +42,7 @@ Commit `3e8d920` against `7a3c35d`, three alternating runs each on an idle machi
 | Server CPU a row, µs | 891 (824–915) | 937 (915–944) |
 
 **Both latency targets are missed, and reads are slower.** The servers use 19 cores, so the likely cause is that a commit now wakes many region servers at once. That was not verified.
-Every run of either commit had seconds with a p99 of about 200 ms, whose cause was not found.
+Every run of either commit had seconds with a p99 of about 200 ms, which were [full collections](lean-servers.md#the-pauses).
 
 At 200,000 rows/s on 8 cores there are few logs, and the gain is small. In one run each on a busy machine, the file servers wrote 900 and 890 bytes a row, and their loops
 and disk threads took 3.9 and 3.3 µs a row. Other changes, such as zstd, had already brought that down from 5.8. In another run, no journal append took 15 ms after the warm-up, while

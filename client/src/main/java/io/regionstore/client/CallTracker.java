@@ -40,7 +40,10 @@ final class CallTracker {
     long lastWriteNanos;
     long lastWriteLatencyNanos;
 
-    /** Fewer requests relieve a network or server that is limited by their number. */
+    /**
+     * Fewer requests relieve a network or server that is limited by their number. See
+     * journal/network-limits.md.
+     */
     long getWriteIntervalNanos() {
       if (writeCallCount > 1 && lastWriteLatencyNanos > CONGESTED_LATENCY_NANOS) {
         return Math.min(MAX_WRITE_INTERVAL_NANOS, lastWriteLatencyNanos / 2);
