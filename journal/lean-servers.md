@@ -66,3 +66,30 @@ An idle server with 67 regions woke 80 times a second, and now 53 times, for 1.2
 
 **The target of 250 µs is missed.** A commit is four wake-ups and eight socket calls. The kernel's share alone is 130 to 190 µs, and even optimized code took 350.
 Only fewer commits a row would reach it: fewer and larger servers, or batches of neighbouring keys.
+
+## Logs on the first file servers to start
+
+On a dense machine the file server starts last, and a segment of the default size lasts nine minutes. Two of six file servers wrote 2 to 3 MB/s, and the others 17 to 24.
+A log without a local replica now rolls once its host's file server responds. With two machines started 10 s late, they wrote 7 and 9 MB/s, and the others 11 to 20.
+
+## All together
+
+`8a40548` against `b124ccc2`, by turns on an idle machine with 32 cores, with the [100-server command](shared-journal.md#the-journals-own-gain). One run of the new code failed to start, on a port in use.
+
+| | before | after |
+| --- | --- | --- |
+| Write p50, ms | 45; 127; 57 | 23; 17 |
+| Write p99, ms | 529; 1,076; 312 | 94; 39 |
+| Read p99, ms | 186; 484; 116 | 36; 16 |
+| CPU time of all roles, µs a row | 1,112; 1,082; 1,099 | 1,050; 941 |
+| First start, s | 14; 11; 12 | 37; 38, with the recording |
+
+**Both latency targets are missed.** The servers use 20 of the 32 cores.
+
+Six machines with 24 servers each ran a quarter of the full-size load: 19,200 rows/s, 9,600 regions and 2,000 splits an hour, with the default log size. A machine lost up to 1.4 cores to steal time.
+
+| code; one run each | seconds | write p50; p99, ms | read p99 | stall p99 |
+| --- | --- | --- | --- | --- |
+| About `5972d03` | 70 | 30; 61 | 32 | 113 |
+| `b124ccc2`, with three clients instead of two | 120 | 22; 43 | 27 | 89 |
+| That with the roll to a local replica | 120 | 21; 38 | 25 | 84 |

@@ -229,6 +229,20 @@ class FileServiceTest {
   }
 
   @Test
+  void asksForReplacementOnceItsOwnHostHasAServer() {
+    Client localClient = cluster.startClient("server-" + cluster.nodes.size());
+    FileWriter writer = cluster.createLogSegment(localClient);
+    cluster.runForSeconds(7);
+    assertThat(writer.shouldReplace()).isFalse();
+
+    cluster.addNode();
+    cluster.runForSeconds(7);
+
+    assertThat(writer.shouldReplace()).isTrue();
+    assertThat(cluster.createLogSegment(localClient).shouldReplace()).isFalse();
+  }
+
+  @Test
   void asksForReplacementOnlyWhenBetterSetExists() {
     FileWriter writer = cluster.createLogSegment(client);
     assertThat(writer.shouldReplace()).isFalse();

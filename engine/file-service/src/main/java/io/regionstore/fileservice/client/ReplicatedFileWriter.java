@@ -71,6 +71,7 @@ final class ReplicatedFileWriter implements FileWriter {
   private final long fileId;
   private final FileKind kind;
   private final ServerDirectory directory;
+  private final boolean wasPlacedLocally;
   private final Listener listener;
   private final WriterMethods methods;
   private final BarrierSender barrierSender;
@@ -101,6 +102,7 @@ final class ReplicatedFileWriter implements FileWriter {
     this.fileId = fileId;
     this.kind = kind;
     this.directory = directory;
+    this.wasPlacedLocally = servers.stream().anyMatch(directory::isLocal);
     this.listener = listener;
     this.unsentChunks = new UnsentChunks(context.transport());
     this.barrierSender = new BarrierSender(loop, this::callBarrier);
@@ -170,7 +172,9 @@ final class ReplicatedFileWriter implements FileWriter {
 
   @Override
   public boolean shouldReplace() {
-    if (closeReason != null) {
+    // Logs that started before their hosts' file servers would overload the servers that were
+    // first.
+    if (closeReason != null || (!wasPlacedLocally && directory.hasLocalLogServer())) {
       return true;
     }
     if (isFullyReplicated()) {

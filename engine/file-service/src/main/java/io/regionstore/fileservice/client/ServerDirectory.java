@@ -57,6 +57,7 @@ public final class ServerDirectory {
   private final CompletableFuture<Void> discovery = new CompletableFuture<>();
   private CompletableFuture<Void> listing = Futures.completedVoid();
   private long pollCount;
+  private boolean hasLocalLogServer;
   private boolean isStopped;
 
   ServerDirectory(ProcessContext context, Catalog catalog) {
@@ -133,9 +134,16 @@ public final class ServerDirectory {
     return countHealthyDomains(kind) < FileRecords.REPLICA_COUNT
         ? chooseServers(
             kind, FileRecords.REPLICA_COUNT, List.of(), Comparator.comparing(it -> !it.isLocal()))
-        : getPlacement(kind)
-            .chooseReplicaSet(
-                listHealthyServers(kind), status -> getServer(status.getServerName()).isLocal());
+        : getPlacement(kind).chooseReplicaSet(listHealthyServers(kind), this::isLocal);
+  }
+
+  boolean isLocal(ServerStatus status) {
+    return getServer(status.getServerName()).isLocal();
+  }
+
+  /** Returns whether a new log segment would have had a replica on this host at the last poll. */
+  boolean hasLocalLogServer() {
+    return hasLocalLogServer;
   }
 
   /** Returns the copysets on which new store files are placed. */
@@ -260,6 +268,7 @@ public final class ServerDirectory {
       Futures.handleOutcome(discoverServers(), (_, failure) -> {});
     }
     pollCount++;
+    hasLocalLogServer = listHealthyServers(FileKind.LOG_SEGMENT).stream().anyMatch(this::isLocal);
     for (int count = Math.min(PROBES_PER_POLL, probeOrder.size()); count > 0; count--) {
       RemoteServer server = probeOrder.remove();
       probeOrder.add(server);
