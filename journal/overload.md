@@ -70,7 +70,8 @@ were 9 to 56% of one core in all, and the client's were saturated.
 | With many slow clients no window fills. The backlog is in the servers, which rejected independent parts of batches | A request's limit on queueing delay depends on a hash of its client and the cluster time, which all servers share | Only `RequestSchedulerTest`. A generator with 256 clients saturated its own cores |
 
 With the servers on 2 cores and the generator on 6, goodput was 39% at 3 times and 12% at 1.5 times before. After, it was 49, 69, 75, 86 and 98%, and 84, 101 and 106%.
-That cluster is not stationary: its closed loop fell from 230,000 to 100,000 rows/s within 45 s.
+That cluster is not stationary: its closed loop fell from 230,000 to 100,000 rows/s within 45 s. The final client, alternating with the old one on one such cluster, had 88 and 66% at 3 times
+against 36 and 45%, and 93 and 90% at 1.5 times. The p99 often exceeded 50 ms there before the overload too, and only one of these four runs stayed within it from 5 s afterwards.
 
 ## Small operations beside heavy work
 
@@ -84,7 +85,7 @@ The settings were switched every 4 s within one run. Cells are medians of the on
 | 128 KiB | 46, 34; 122 | 67, 52; 157 |
 
 No limit reached 25 ms, because all cores were busy, and a loop waited for one about as long as it ran. The default is 512 KiB. A limit on age was left out, as it would starve bulk writes on slow disks.
-Whole warm runs had a p99 of 115 ms before and 51, 90 and 104 ms after, against about 30 ms without the backfill, which kept 60% of its rate instead of 74%.
+Whole warm runs had a p99 of 115 ms before and 51, 70, 90 and 104 ms after, against about 30 ms without the backfill, which kept 60% of its rate instead of 74%.
 One run stalled small writes for 3 s when the backfill filled the memtables, so bulk writes now stop at 85% of the limits.
 
 | beside 64 regex scans | writes, reads; heavy rows |
@@ -115,5 +116,6 @@ A profile hides the cache misses that callers and the loop cause each other. In 
 
 ## Open
 
+- Goodput at 3 times the capacity is below the target of 90% on 2 cores. It was not measured on more than 3.
 - The target of 25 ms is missed on these machines beside a backfill and large puts.
 - Flushes and compactions fall behind during an overload. When the memtables are full, a server rejects all writes until a flush ends, which took 4 s on 2 cores.
