@@ -55,8 +55,6 @@ final class EmbeddedZooKeeper {
           // A member discards the votes that arrive before it has noticed the loss of the leader.
           entry("zookeeper.fastleader.minNotificationInterval", "20"),
           entry("zookeeper.fastleader.maxNotificationInterval", "400"),
-          // A follower often connects before its new leader listens. It makes five attempts.
-          entry("zookeeper.leaderConnectDelayDuringRetryMs", "40"),
           entry("zookeeper.leader.maxTimeToWaitForEpoch", "1000"),
           // Closing a TLS socket to an unresponsive peer blocks for the read timeout, before any
           // election.

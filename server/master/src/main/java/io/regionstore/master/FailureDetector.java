@@ -54,6 +54,10 @@ final class FailureDetector {
     peer.lastResponseNanos -= duration.toNanos();
   }
 
+  Duration getTimeout() {
+    return Duration.ofNanos(timeoutNanos);
+  }
+
   void removePeer(long peerId) {
     peersById.remove(peerId);
   }

@@ -115,7 +115,10 @@ final class LeaderWatch {
     listener.handleResponse(
         clusterInfo,
         isActive && activeResponseCount >= STABLE_TERM_DURATION.dividedBy(probeInterval));
-    detector = createDetector();
+    if (isUnresponsive || !detector.getTimeout().equals(listener.getResponseTimeout())) {
+      detector = createDetector();
+    }
+    detector.recordResponse(leader.getTerm(), /* logStall= */ Duration.ZERO);
     isResponseDue = false;
     isUnresponsive = false;
     if (failoverProbes != null) {

@@ -60,6 +60,9 @@ final class MasterElection {
   private static final Duration MAX_ACTIVATION_TIME = Duration.ofSeconds(20);
   private static final int MAX_TIMEOUT_DOUBLINGS = 6;
 
+  /** After a pause of this process, the first check can precede the responses that have arrived. */
+  private static final int MIN_FAILED_HEALTH_CHECKS = 2;
+
   private sealed interface Role {}
 
   /** Knows the cluster only as far as the last leader has told it. */
@@ -81,6 +84,7 @@ final class MasterElection {
   private final Duration failureTimeout;
   private Role role = new Standby(ClusterInfo.getDefaultInstance());
   private int timeoutDoublings;
+  private int failedHealthCheckCount;
   private long lastWatchedNanos;
   private long lastResignationNanos;
   private long lastRegistryReadNanos;
@@ -250,7 +254,9 @@ final class MasterElection {
   }
 
   private void resignIfUnhealthy(MasterTerm term) {
-    if (hasElapsed(lastWatchedNanos, failureTimeout)
+    failedHealthCheckCount = findHealthCheckFailure().isPresent() ? failedHealthCheckCount + 1 : 0;
+    if (failedHealthCheckCount < MIN_FAILED_HEALTH_CHECKS
+        || hasElapsed(lastWatchedNanos, failureTimeout)
         || !hasElapsed(lastResignationNanos, RESIGNATION_COOLDOWN)) {
       return;
     }

@@ -98,6 +98,21 @@ class MachineLossTest {
     assertThat(measureTimeUntilReplayed()).isLessThan(Duration.ofSeconds(1));
   }
 
+  @Test
+  void waitsLongerForAMasterThatHasJustSurvivedALongPause() {
+    long firstTerm = cluster.getMasterRecord().getTerm();
+    SimulatedProcess master = cluster.getActiveMaster();
+
+    for (int pauseMillis : new int[] {700, 1400}) {
+      master.pause();
+      simulation.runFor(Duration.ofMillis(pauseMillis));
+      master.resume();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(cluster.getMasterRecord().getTerm()).isEqualTo(firstTerm);
+  }
+
   private void pauseMachine() {
     cluster.getActiveMaster().pause();
     List.of("server-0", "files-0").forEach(name -> cluster.getProcess(name).pause());
