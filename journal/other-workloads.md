@@ -45,7 +45,7 @@ measured for 3 to 6 s each. Each row exercises mainly one change, but `large-val
 - **`cold-reads`** of 2 million rows, with caches of 32 MiB, gave 108,000 gets a second at 55 µs, against 120,000 at 52 µs for 4490e16. With a cold compiler it
   was 52,000 against 65,000. These values select LZ4, and the profile had no sample of zstd's decoder. The difference is unexplained.
 
-## Missed
+## Missed in the first round
 
 - **`large-values`** and, on the idle machine, **`time-ordered`**. One run of `large-values` alternated between about 1,450 and 750 operations a second,
   probably with its flushes. A read or a compaction still loads a large row from every file that has it, since a pointer does not name its columns.
@@ -54,3 +54,47 @@ measured for 3 to 6 s each. Each row exercises mainly one change, but `large-val
 - **`bulk`** gave 712,000 rows/s: about 920,000 in most of the first five seconds, and 430,000 in the eighth. With two shards a server, it gave 484,000 with a cold
   compiler, and then 899,000. At 8.6 to 9.3 µs a row, 8 cores allow about 900,000. Flushes and compactions took 27% of the region servers' time, the collector 17%,
   and no single method over 8% of the event loop's.
+
+## Second round
+
+These runs used 8-core virtual machines, with 3 to 5 cores for the servers and the rest for the generator. Equal runs differed by up to 40%, so profiles are the better evidence.
+Gets and short scans are in [read-coalescing](read-coalescing.md).
+
+| change | cause | its own effect |
+| --- | --- | --- |
+| A repeated scan displaces idle decoded blocks (cfe5a9d) | The suspicion about `full-scan` was right: after `bulk`, decoding took 21% of the event loop | Decoding left the profile. 1.43 to 1.85 million rows/s, and 1.39 to 1.01 µs a row, in one run each |
+| A pointer has the outline of its large value (6c37804) | Reads and compactions decoded every overwritten version | `large-values`: 544 operations/s before; 720, 781 and 839 after. The runs did not alternate |
+| The client copies a response once (0544741) | protobuf 4.36 copies a direct buffer into the heap, and then each field | Not measured alone. Parsing had been 15% of the generator's time in `full-scan` |
+| Pages of 1 MiB while a shard has no small requests (1fa68d6) | 2,000 rows took four requests and four barriers | By the page size setting, with about one busy shard: less server time a row in eight of nine alternating pairs, by a median of 24% |
+
+- **Idle blocks.** Evicting by file would need the set of live files, which regions share. Instead, a scanned block replaces one that has had no lookup since the scanned block's previous one.
+  **That alone failed** an existing test: a block at a page boundary is decoded twice in succession, so a single scan evicted hot blocks. A victim must now also have been idle for 65,536 decoded blocks.
+- **Outlines.** The ordinary merge runs on the cells' keys, with each source's index as their value, and its output names the sources to load. So version limits, deletes and retired
+  rules needed no second implementation.
+- **Long pages** are not the default size, because they would delay dashboard reads, and a gateway bounds its memory by the number of pages.
+
+### Wrong guesses
+
+| guess | result |
+| --- | --- |
+| zstd had slowed `cold-reads` | 4490e16 gave 45,100 and 49,300 gets a second, and 8a40548 51,600 and 48,800, after 25 s of warm-up. The earlier difference did not recur |
+| The commit interval still limits `time-ordered` | 184,000 and 212,000 rows/s with no interval, against 243,000 and 276,000. One event loop does all the work |
+| Segment rolls limit `large-values` | 776 and 830 operations/s with segments of 128 MiB, against 781 and 839. A write is copied about seven times, and no copy takes over 3% of a region server's time |
+| Two copies less, of about 15, would shorten the step of an append (54c973a) | During 30 appends to 15 MiB, another client's longest get took 525, 648 and 655 ms before, and 473, 700 and 730 ms after. No gain |
+
+On that otherwise idle machine, a put of 15 MiB delayed its shard by up to 0.32 s, a read of 30 MiB by 0.21 s, and a write of 1.5 million cells by 0.62 s. Such steps are still not divided.
+
+### A comparison that measured one region
+
+A change to the generator (d3734f9, fixed in 7b2176d) damaged the split keys, so all rows were in the last of 48 regions. The comparison on 8 quiet server cores ran with it, at 1fa68d6.
+It shows what one hot region serves: regionstore has one event loop for it, and HBase all cores. Cells are the three runs, of 6 s after 5 s.
+
+| one region, a second | regionstore | `hbase-hsync` |
+| --- | --- | --- |
+| Gets, thousands | 243; 213; 222 | 109; 126; 136 |
+| `large-values`, operations | 706; 750; 732 | 299; 434; 415 |
+| `full-scan`, million rows | **1.86; 2.33; 2.48** | 3.07; 3.14; 2.95 |
+| `bulk`, thousand rows | 395; 370; 392 | 239; 253; 209 |
+
+In the same session f3f556b, which precedes this round and had 48 regions, gave 238,000 to 247,000 gets, 156,000 to 184,000 scans, 846 to 1,289 operations on large values,
+and 3.1 to 4.3 million scanned rows a second.
