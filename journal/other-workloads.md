@@ -98,3 +98,27 @@ It shows what one hot region serves: regionstore has one event loop for it, and 
 
 In the same session f3f556b, which precedes this round and had 48 regions, gave 238,000 to 247,000 gets, 156,000 to 184,000 scans, 846 to 1,289 operations on large values,
 and 3.1 to 4.3 million scanned rows a second.
+
+### The whole round
+
+8a40548 against fbd29b7 with the generator's fix, which also has that day's other changes. Each of three virtual machines ran one pair, on 4 server cores.
+
+| a second | before | after | server µs an operation or row, medians |
+| --- | --- | --- | --- |
+| Gets, thousands | 166; 187; 145 | 196; 272; 186 | 15.7 to 12.8 |
+| 12-row scans, thousands | 104; 110; 91 | 108; 130; 91 | 25.7 to 25.0: **no clear gain** |
+| `large-values`, operations | 556; 603; 465 | 553; 705; 503 | **No clear gain**, but the read p99 fell from 169 to 190 ms to 65 to 99 ms |
+| `full-scan`, million rows | 3.01; 3.35; 1.61 | 2.89; 3.46; 2.67 | 0.83 to 0.76: **no clear gain** |
+
+## Version 0.1 against HBase
+
+d11a510, on 8 server cores of a busy host. Cells are the median and the range of three runs.
+
+| workload | a second | regionstore | `hbase-hsync` | ratio |
+| --- | --- | --- | --- | --- |
+| `time-ordered` | rows | **211,800** (168,281 to 256,856) | **183,669** (60,438 to 188,975) | 1.2 |
+| `large-values` | operations | **542** (463 to 920) | **661** (464 to 672) | **0.8** |
+| `large-values`, repeated | operations | **888** (765 to 923) | **537** (498 to 562) | 1.7 |
+| `deleted-rows` | operations | **9,057** (8,525 to 11,258) | **4,944** (3,015 to 5,649) | 1.8 |
+| `reverse-scans` | operations | **123,481** (67,722 to 188,328) | **69,490** (36,730 to 71,961) | 1.8 |
+| `full-scan` | rows | **3,457,250** (1,957,250 to 3,469,000) | **3,135,500** (2,451,250 to 4,008,750) | 1.1 |
