@@ -83,6 +83,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [failure-catalog](failure-catalog.md) | Public bugs of other stores, and the test that would find each here |
 | [separate-machines](separate-machines.md) | Testing with real power losses and partitions |
 | [machine-loss](machine-loss.md) | What slowed the recovery from the loss of a machine |
+| [concurrent-timeouts](concurrent-timeouts.md) | Overlapping the timeouts of a lost machine, the client's backlog, and restarts of dense machines |
 | [soaks](soaks.md) | Finding leaks by sampling resources in long runs |
 | [independent-checks](independent-checks.md) | Checks of version 0.1 by models that had written none of the code |
 | [write-path-check](write-path-check.md) | An independent check of the journal, shards and the upgrade under 46 power losses |
