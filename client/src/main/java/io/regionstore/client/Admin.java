@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.SnapshotPage;
 import java.util.List;
 
 /**
@@ -27,8 +28,41 @@ public final class Admin {
     return caller.awaitWrite(() -> admin.alterTable(tableName, changes));
   }
 
+  public TableDefinition alterTable(
+      String tableName, List<TableChange> changes, UndoMode undoMode) {
+    return caller.awaitWrite(() -> admin.alterTable(tableName, changes, undoMode));
+  }
+
   public void dropTable(String tableName) {
     caller.awaitWrite(() -> admin.dropTable(tableName));
+  }
+
+  public void dropTable(String tableName, UndoMode undoMode) {
+    caller.awaitWrite(() -> admin.dropTable(tableName, undoMode));
+  }
+
+  public TableDefinition undropTable(String tableName) {
+    return caller.awaitWrite(() -> admin.undropTable(tableName));
+  }
+
+  public SnapshotInfo createSnapshot(String tableName, String snapshotName) {
+    return caller.awaitWrite(() -> admin.createSnapshot(tableName, snapshotName));
+  }
+
+  public TableDefinition cloneSnapshot(String snapshotName, String newTableName) {
+    return caller.awaitWrite(() -> admin.cloneSnapshot(snapshotName, newTableName));
+  }
+
+  public List<SnapshotInfo> listSnapshots() {
+    return caller.awaitRead(admin::listSnapshots);
+  }
+
+  public void dropSnapshot(String snapshotName) {
+    caller.awaitWrite(() -> admin.dropSnapshot(snapshotName));
+  }
+
+  public SnapshotPage readSnapshotPage(SnapshotInfo snapshot, int startIndex) {
+    return caller.awaitRead(() -> admin.readSnapshotPage(snapshot, startIndex));
   }
 
   public List<TableDefinition> listTables() {

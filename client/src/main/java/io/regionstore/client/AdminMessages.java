@@ -10,8 +10,11 @@ import io.regionstore.protocol.RegionSummary;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RetentionRules;
 import io.regionstore.protocol.ServerSummary;
+import io.regionstore.protocol.SnapshotHandle;
+import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.protocol.TableSchema;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
@@ -75,6 +78,32 @@ final class AdminMessages {
         region.getReferenceCount());
   }
 
+  static SnapshotInfo decodeSnapshot(SnapshotSummary snapshot) {
+    return new SnapshotInfo(
+        snapshot.getSnapshotId(),
+        snapshot.getName(),
+        snapshot.getTableName(),
+        switch (snapshot.getCause()) {
+          case REQUEST -> SnapshotInfo.Cause.REQUEST;
+          case DROP -> SnapshotInfo.Cause.DROP;
+          case ALTER, UNRECOGNIZED -> SnapshotInfo.Cause.ALTER;
+        },
+        decodeTime(snapshot.getCreationTimeMicros()),
+        Optional.of(snapshot.getExpiryTimeMicros())
+            .filter(micros -> micros != 0)
+            .map(AdminMessages::decodeTime),
+        snapshot.getRegionCount(),
+        snapshot.getSizeBytes(),
+        !snapshot.getIsIncomplete());
+  }
+
+  static SnapshotHandle encodeHandle(SnapshotInfo snapshot) {
+    return SnapshotHandle.newBuilder()
+        .setSnapshotId(snapshot.id())
+        .setTableName(snapshot.tableName())
+        .build();
+  }
+
   static ClusterSummary decodeClusterStatus(ClusterStatus status) {
     return new ClusterSummary(
         status.getMasterName(),
@@ -105,6 +134,10 @@ final class AdminMessages {
         report.getUnderReplicatedFiles(),
         report.getGarbageFiles(),
         List.copyOf(report.getPendingFilesList()));
+  }
+
+  private static Instant decodeTime(long timeMicros) {
+    return Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS);
   }
 
   private static ServerInfo decodeServer(ServerSummary server) {

@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.SnapshotPage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,11 +17,56 @@ public interface AsyncAdmin {
     return createTable(definition, List.of());
   }
 
-  /** Applies {@code changes} in order and atomically. */
-  CompletableFuture<TableDefinition> alterTable(String tableName, List<TableChange> changes);
+  /**
+   * Applies {@code changes} in order and atomically. {@code undoMode} matters if they drop a family
+   * or shorten a retention rule.
+   */
+  CompletableFuture<TableDefinition> alterTable(
+      String tableName, List<TableChange> changes, UndoMode undoMode);
 
-  /** Deletes a table and its data. */
-  CompletableFuture<Void> dropTable(String tableName);
+  /** Alters a table with {@link UndoMode#SNAPSHOT}. */
+  default CompletableFuture<TableDefinition> alterTable(
+      String tableName, List<TableChange> changes) {
+    return alterTable(tableName, changes, UndoMode.SNAPSHOT);
+  }
+
+  /** Deletes a table, and the data that no snapshot or clone shares. */
+  CompletableFuture<Void> dropTable(String tableName, UndoMode undoMode);
+
+  /** Drops a table with {@link UndoMode#SNAPSHOT}. */
+  default CompletableFuture<Void> dropTable(String tableName) {
+    return dropTable(tableName, UndoMode.SNAPSHOT);
+  }
+
+  /**
+   * Restores the most recently dropped table of this name that has an undo snapshot, and drops that
+   * snapshot.
+   */
+  CompletableFuture<TableDefinition> undropTable(String tableName);
+
+  /**
+   * Takes a snapshot, which copies no data. It has each row as it was at some moment during this
+   * call, so it has every write that was acknowledged before.
+   */
+  CompletableFuture<SnapshotInfo> createSnapshot(String tableName, String snapshotName);
+
+  /**
+   * Creates a table with the definition, regions and rows of a snapshot. Completes when it serves.
+   */
+  CompletableFuture<TableDefinition> cloneSnapshot(String snapshotName, String newTableName);
+
+  /** Returns the snapshots of the tables that the client may administer, oldest first. */
+  CompletableFuture<List<SnapshotInfo>> listSnapshots();
+
+  /** Deletes a snapshot. Its clones keep their rows. */
+  CompletableFuture<Void> dropSnapshot(String snapshotName);
+
+  /**
+   * Returns a snapshot's stored schema, and about 1 MiB of its region records from {@code
+   * startIndex} on. It is for backup tools: the messages follow the stored format, and may change
+   * with it.
+   */
+  CompletableFuture<SnapshotPage> readSnapshotPage(SnapshotInfo snapshot, int startIndex);
 
   CompletableFuture<List<TableDefinition>> listTables();
 

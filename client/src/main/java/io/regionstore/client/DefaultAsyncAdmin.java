@@ -5,21 +5,28 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.client.MasterCall.Kind;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.CloneSnapshotRequest;
+import io.regionstore.protocol.CreateSnapshotRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.MergeRegionsRequest;
 import io.regionstore.protocol.MoveRegionRequest;
+import io.regionstore.protocol.ReadSnapshotRequest;
+import io.regionstore.protocol.SnapshotHandle;
+import io.regionstore.protocol.SnapshotPage;
 import io.regionstore.protocol.SplitRegionRequest;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -55,27 +62,84 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   @Override
   public CompletableFuture<TableDefinition> alterTable(
-      String tableName, List<TableChange> changes) {
-    AlterTableRequest.Builder request = AlterTableRequest.newBuilder().setTableName(tableName);
+      String tableName, List<TableChange> changes, UndoMode undoMode) {
+    AlterTableRequest.Builder request =
+        AlterTableRequest.newBuilder()
+            .setTableName(tableName)
+            .setIsPurge(undoMode == UndoMode.PURGE);
     changes.forEach(change -> AdminMessages.addChange(request, change));
     return submitCall(
-            Kind.WRITE,
+            Kind.LONG_WRITE,
             AdminMethods.ALTER_TABLE,
             () -> request.setRequestId(context.random.nextLong()).build())
         .thenApply(AdminMessages::decodeTable);
   }
 
   @Override
-  public CompletableFuture<Void> dropTable(String tableName) {
+  public CompletableFuture<Void> dropTable(String tableName, UndoMode undoMode) {
     return callForTable(Kind.READ, AdminMethods.DESCRIBE_TABLE, tableName)
         .thenApply(
             schema ->
                 DropTableRequest.newBuilder()
                     .setTableId(schema.getTableId())
+                    .setIsPurge(undoMode == UndoMode.PURGE)
                     .setTableName(tableName)
                     .build())
-        .thenCompose(request -> submitCall(Kind.WRITE, AdminMethods.DROP_TABLE, () -> request))
+        .thenCompose(request -> submitCall(Kind.LONG_WRITE, AdminMethods.DROP_TABLE, () -> request))
         .thenAccept(unused -> {});
+  }
+
+  @Override
+  public CompletableFuture<TableDefinition> undropTable(String tableName) {
+    return findNewestSnapshot(
+            snapshot ->
+                snapshot.cause() == SnapshotInfo.Cause.DROP
+                    && snapshot.tableName().equals(tableName),
+            "no dropped table '"
+                + tableName
+                + "' has an undo snapshot; it may have been purged, or its snapshot may have expired")
+        .thenCompose(handle -> submitClone(handle, tableName, /* dropsSnapshot= */ true));
+  }
+
+  @Override
+  public CompletableFuture<SnapshotInfo> createSnapshot(String tableName, String snapshotName) {
+    var request =
+        CreateSnapshotRequest.newBuilder().setTableName(tableName).setSnapshotName(snapshotName);
+    return submitCall(
+            Kind.LONG_WRITE,
+            AdminMethods.CREATE_SNAPSHOT,
+            () -> request.setRequestId(context.random.nextLong()).build())
+        .thenApply(AdminMessages::decodeSnapshot);
+  }
+
+  @Override
+  public CompletableFuture<TableDefinition> cloneSnapshot(
+      String snapshotName, String newTableName) {
+    return findSnapshot(snapshotName)
+        .thenCompose(handle -> submitClone(handle, newTableName, /* dropsSnapshot= */ false));
+  }
+
+  @Override
+  public CompletableFuture<List<SnapshotInfo>> listSnapshots() {
+    return submitCall(Kind.READ, AdminMethods.LIST_SNAPSHOTS, () -> NO_ARGUMENTS)
+        .thenApply(
+            list -> list.getSnapshotsList().stream().map(AdminMessages::decodeSnapshot).toList());
+  }
+
+  @Override
+  public CompletableFuture<Void> dropSnapshot(String snapshotName) {
+    return findSnapshot(snapshotName)
+        .thenCompose(handle -> submitCall(Kind.WRITE, AdminMethods.DROP_SNAPSHOT, () -> handle))
+        .thenAccept(unused -> {});
+  }
+
+  @Override
+  public CompletableFuture<SnapshotPage> readSnapshotPage(SnapshotInfo snapshot, int startIndex) {
+    var request =
+        ReadSnapshotRequest.newBuilder()
+            .setSnapshot(AdminMessages.encodeHandle(snapshot))
+            .setStartIndex(startIndex);
+    return submitCall(Kind.READ, AdminMethods.READ_SNAPSHOT, request::build);
   }
 
   @Override
@@ -171,6 +235,41 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   void abortCalls() {
     List.copyOf(outstandingCalls)
         .forEach(call -> call.fail(ErrorCode.UNAVAILABLE, ClientContext.CLOSED_MESSAGE));
+  }
+
+  private CompletableFuture<SnapshotHandle> findSnapshot(String snapshotName) {
+    return findNewestSnapshot(
+        snapshot -> snapshot.name().equals(snapshotName),
+        "snapshot '" + snapshotName + "' does not exist");
+  }
+
+  private CompletableFuture<SnapshotHandle> findNewestSnapshot(
+      Predicate<SnapshotInfo> filter, String notFoundMessage) {
+    return listSnapshots()
+        .thenApply(
+            snapshots ->
+                snapshots.stream()
+                    .filter(filter)
+                    .max(Comparator.comparingLong(SnapshotInfo::id))
+                    .map(AdminMessages::encodeHandle)
+                    .orElseThrow(
+                        () ->
+                            new InvalidRequestException(
+                                ErrorCode.NOT_FOUND, notFoundMessage, null)));
+  }
+
+  private CompletableFuture<TableDefinition> submitClone(
+      SnapshotHandle handle, String newTableName, boolean dropsSnapshot) {
+    var request =
+        CloneSnapshotRequest.newBuilder()
+            .setSnapshot(handle)
+            .setNewTableName(newTableName)
+            .setDropsSnapshot(dropsSnapshot);
+    return submitCall(
+            Kind.LONG_WRITE,
+            AdminMethods.CLONE_SNAPSHOT,
+            () -> request.setRequestId(context.random.nextLong()).build())
+        .thenApply(AdminMessages::decodeTable);
   }
 
   private static ByteString encodeKey(byte[] key) {

@@ -10,11 +10,16 @@ import io.regionstore.client.Retention;
 import io.regionstore.client.ServerInfo;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.client.UndoMode;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.workload.ClusterDriver;
+import io.regionstore.workload.ClusterDriver.ClientGroup;
+import io.regionstore.workload.ClusterDriver.GroupLayout;
 import io.regionstore.workload.ScenarioDriver;
+import io.regionstore.workload.ScenarioDriver.FilteringConnection;
+import io.regionstore.workload.StoreDriver.Region;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +63,7 @@ public final class RegionStoreDriver implements ClusterDriver, ScenarioDriver, A
   @Override
   public void createTable(TableLayout layout) {
     if (hasBenchmarkTable(layout.name())) {
-      admin.dropTable(layout.name());
+      admin.dropTable(layout.name(), UndoMode.PURGE);
     }
     createNewTable(layout);
   }
@@ -105,7 +110,7 @@ public final class RegionStoreDriver implements ClusterDriver, ScenarioDriver, A
 
   @Override
   public void dropTable(String tableName) {
-    admin.dropTable(tableName);
+    admin.dropTable(tableName, UndoMode.PURGE);
   }
 
   @Override

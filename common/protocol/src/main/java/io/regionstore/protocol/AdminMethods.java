@@ -38,6 +38,17 @@ public final class AdminMethods {
   public static final RpcMethod<MergeRegionsRequest, Empty> MERGE_REGIONS =
       defineMethod(112, "MergeRegions", MergeRegionsRequest.parser(), Empty.parser());
 
+  public static final RpcMethod<CreateSnapshotRequest, SnapshotSummary> CREATE_SNAPSHOT =
+      defineMethod(140, "CreateSnapshot", CreateSnapshotRequest.parser(), SnapshotSummary.parser());
+  public static final RpcMethod<Empty, SnapshotList> LIST_SNAPSHOTS =
+      defineMethod(141, "ListSnapshots", Empty.parser(), SnapshotList.parser());
+  public static final RpcMethod<CloneSnapshotRequest, TableSchema> CLONE_SNAPSHOT =
+      defineMethod(142, "CloneSnapshot", CloneSnapshotRequest.parser(), TableSchema.parser());
+  public static final RpcMethod<SnapshotHandle, Empty> DROP_SNAPSHOT =
+      defineMethod(143, "DropSnapshot", SnapshotHandle.parser(), Empty.parser());
+  public static final RpcMethod<ReadSnapshotRequest, SnapshotPage> READ_SNAPSHOT =
+      defineMethod(144, "ReadSnapshot", ReadSnapshotRequest.parser(), SnapshotPage.parser());
+
   // Every master and region server serves these, also without an active master or a quorum.
   public static final RpcMethod<Empty, NodeList> LIST_NODES =
       defineMethod(120, "ListNodes", Empty.parser(), NodeList.parser());

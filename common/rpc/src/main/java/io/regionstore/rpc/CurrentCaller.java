@@ -1,9 +1,13 @@
 package io.regionstore.rpc;
 
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.regionstore.runtime.ArrayScope;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The peer whose request the current thread is passing to a handler.
@@ -17,6 +21,15 @@ public record CurrentCaller(String description, long timeoutNanos, ArrayScope ar
 
   private static final CurrentCaller NONE = new CurrentCaller("", NO_TIMEOUT, ArrayScope.UNPOOLED);
   private static final FastThreadLocal<CurrentCaller> CURRENT = new FastThreadLocal<>();
+
+  /**
+   * Returns the {@link #description} of a peer. {@code clientName} is empty without authentication.
+   */
+  public static String describePeer(String clientName, @Nullable SocketAddress remoteAddress) {
+    String address =
+        remoteAddress instanceof InetSocketAddress peer ? NetUtil.toSocketAddressString(peer) : "";
+    return clientName.isEmpty() ? address : clientName + "@" + address;
+  }
 
   /** Outside a handler, the result has an empty description and no timeout. */
   public static CurrentCaller getCaller() {

@@ -6,13 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.util.NetUtil;
 import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -171,12 +169,9 @@ final class ServerConnection extends Connection {
 
   private String describeCaller() {
     if (callerDescription == null) {
-      String clientName = requireNonNull(guard).getClientName();
-      String address =
-          channel.remoteAddress() instanceof InetSocketAddress peer
-              ? NetUtil.toSocketAddressString(peer)
-              : "";
-      callerDescription = clientName.isEmpty() ? address : clientName + "@" + address;
+      callerDescription =
+          CurrentCaller.describePeer(
+              requireNonNull(guard).getClientName(), channel.remoteAddress());
     }
     return callerDescription;
   }

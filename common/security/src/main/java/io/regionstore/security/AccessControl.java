@@ -2,6 +2,7 @@ package io.regionstore.security;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.CallGuard;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.Transport;
@@ -65,7 +66,9 @@ public final class AccessControl {
   /** Starts to refresh the policy, and serves the calls that manage it. Called on the loop. */
   public void start(Transport transport) {
     transport.serve(PolicyMethods.GET_POLICY, _ -> store.readPolicy());
-    transport.serve(PolicyMethods.CHANGE_POLICY, this::changePolicy);
+    transport.serve(
+        PolicyMethods.CHANGE_POLICY,
+        AuditLog.wrapHandler(PolicyMethods.CHANGE_POLICY, this::changePolicy));
     // One read runs at a time, so an older policy never replaces a newer one.
     PeriodicTasks.repeatWithDelay(
         environment.getEventLoop(),

@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.CompletedOperations;
+import io.regionstore.protocol.CreateSnapshotRequest;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.SnapshotHandle;
+import io.regionstore.protocol.SnapshotList;
 import io.regionstore.protocol.SplitRegionRequest;
 import io.regionstore.protocol.TableList;
 import io.regionstore.protocol.TableRequest;
@@ -63,6 +66,16 @@ final class ClientGuard implements CallGuard {
           requireAdmin(AdminMethods.FLUSH_TABLE, TableRequest::getTableName),
           requireAdmin(AdminMethods.COMPACT_TABLE, TableRequest::getTableName),
           requireAdmin(AdminMethods.SPLIT_REGION, SplitRegionRequest::getTableName),
+          defineRule(AdminMethods.LIST_SNAPSHOTS, (_, _, _) -> {}), // Filtered by invokeHandler.
+          requireAdmin(AdminMethods.CREATE_SNAPSHOT, CreateSnapshotRequest::getTableName),
+          requireAdmin(AdminMethods.DROP_SNAPSHOT, SnapshotHandle::getTableName),
+          requireAdmin(AdminMethods.READ_SNAPSHOT, request -> request.getSnapshot().getTableName()),
+          defineRule(
+              AdminMethods.CLONE_SNAPSHOT,
+              (_, rights, request) -> {
+                rights.checkRight(Right.ADMIN, request.getSnapshot().getTableName());
+                rights.checkRight(Right.ADMIN, request.getNewTableName());
+              }),
           requireAdmin(AdminMethods.MOVE_REGION, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.MERGE_REGIONS, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.GET_CLUSTER_STATUS, _ -> ALL_TABLES),
@@ -120,6 +133,9 @@ final class ClientGuard implements CallGuard {
     ((Rule<Q>) requireNonNull(RULES_BY_METHOD_ID.get(method.id())))
         .checkRequest(this, rights, request);
     CompletableFuture<R> result = handler.apply(request);
+    if (method.id() == AdminMethods.LIST_SNAPSHOTS.id()) {
+      return result.thenApply(snapshots -> (R) filterSnapshots((SnapshotList) snapshots, rights));
+    }
     return method.id() == AdminMethods.LIST_TABLES.id()
         ? result.thenApply(tables -> (R) filterTables((TableList) tables, rights))
         : result;
@@ -134,6 +150,15 @@ final class ClientGuard implements CallGuard {
         .addAllSchemas(
             tables.getSchemasList().stream()
                 .filter(schema -> rights.isVisible(schema.getName()))
+                .toList())
+        .build();
+  }
+
+  private static SnapshotList filterSnapshots(SnapshotList snapshots, ClientRights rights) {
+    return SnapshotList.newBuilder()
+        .addAllSnapshots(
+            snapshots.getSnapshotsList().stream()
+                .filter(snapshot -> rights.hasRight(Right.ADMIN, snapshot.getTableName()))
                 .toList())
         .build();
   }

@@ -15,7 +15,8 @@ public record FileServerSummary(
     String failureDomain,
     State state,
     int replicaCount,
-    long freeBytes) {
+    long freeBytes,
+    boolean isSpaceLow) {
   /** Whether a file server takes new replicas, or why it does not. */
   public enum State {
     SERVING,
@@ -33,7 +34,8 @@ public record FileServerSummary(
         status.getFailureDomain(),
         server.isResponsive() ? getState(status) : State.UNREACHABLE,
         status.getReplicaCount(),
-        status.getFreeBytes());
+        status.getFreeBytes(),
+        status.getIsSpaceLow());
   }
 
   private static State getState(ServerStatus status) {

@@ -24,7 +24,7 @@ public final class FileServiceSettings {
           "file-server.reserved-space",
           "512MiB",
           "A file server rejects store files when less disk space than this is free, and log"
-              + " segments below a quarter of it.");
+              + " segments below a quarter of it. Below four times as much, undo snapshots may be dropped.");
   public static final Setting<Long> RECYCLED_SPACE =
       Setting.ofSize(
           "file-server.recycled-space",

@@ -1,8 +1,9 @@
 package io.regionstore.gateway;
 
-import io.grpc.BindableService;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.rpc.Transport;
@@ -33,8 +34,10 @@ final class GatewayShard implements AutoCloseable {
             ClientOptions.forSeeds(settings.get(GatewaySettings.SEEDS))
                 .withOperationTimeout(settings.get(GatewaySettings.OPERATION_TIMEOUT)));
     var readPermits = new ReadPermits(environment.getEventLoop(), readPermitCount);
-    for (BindableService service :
-        List.of(new DataService(client, readPermits), new TableAdminService(client))) {
+    for (ServerServiceDefinition service :
+        List.of(
+            new DataService(client, readPermits).bindService(),
+            ServerInterceptors.intercept(new TableAdminService(client), new AuditInterceptor()))) {
       for (var method : RejectionInterceptor.wrapService(service, interceptors).getMethods()) {
         methodsByName.put(method.getMethodDescriptor().getFullMethodName(), method);
       }

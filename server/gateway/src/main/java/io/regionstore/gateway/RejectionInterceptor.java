@@ -1,7 +1,6 @@
 package io.regionstore.gateway;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.grpc.BindableService;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor.Marshaller;
@@ -37,7 +36,7 @@ final class RejectionInterceptor implements ServerInterceptor {
 
   /** {@code interceptors} see parsed requests, last one first, and throw to reject a request. */
   static ServerServiceDefinition wrapService(
-      BindableService service, List<ServerInterceptor> interceptors) {
+      ServerServiceDefinition service, List<ServerInterceptor> interceptors) {
     return ServerInterceptors.intercept(
         ServerInterceptors.useMarshalledMessages(
             ServerInterceptors.intercept(service, interceptors), IDENTITY_MARSHALLER),

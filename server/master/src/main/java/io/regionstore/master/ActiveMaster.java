@@ -31,6 +31,7 @@ final class ActiveMaster {
   final ClusterClock clock;
   final Balancer balancer;
   final TableAdmin tableAdmin;
+  final SnapshotAdmin snapshotAdmin;
   final RegionAdmin regionAdmin;
   final MergeCoordinator merges;
   final StatusReporter statusReporter;
@@ -63,7 +64,12 @@ final class ActiveMaster {
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
     regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer);
     merges = new MergeCoordinator(term, store, monitor, reconciler, balancer, regionAdmin);
-    tableAdmin = new TableAdmin(store, monitor, clock, regionAdmin);
+    var snapshotWriter = new SnapshotWriter(term, store, clock::estimateTimeMicros);
+    var undoExpirer = new UndoExpirer(term, store, clock, fileService);
+    var undoSnapshots =
+        new UndoSnapshots(term, store, monitor, regionAdmin, snapshotWriter, undoExpirer);
+    snapshotAdmin = new SnapshotAdmin(term, store, regionAdmin, snapshotWriter);
+    tableAdmin = new TableAdmin(store, monitor, clock, regionAdmin, undoSnapshots);
     statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
     snapshotCollector =
         new SnapshotCollector(
@@ -82,6 +88,9 @@ final class ActiveMaster {
     splitResolver.start();
     new OrphanSweeper(term, stores, fileService, logService).start();
     repairer.start();
+    new SnapshotCleaner(term, store).start();
+    undoExpirer.start();
+    term.runInBackground(undoSnapshots.rollBackPendingDrops(), "rolling back drops");
     term.runInBackground(tableAdmin.finishDrops(), "finishing a drop");
     term.addCleanup(repairer::close);
   }

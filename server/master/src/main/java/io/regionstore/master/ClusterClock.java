@@ -99,6 +99,11 @@ final class ClusterClock {
     return getTimeMicros();
   }
 
+  /** Returns the cluster time, or the stored one unless {@link #isAvailable}. It is for display. */
+  long estimateTimeMicros() {
+    return isAvailable() ? getTimeMicros() : store.getState().getClusterTimeMicros();
+  }
+
   private void startVoting() {
     term.runPeriodically(term.getSetting(MasterSettings.HEARTBEAT_INTERVAL), this::runVote);
     term.schedule(

@@ -11,6 +11,7 @@ import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.protocol.SplitInTransition;
 import io.regionstore.protocol.TableSchema;
 import java.time.Duration;
@@ -96,6 +97,21 @@ final class ConsistencyChecker {
             .filter(MetadataRow::hasGarbageFileId)
             .map(MetadataRow::getGarbageFileId)
             .collect(Collectors.toSet());
+    for (MetadataRow row : state.getRows()) {
+      MetadataRows.getRegionRecord(row).getFilesList().stream()
+          .filter(file -> garbageFileIds.contains(file.getFileId()))
+          .forEach(
+              file -> violations.add(describeFile(state, row, file.getFileId(), "is garbage")));
+    }
+    for (SnapshotRecord snapshot : state.getSnapshots().getRecords()) {
+      SnapshotSummary summary = snapshot.getSummary();
+      List<RegionRecord> regions =
+          state.getSnapshots().streamRegionRecords(summary.getSnapshotId(), 0).toList();
+      if (!CommitRules.isTiling(KeyRange.ALL, regions)) {
+        violations.add(
+            "TILING: the regions of snapshot '" + summary.getName() + "' have a gap or an overlap");
+      }
+    }
     for (RegionRecord region : listRegions(state)) {
       regionsByTableId.computeIfAbsent(region.getTableId(), id -> new ArrayList<>()).add(region);
       for (FileReference file : region.getFilesList()) {
@@ -104,11 +120,6 @@ final class ConsistencyChecker {
         if (!KeyRange.of(region).encloses(bounds)) {
           String finding = "names fileId=" + file.getFileId() + " with the wider bounds " + bounds;
           violations.add(describe("TILING", region, finding));
-        }
-        if (garbageFileIds.contains(file.getFileId())) {
-          violations.add(
-              describe(
-                  "LIVE_FILES", region, "names fileId=" + file.getFileId() + ", which is garbage"));
         }
       }
       for (RedoPoint redo : region.getRedoPointsList()) {
@@ -239,7 +250,8 @@ final class ConsistencyChecker {
             file.creatorId(), "has the segment fileId=" + file.fileId() + ", which " + defect);
       }
     }
-    for (RegionRecord region : copies.stream().flatMap(it -> listRegions(it).stream()).toList()) {
+    for (MetadataRow row : copies.stream().flatMap(copy -> copy.getRows().stream()).toList()) {
+      RegionRecord region = MetadataRows.getRegionRecord(row);
       for (FileReference file : region.getFilesList()) {
         long fileId = file.getFileId();
         String defect =
@@ -247,9 +259,7 @@ final class ConsistencyChecker {
         if (defect != null) {
           findings.add(
               new Finding(
-                  () ->
-                      describe(
-                          "LIVE_FILES", region, "names fileId=" + fileId + ", which " + defect),
+                  () -> describeFile(copies.getFirst(), row, fileId, defect),
                   state -> state.getReferenceCounts().isFileReferenced(fileId)));
         }
       }
@@ -273,6 +283,20 @@ final class ConsistencyChecker {
         .filter(MetadataRow::hasRegion)
         .map(MetadataRow::getRegion)
         .toList();
+  }
+
+  private static String describeFile(
+      MetadataState state, MetadataRow row, long fileId, String defect) {
+    String location =
+        state
+            .getSnapshots()
+            .findById(row.getSnapshotRegion().getSnapshotId())
+            .map(snapshot -> "in snapshot '" + snapshot.getSummary().getName() + "' ")
+            .orElse("");
+    return describe(
+        "LIVE_FILES",
+        MetadataRows.getRegionRecord(row),
+        location + "names fileId=" + fileId + ", which " + defect);
   }
 
   private static String describe(String invariant, RegionRecord region, String finding) {

@@ -3,6 +3,7 @@ package io.regionstore.master;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.Message;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.protocol.AdminMethods;
@@ -10,6 +11,7 @@ import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
@@ -57,27 +59,39 @@ public final class Master implements Service {
     serveIfActive(ClusterMethods.COMMIT, ActiveMaster::commit);
     serveIfActive(ClusterMethods.PROBE_MASTER, (master, request) -> master.probe());
 
-    serveIfActive(
+    serveChange(
         AdminMethods.CREATE_TABLE, (master, request) -> master.tableAdmin.createTable(request));
-    serveIfActive(
+    serveChange(
         AdminMethods.ALTER_TABLE, (master, request) -> master.tableAdmin.alterTable(request));
-    serveIfActive(
-        AdminMethods.DROP_TABLE, (master, request) -> master.tableAdmin.dropTable(request));
+    serveChange(AdminMethods.DROP_TABLE, (master, request) -> master.tableAdmin.dropTable(request));
     serveIfActive(AdminMethods.LIST_TABLES, (master, request) -> master.tableAdmin.listTables());
     serveIfActive(
         AdminMethods.DESCRIBE_TABLE, (master, request) -> master.tableAdmin.describeTable(request));
-    serveIfActive(
+    serveChange(
         AdminMethods.FLUSH_TABLE, (master, request) -> master.regionAdmin.flushTable(request));
-    serveIfActive(
+    serveChange(
         AdminMethods.COMPACT_TABLE, (master, request) -> master.regionAdmin.compactTable(request));
-    serveIfActive(
+    serveChange(
         AdminMethods.SPLIT_REGION, (master, request) -> master.regionAdmin.splitRegion(request));
-    serveIfActive(
+    serveChange(
         AdminMethods.MOVE_REGION, (master, request) -> master.regionAdmin.moveRegion(request));
-    serveIfActive(
+    serveChange(
         AdminMethods.MERGE_REGIONS, (master, request) -> master.merges.mergeRegions(request));
     serveIfActive(
         AdminMethods.LIST_REGIONS, (master, request) -> master.statusReporter.listRegions(request));
+    serveChange(
+        AdminMethods.CREATE_SNAPSHOT,
+        (master, request) -> master.snapshotAdmin.createSnapshot(request));
+    serveChange(
+        AdminMethods.CLONE_SNAPSHOT, (master, request) -> master.tableAdmin.cloneSnapshot(request));
+    serveChange(
+        AdminMethods.DROP_SNAPSHOT,
+        (master, request) -> master.snapshotAdmin.dropSnapshot(request));
+    serveIfActive(
+        AdminMethods.LIST_SNAPSHOTS, (master, request) -> master.snapshotAdmin.listSnapshots());
+    serveIfActive(
+        AdminMethods.READ_SNAPSHOT,
+        (master, request) -> master.snapshotAdmin.readSnapshot(request));
     serveIfActive(AdminMethods.GET_CLUSTER_STATUS, (master, request) -> master.getClusterStatus());
     serveIfActive(AdminMethods.CHECK, (master, request) -> master.checker.checkCluster());
     election.start();
@@ -158,17 +172,22 @@ public final class Master implements Service {
 
   private <Q, R> void serveIfActive(
       RpcMethod<Q, R> method, BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler) {
+    context.transport().serve(method, request -> invokeIfActive(handler, request));
+  }
+
+  private <Q extends Message, R> void serveChange(
+      RpcMethod<Q, R> method, BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler) {
     context
         .transport()
-        .serve(
-            method,
-            request -> {
-              ActiveMaster master = election.findActiveMaster();
-              return master == null
-                  ? Futures.fail(
-                      ErrorCode.UNAVAILABLE, context.name() + " is not the active master")
-                  : master.term.bind(Futures.invoke(() -> handler.apply(master, request)));
-            });
+        .serve(method, AuditLog.wrapHandler(method, request -> invokeIfActive(handler, request)));
+  }
+
+  private <Q, R> CompletableFuture<R> invokeIfActive(
+      BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler, Q request) {
+    ActiveMaster master = election.findActiveMaster();
+    return master == null
+        ? Futures.fail(ErrorCode.UNAVAILABLE, context.name() + " is not the active master")
+        : master.term.bind(Futures.invoke(() -> handler.apply(master, request)));
   }
 
   private <R> CompletableFuture<R> rejectWrite(long tableId) {

@@ -60,12 +60,26 @@ public final class MasterSettings {
           "7d",
           "How long automatic merges keep the split keys of a new table, and requested splits.");
 
+  public static final Setting<Duration> UNDO_PERIOD =
+      definePositiveDuration(
+          "master.undo-period",
+          "24h",
+          "How long the snapshot lasts that precedes a drop of a table or family, or a shorter retention rule.");
+  public static final Setting<Integer> MAX_SNAPSHOT_ENTRIES =
+      Setting.ofCount(
+          "master.max-snapshot-entries",
+          "3000000",
+          "The most regions and file references in all snapshots, plus 300 per snapshot. The master holds them in memory."
+              + " Above it, new snapshots are rejected, and old undo snapshots are dropped.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           HEARTBEAT_INTERVAL,
           FAILURE_TIMEOUT,
           GARBAGE_DELAY,
           SWEEP_INTERVAL,
+          UNDO_PERIOD,
+          MAX_SNAPSHOT_ENTRIES,
           MERGE_ENABLED,
           MERGE_QUIET_TIME,
           MERGE_BOUNDARY_AGE,

@@ -8,7 +8,7 @@ import java.util.HexFormat;
 /**
  * Builds the rows of the metadata table, and derives their keys. A key is {@code counters}, {@code
  * cluster-time}, or the row's kind, a slash and its process name or its id in 16 hexadecimal
- * digits.
+ * digits. The index of a snapshot's region follows in the same form.
  */
 final class MetadataRows {
   private MetadataRows() {}
@@ -37,6 +37,14 @@ final class MetadataRows {
     return MetadataRow.newBuilder().setClockVoter(voter).build();
   }
 
+  static MetadataRow of(SnapshotRecord snapshot) {
+    return MetadataRow.newBuilder().setSnapshot(snapshot).build();
+  }
+
+  static MetadataRow of(SnapshotRegion region) {
+    return MetadataRow.newBuilder().setSnapshotRegion(region).build();
+  }
+
   static MetadataRow ofClusterTime(long timeMicros) {
     return MetadataRow.newBuilder().setClusterTimeMicros(timeMicros).build();
   }
@@ -53,6 +61,11 @@ final class MetadataRows {
     return row.hasGarbageFileId() || row.hasGarbageLogId();
   }
 
+  /** Returns the region record of a table or a snapshot. For other rows it references nothing. */
+  static RegionRecord getRegionRecord(MetadataRow row) {
+    return row.hasSnapshotRegion() ? row.getSnapshotRegion().getRecord() : row.getRegion();
+  }
+
   static String getKey(MetadataRow row) {
     return switch (row.getContentCase()) {
       case COUNTERS -> "counters";
@@ -60,6 +73,11 @@ final class MetadataRows {
       case CLOCK_VOTER -> "clock-voter/" + row.getClockVoter().getName();
       case TABLE -> formatKey("table", row.getTable().getSchema().getTableId());
       case REGION -> formatKey("region", row.getRegion().getRegionId());
+      case SNAPSHOT -> formatKey("snapshot", row.getSnapshot().getSummary().getSnapshotId());
+      case SNAPSHOT_REGION ->
+          formatKey(
+              formatKey("snapshot-region", row.getSnapshotRegion().getSnapshotId()),
+              row.getSnapshotRegion().getIndex());
       case SERVER -> formatKey("server", row.getServer().getServerId());
       case SPLIT_PARENT ->
           formatKey("split-parent", row.getSplitParent().getParent().getRegionId());

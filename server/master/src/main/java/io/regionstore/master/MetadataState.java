@@ -34,7 +34,7 @@ final class MetadataState {
   private final long minServerId;
   private final Map<String, MetadataRow> rowsByKey = new LinkedHashMap<>();
   private final Map<String, TableRecord> tablesByName = new TreeMap<>();
-  private final Set<Long> tableIds = new HashSet<>();
+  private final Map<Long, TableRecord> tablesById = new HashMap<>();
 
   /** The tables whose regions this term is writing ahead of their rows. It is never stored. */
   private final Set<Long> pendingTableIds = new HashSet<>();
@@ -49,6 +49,7 @@ final class MetadataState {
   private final Set<Long> garbageLogIds = new HashSet<>();
   private final ReferenceCounts referenceCounts = new ReferenceCounts();
   private final Map<String, ClockVoter> clockVotersByName = new TreeMap<>();
+  private final SnapshotIndex snapshots = new SnapshotIndex(referenceCounts);
   private long clusterTimeMicros;
   private IdCounters counters = IdCounters.getDefaultInstance();
 
@@ -81,7 +82,7 @@ final class MetadataState {
     var derivedEdit = new MetadataEdit();
     for (RowChange change : changes) {
       MetadataRow oldRow = change.oldRow();
-      for (FileReference file : oldRow.getRegion().getFilesList()) {
+      for (FileReference file : MetadataRows.getRegionRecord(oldRow).getFilesList()) {
         collectFileIfUnreferenced(derivedEdit, file.getFileId());
         collectSplitParents(derivedEdit, file.getFileId());
       }
@@ -135,6 +136,10 @@ final class MetadataState {
     return referenceCounts;
   }
 
+  SnapshotIndex getSnapshots() {
+    return snapshots;
+  }
+
   IdCounters getCounters() {
     return counters;
   }
@@ -153,7 +158,20 @@ final class MetadataState {
   }
 
   boolean hasTable(long tableId) {
-    return tableIds.contains(tableId);
+    return tablesById.containsKey(tableId);
+  }
+
+  /** Returns the table, or throws {@code NOT_FOUND}. */
+  TableRecord getTableById(long tableId) {
+    TableRecord table = tablesById.get(tableId);
+    if (table == null) {
+      throw createDroppedTableError(tableId);
+    }
+    return table;
+  }
+
+  static StoreException createDroppedTableError(long tableId) {
+    return new StoreException(ErrorCode.NOT_FOUND, "the table with id " + tableId + " was dropped");
   }
 
   /** Keeps the table's regions from counting as dropped until its row is added. */
@@ -285,9 +303,11 @@ final class MetadataState {
       case COUNTERS -> counters = row.getCounters();
       case TABLE -> {
         tablesByName.put(row.getTable().getSchema().getName(), row.getTable());
-        tableIds.add(row.getTable().getSchema().getTableId());
+        tablesById.put(row.getTable().getSchema().getTableId(), row.getTable());
         pendingTableIds.remove(row.getTable().getSchema().getTableId());
       }
+      case SNAPSHOT -> snapshots.addSnapshot(row.getSnapshot());
+      case SNAPSHOT_REGION -> snapshots.addRegion(row.getSnapshotRegion());
       case CLUSTER_TIME_MICROS -> clusterTimeMicros = row.getClusterTimeMicros();
       case CLOCK_VOTER -> clockVotersByName.put(row.getClockVoter().getName(), row.getClockVoter());
       case SERVER -> serversById.put(row.getServer().getServerId(), row.getServer());
@@ -319,8 +339,10 @@ final class MetadataState {
     switch (row.getContentCase()) {
       case TABLE -> {
         tablesByName.remove(row.getTable().getSchema().getName());
-        tableIds.remove(row.getTable().getSchema().getTableId());
+        tablesById.remove(row.getTable().getSchema().getTableId());
       }
+      case SNAPSHOT -> snapshots.removeSnapshot(row.getSnapshot());
+      case SNAPSHOT_REGION -> snapshots.removeRegion(row.getSnapshotRegion());
       case CLOCK_VOTER -> clockVotersByName.remove(row.getClockVoter().getName());
       case SERVER -> serversById.remove(row.getServer().getServerId());
       case GARBAGE_FILE_ID -> garbageFileIds.remove(row.getGarbageFileId());
@@ -341,8 +363,7 @@ final class MetadataState {
     }
   }
 
-  private static <K> void removeFromGroup(
-      Map<Long, ? extends Map<K, ?>> groups, long groupId, K key) {
+  static <K> void removeFromGroup(Map<Long, ? extends Map<K, ?>> groups, long groupId, K key) {
     Map<K, ?> group = groups.get(groupId);
     if (group != null && group.remove(key) != null && group.isEmpty()) {
       groups.remove(groupId);

@@ -5,7 +5,10 @@ import io.regionstore.protocol.RegionRecord;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Counts the references to files and logs in region records. It is derived and never stored. */
+/**
+ * Counts the references to files and logs in the region records of tables and snapshots. It is
+ * derived and never stored.
+ */
 final class ReferenceCounts {
   private final Map<Long, Integer> countsByFileId = new HashMap<>();
   private final Map<Long, Integer> partialCountsByFileId = new HashMap<>();
@@ -17,6 +20,15 @@ final class ReferenceCounts {
 
   void removeRegion(RegionRecord record) {
     countRegion(record, -1);
+  }
+
+  /** A snapshot never rewrites its partial references, so they do not count as reference debt. */
+  void addSnapshotRegion(RegionRecord record) {
+    countFiles(record, 1);
+  }
+
+  void removeSnapshotRegion(RegionRecord record) {
+    countFiles(record, -1);
   }
 
   boolean isFileReferenced(long fileId) {
@@ -31,9 +43,13 @@ final class ReferenceCounts {
     return countsByLogId.containsKey(logId);
   }
 
+  private void countFiles(RegionRecord record, int delta) {
+    record.getFilesList().forEach(file -> addToCount(countsByFileId, file.getFileId(), delta));
+  }
+
   private void countRegion(RegionRecord record, int delta) {
+    countFiles(record, delta);
     for (FileReference file : record.getFilesList()) {
-      addToCount(countsByFileId, file.getFileId(), delta);
       if (file.getIsPartial()) {
         addToCount(partialCountsByFileId, file.getFileId(), delta);
       }

@@ -14,6 +14,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,6 +56,27 @@ final class RegionAdmin {
   CompletableFuture<Void> awaitTableServing(long tableId) {
     return term.retryFor(
         RETRY_TIMEOUT, () -> readRegions(tableId).thenCompose(reconciler::openRegions));
+  }
+
+  /**
+   * Completes once the table's records name files with every write that was acknowledged before
+   * this call.
+   */
+  CompletableFuture<Void> flushRegions(long tableId) {
+    return term.retryFor(
+        RETRY_TIMEOUT,
+        () ->
+            readRegions(tableId)
+                .thenCompose(records -> maintainRegions(records, /* isCompaction= */ false)));
+  }
+
+  /** Asks each owner once to flush the table, whether or not the others can. */
+  CompletableFuture<Void> flushAvailableRegions(long tableId) {
+    MaintainTableRequest request = MaintainTableRequest.newBuilder().setTableId(tableId).build();
+    return Futures.awaitAll(
+        callOwners(state.getTableRegions(tableId), request).stream()
+            .map(Futures::awaitEnd)
+            .toList());
   }
 
   CompletableFuture<Empty> splitRegion(SplitRegionRequest request) {
@@ -134,23 +156,21 @@ final class RegionAdmin {
         MaintainTableRequest.newBuilder().setTableId(tableId).setIsCompaction(isCompaction).build();
     return reconciler
         .openRegions(records)
-        .thenCompose(
-            _ ->
-                Futures.awaitAll(
-                    records.stream()
-                        .map(RegionRecord::getOwnerId)
-                        .distinct()
-                        .map(
-                            id ->
-                                monitor.callServer(
-                                    id,
-                                    ClusterMethods.MAINTAIN_TABLE,
-                                    request,
-                                    MAINTENANCE_TIMEOUT))
-                        .toList()))
+        .thenCompose(_ -> Futures.awaitAll(callOwners(records, request)))
         .thenCompose(_ -> readRegions(tableId))
         .thenCompose(current -> term.computeInBackground(() -> selectMoved(records, current)))
         .thenCompose(movedRecords -> maintainRegions(movedRecords, isCompaction));
+  }
+
+  private List<CompletableFuture<Empty>> callOwners(
+      Collection<RegionRecord> records, MaintainTableRequest request) {
+    return records.stream()
+        .map(RegionRecord::getOwnerId)
+        .distinct()
+        .map(
+            id ->
+                monitor.callServer(id, ClusterMethods.MAINTAIN_TABLE, request, MAINTENANCE_TIMEOUT))
+        .toList();
   }
 
   /** Returns the current records whose range has moved or merged, which ends its compaction. */
@@ -200,8 +220,7 @@ final class RegionAdmin {
   private RegionRecord getRegionByKey(long tableId, ByteString key) {
     RegionRecord record = state.findRegionByKey(tableId, key);
     if (record == null) {
-      throw new StoreException(
-          ErrorCode.NOT_FOUND, "the table with id " + tableId + " was dropped");
+      throw MetadataState.createDroppedTableError(tableId);
     }
     return record;
   }

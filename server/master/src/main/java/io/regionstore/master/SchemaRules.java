@@ -62,7 +62,8 @@ final class SchemaRules {
   /** Returns the next version of a table. {@code clusterTimeMicros} dates a change to a rule. */
   static TableSchema alterSchema(
       TableSchema current, AlterTableRequest request, LongSupplier clusterTimeMicros) {
-    TableSchema.Builder schema = current.toBuilder().setVersion(current.getVersion() + 1);
+    TableSchema.Builder schema =
+        current.toBuilder().setVersion(current.getVersion() + 1).clearPendingDrop();
     for (FamilyChange change : request.getFamilyChangesList()) {
       switch (change.getChangeCase()) {
         case ADD -> addFamily(schema, change.getAdd(), ErrorCode.ALREADY_EXISTS);
@@ -224,7 +225,7 @@ final class SchemaRules {
     }
   }
 
-  private static void checkName(String kind, String name) {
+  static void checkName(String kind, String name) {
     checkArgument(
         NAME.matcher(name).matches(),
         ("invalid %s name '%.200s': expected 1 to 128 letters, digits, '_', '-' or '.', not starting"

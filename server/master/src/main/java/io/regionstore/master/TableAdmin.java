@@ -1,18 +1,24 @@
 package io.regionstore.master;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.CloneSnapshotRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.PendingDrop;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableList;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Futures;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Creates, alters, drops and describes tables. */
+/** Creates, clones, alters, drops and describes tables. */
 final class TableAdmin {
   private static final int RETAINED_ALTER_REQUEST_IDS = 64;
 
@@ -25,32 +31,50 @@ final class TableAdmin {
   private final ClusterClock clock;
   private final RegionAdmin regionAdmin;
   private final TableCreator creator;
+  private final UndoSnapshots undoSnapshots;
+  private final KeyedSequencer changesByTableName = new KeyedSequencer();
 
   TableAdmin(
-      MetadataStore store, ServerMonitor monitor, ClusterClock clock, RegionAdmin regionAdmin) {
+      MetadataStore store,
+      ServerMonitor monitor,
+      ClusterClock clock,
+      RegionAdmin regionAdmin,
+      UndoSnapshots undoSnapshots) {
     this.store = store;
     this.state = store.getState();
     this.monitor = monitor;
     this.clock = clock;
     this.regionAdmin = regionAdmin;
+    this.undoSnapshots = undoSnapshots;
     creator = new TableCreator(store, monitor, clock);
   }
 
   CompletableFuture<TableSchema> createTable(CreateTableRequest request) {
-    return creator
-        .createTable(request)
-        .thenCompose(this::awaitVisible)
-        .thenCompose(
-            schema -> regionAdmin.awaitTableServing(schema.getTableId()).thenApply(_ -> schema));
+    return creator.createTable(request).thenCompose(this::awaitServing);
+  }
+
+  CompletableFuture<TableSchema> cloneSnapshot(CloneSnapshotRequest request) {
+    return creator.cloneSnapshot(request).thenCompose(this::awaitServing);
   }
 
   CompletableFuture<TableSchema> alterTable(AlterTableRequest request) {
-    return store.transact(edit -> changeTable(request, edit)).thenCompose(this::awaitVisible);
+    SchemaRules.checkTableName(request.getTableName());
+    return changesByTableName
+        .submitTask(
+            request.getTableName(),
+            () ->
+                store
+                    .read(() -> state.getTable(request.getTableName()))
+                    .thenCompose(table -> commitAlteration(table, request)))
+        .thenCompose(this::awaitVisible);
   }
 
   CompletableFuture<Empty> dropTable(DropTableRequest request) {
-    return store
-        .update(edit -> removeTable(request.getTableId(), request.getTableName(), edit))
+    if (request.getTableId() == MetadataRegion.TABLE_ID) {
+      throw MetadataRegion.createReadOnlyError();
+    }
+    return changesByTableName
+        .submitTask(findNameToDrop(request).orElse(""), () -> commitDrop(request))
         .thenCompose(_ -> finishDrops())
         .thenCompose(_ -> awaitVisible(Empty.getDefaultInstance()));
   }
@@ -87,13 +111,35 @@ final class TableAdmin {
     return monitor.awaitMapPropagated().thenApply(_ -> result);
   }
 
+  private CompletableFuture<TableSchema> awaitServing(TableSchema schema) {
+    return monitor
+        .awaitMapPropagated()
+        .thenCompose(_ -> regionAdmin.awaitTableServing(schema.getTableId()))
+        .thenApply(_ -> schema);
+  }
+
+  private CompletableFuture<TableSchema> commitAlteration(
+      TableRecord table, AlterTableRequest request) {
+    TableSchema current = table.getSchema();
+    if (request.getRequestId() != 0
+        && table.getAlterRequestIdsList().contains(request.getRequestId())) {
+      return completedFuture(current);
+    }
+    TableSchema next = SchemaRules.alterSchema(current, request, clock::getConfirmedTimeMicros);
+    Function<MetadataEdit, TableSchema> change = edit -> changeTable(request, edit);
+    if (request.getIsPurge() || !DestructiveChanges.canDestroyCells(current, next)) {
+      return store.transact(change);
+    }
+    PendingDrop drop =
+        PendingDrop.newBuilder()
+            .addAllFamilyIds(DestructiveChanges.listDroppedFamilyIds(current, next))
+            .build();
+    return undoSnapshots.commitWithSnapshot(current.getTableId(), drop, change);
+  }
+
   private TableSchema changeTable(AlterTableRequest request, MetadataEdit edit) {
-    SchemaRules.checkTableName(request.getTableName());
     TableRecord table = state.getTable(request.getTableName());
     List<Long> requestIds = table.getAlterRequestIdsList();
-    if (request.getRequestId() != 0 && requestIds.contains(request.getRequestId())) {
-      return table.getSchema();
-    }
     TableSchema schema =
         SchemaRules.alterSchema(table.getSchema(), request, clock::getConfirmedTimeMicros);
     edit.putRow(
@@ -109,19 +155,36 @@ final class TableAdmin {
     return schema;
   }
 
-  private void removeTable(long tableId, String tableName, MetadataEdit edit) {
-    if (tableId == MetadataRegion.TABLE_ID) {
-      throw MetadataRegion.createReadOnlyError();
+  /**
+   * Returns nothing if the table is dropped already, or is not the one on which the right was
+   * checked.
+   */
+  private Optional<String> findNameToDrop(DropTableRequest request) {
+    return Optional.of(request.getTableId())
+        .filter(state::hasTable)
+        .map(tableId -> state.getTableById(tableId).getSchema().getName())
+        .filter(name -> request.getTableName().isEmpty() || request.getTableName().equals(name));
+  }
+
+  private CompletableFuture<Void> commitDrop(DropTableRequest request) {
+    if (findNameToDrop(request).isEmpty()) {
+      return store.probe();
     }
-    TableRecord namedTable = state.findTable(tableName);
-    if (!tableName.isEmpty()
-        && (namedTable == null || namedTable.getSchema().getTableId() != tableId)) {
-      return; // Dropped already, or tableId is not the table on which the right was checked.
-    }
-    state.getTables().stream()
-        .filter(table -> table.getSchema().getTableId() == tableId)
-        .forEach(table -> edit.removeRow(MetadataRows.of(table)));
+    long tableId = request.getTableId();
+    Function<MetadataEdit, TableRecord> removal = edit -> removeTable(tableId, edit);
+    CompletableFuture<TableRecord> commit =
+        request.getIsPurge()
+            ? store.transact(removal)
+            : undoSnapshots.commitWithSnapshot(
+                tableId, PendingDrop.newBuilder().setIsWholeTable(true).build(), removal);
+    return commit.thenAccept(_ -> {});
+  }
+
+  private TableRecord removeTable(long tableId, MetadataEdit edit) {
+    TableRecord table = state.getTableById(tableId);
+    edit.removeRow(MetadataRows.of(table));
     removeSomeRegions(tableId, edit);
+    return table;
   }
 
   /** A transaction on all regions of a large table would stall the loop and overflow a write. */

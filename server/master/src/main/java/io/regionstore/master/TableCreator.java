@@ -1,6 +1,7 @@
 package io.regionstore.master;
 
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.CloneSnapshotRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionBoundary;
@@ -8,33 +9,33 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.RegionIds;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * Writes the metadata of new tables. A transaction on all regions of a large table would stall the
- * event loop, so the regions go first, in batches, and the table's row goes with the last batch.
+ * Writes the metadata of new tables, empty or cloned. A transaction on all regions of a large table
+ * would stall the event loop, so the regions go first, in batches, and the table's row goes with
+ * the last batch.
  */
 final class TableCreator {
-  private static final int MAX_REGIONS_PER_TRANSACTION = 2_000;
-
-  /** A table, and the regions that remain to be written. */
-  private record Creation(TableRecord table, Iterator<RegionRecord> remainingRegions) {}
+  /** A table, the regions that remain to be written, and a further step of the last transaction. */
+  private record Creation(
+      TableRecord table,
+      Iterator<RegionRecord> remainingRegions,
+      Consumer<MetadataEdit> commitAction) {}
 
   private final MetadataStore store;
   private final MetadataState state;
   private final ServerMonitor monitor;
   private final ClusterClock clock;
-
-  /** The last running request for each name. Requests for one name run one after another. */
-  private final Map<String, CompletableFuture<?>> lastRequestsByName = new HashMap<>();
+  private final KeyedSequencer requestsByName = new KeyedSequencer();
 
   TableCreator(MetadataStore store, ServerMonitor monitor, ClusterClock clock) {
     this.store = store;
@@ -45,28 +46,92 @@ final class TableCreator {
 
   /** Completes when the table and all its regions are durable. */
   CompletableFuture<TableSchema> createTable(CreateTableRequest request) {
-    String name = request.getSchema().getName();
-    CompletableFuture<TableSchema> result =
-        Futures.awaitEnd(lastRequestsByName.getOrDefault(name, Futures.completedVoid()))
-            .thenCompose(_ -> store.transact(edit -> beginCreation(request, edit)))
-            .thenCompose(this::finishCreation);
-    lastRequestsByName.put(name, result);
-    return result.whenComplete((_, _) -> lastRequestsByName.remove(name, result));
+    TableSchema schema = SchemaRules.createSchema(request.getSchema(), /* tableId= */ 0);
+    Stream<RegionRecord> contents =
+        SchemaRules.divideKeySpace(request.getSplitKeysList()).stream()
+            .map(
+                range ->
+                    RegionRecord.newBuilder()
+                        .setStartKey(range.start())
+                        .setEndKey(range.end())
+                        .build());
+    return runCreation(
+        schema.getName(),
+        request.getRequestId(),
+        edit -> beginCreation(schema, request.getRequestId(), contents, _ -> {}, edit));
   }
 
-  private Creation beginCreation(CreateTableRequest request, MetadataEdit edit) {
+  /** As {@link #createTable}, with the regions and files of a snapshot. */
+  CompletableFuture<TableSchema> cloneSnapshot(CloneSnapshotRequest request) {
+    SchemaRules.checkTableName(request.getNewTableName());
+    return runCreation(
+        request.getNewTableName(), request.getRequestId(), edit -> beginClone(request, edit));
+  }
+
+  private CompletableFuture<TableSchema> runCreation(
+      String name, long requestId, Function<MetadataEdit, Creation> firstTransaction) {
+    return requestsByName.submitTask(
+        name,
+        () ->
+            store
+                .transact(
+                    edit ->
+                        findEarlierAttempt(name, requestId)
+                            .orElseGet(() -> firstTransaction.apply(edit)))
+                .thenCompose(this::finishCreation));
+  }
+
+  private Optional<Creation> findEarlierAttempt(String name, long requestId) {
+    TableRecord existing = state.findTable(name);
+    if (existing != null && (requestId == 0 || existing.getCreateRequestId() != requestId)) {
+      throw new StoreException(ErrorCode.ALREADY_EXISTS, "table '" + name + "' already exists");
+    }
+    return Optional.ofNullable(existing)
+        .map(table -> new Creation(table, Collections.emptyIterator(), _ -> {}));
+  }
+
+  /**
+   * Files hold family ids and retention versions, but no table id. So the clone keeps all of the
+   * schema.
+   */
+  private Creation beginClone(CloneSnapshotRequest request, MetadataEdit edit) {
+    SnapshotIndex snapshots = state.getSnapshots();
+    SnapshotRecord snapshot = snapshots.getByHandle(request.getSnapshot());
+    long snapshotId = snapshot.getSummary().getSnapshotId();
+    Creation creation =
+        beginCreation(
+            snapshot.getSchema().toBuilder().setName(request.getNewTableName()).build(),
+            request.getRequestId(),
+            snapshots.streamRegionRecords(snapshotId, /* startIndex= */ 0),
+            lastEdit -> {
+              if (request.getDropsSnapshot()) {
+                lastEdit.removeRow(MetadataRows.of(snapshot));
+              }
+            },
+            edit);
+    if (!creation.remainingRegions.hasNext()) {
+      return creation;
+    }
+    // LIVE_FILES: a drop of the snapshot must not release files that later batches will name.
+    snapshots.pinRegions(snapshotId);
+    return new Creation(
+        creation.table,
+        creation.remainingRegions,
+        creation.commitAction.andThen(_ -> snapshots.unpinRegions(snapshotId)));
+  }
+
+  /**
+   * {@code contents} has the range and files of each region. This method assigns all ids and
+   * owners.
+   */
+  private Creation beginCreation(
+      TableSchema schema,
+      long requestId,
+      Stream<RegionRecord> contents,
+      Consumer<MetadataEdit> commitAction,
+      MetadataEdit edit) {
     IdCounters counters = state.getCounters();
     long tableId = counters.getLastTableId() + 1;
-    TableSchema schema = SchemaRules.createSchema(request.getSchema(), tableId);
-    List<KeyRange> ranges = SchemaRules.divideKeySpace(request.getSplitKeysList());
-    TableRecord existing = state.findTable(schema.getName());
-    if (existing != null) {
-      if (request.getRequestId() != 0 && existing.getCreateRequestId() == request.getRequestId()) {
-        return new Creation(existing, Collections.emptyIterator());
-      }
-      throw new StoreException(
-          ErrorCode.ALREADY_EXISTS, "table '" + schema.getName() + "' already exists");
-    }
     var placement = new Placement(state, monitor.listAssignableServers());
     RegionBoundary boundary =
         RegionBoundary.newBuilder()
@@ -78,25 +143,27 @@ final class TableCreator {
     edit.putRow(
         MetadataRows.of(
             counters.toBuilder().setLastServerId(reservedId).setLastTableId(tableId).build()));
-    long firstRegionId = RegionIds.createId(reservedId, /* counter= */ 0);
+    var nextRegionId = new AtomicLong(RegionIds.createId(reservedId, /* counter= */ 0));
     Iterator<RegionRecord> regions =
-        IntStream.range(0, ranges.size())
-            .mapToObj(
-                index ->
-                    RecordTransitions.createRegion(
-                        tableId,
-                        firstRegionId + index,
-                        ranges.get(index),
-                        placement.chooseServerId()))
+        contents
+            .map(
+                content ->
+                    RecordTransitions.cloneContent(
+                        RecordTransitions.createRegion(
+                            tableId,
+                            nextRegionId.getAndIncrement(),
+                            KeyRange.of(content),
+                            placement.chooseServerId()),
+                        content))
             .map(record -> record.toBuilder().setStartBoundary(boundary).build())
             .iterator();
     TableRecord table =
         TableRecord.newBuilder()
-            .setSchema(schema)
-            .setCreateRequestId(request.getRequestId())
+            .setSchema(schema.toBuilder().setTableId(tableId))
+            .setCreateRequestId(requestId)
             .build();
     state.beginTableCreation(tableId);
-    return addNextRegions(new Creation(table, regions), edit);
+    return addNextRegions(new Creation(table, regions, commitAction), edit);
   }
 
   private CompletableFuture<TableSchema> finishCreation(Creation creation) {
@@ -106,14 +173,15 @@ final class TableCreator {
   }
 
   private static Creation addNextRegions(Creation creation, MetadataEdit edit) {
-    for (int count = 0;
-        count < MAX_REGIONS_PER_TRANSACTION && creation.remainingRegions.hasNext();
-        count++) {
-      edit.putRow(MetadataRows.of(creation.remainingRegions.next()));
+    for (var batch = new RegionBatch(); !batch.isFull() && creation.remainingRegions.hasNext(); ) {
+      RegionRecord record = creation.remainingRegions.next();
+      batch.addRecord(record);
+      edit.putRow(MetadataRows.of(record));
     }
     if (!creation.remainingRegions.hasNext()) {
       // Commit point: without this row, the next master removes the regions as those of a drop.
       edit.putRow(MetadataRows.of(creation.table));
+      creation.commitAction.accept(edit);
     }
     return creation;
   }

@@ -111,7 +111,7 @@ class GarbageCollectionTest {
     CompletableFuture<Empty> drop =
         cluster.sendToMaster(
             AdminMethods.DROP_TABLE,
-            DropTableRequest.newBuilder().setTableId(tableId).build(),
+            DropTableRequest.newBuilder().setTableId(tableId).setIsPurge(true).build(),
             TestCluster.TIMEOUT);
     simulation.runFor(Duration.ofMillis(800));
     assertThat(drop).isNotDone();
@@ -127,7 +127,8 @@ class GarbageCollectionTest {
     cluster.getProcess("server-0").kill();
     cluster.assertRows(ROW_COUNT);
     cluster.callMaster(
-        AdminMethods.DROP_TABLE, DropTableRequest.newBuilder().setTableId(tableId).build());
+        AdminMethods.DROP_TABLE,
+        DropTableRequest.newBuilder().setTableId(tableId).setIsPurge(true).build());
     var logService = new ReplicatedLogService(cluster.client, cluster.fileService);
     cluster.waitUntil(
         () ->

@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Every change to a {@link RegionRecord}, as a pure function. Each result has a higher version than
- * its input, and takes effect only through a compare-and-set on the input's version.
+ * Every change to a {@link RegionRecord}, as a pure function. Each successor has a higher version
+ * than its input, and takes effect only through a compare-and-set on the input's version.
  */
 public final class RecordTransitions {
   private RecordTransitions() {}
@@ -35,6 +35,21 @@ public final class RecordTransitions {
         .setVersion(1)
         .setOwnerId(ownerId)
         .build();
+  }
+
+  /**
+   * Returns the copy of {@code record} for a snapshot: its files' rows, with no owner and no log.
+   */
+  public static RegionRecord copyForSnapshot(RegionRecord record) {
+    return record.toBuilder().clearOwnerId().clearRedoPoints().build();
+  }
+
+  /**
+   * Returns {@code emptyRegion} with the content of a snapshot's record of the same range. That
+   * includes the maximum timestamp, so that new cells are newer than the cloned ones.
+   */
+  public static RegionRecord cloneContent(RegionRecord emptyRegion, RegionRecord source) {
+    return clearHistory(source).toBuilder().clearMergeParentIds().mergeFrom(emptyRegion).build();
   }
 
   /** Gives the region to {@code newOwnerId}. The caller has fenced the present owner's log. */

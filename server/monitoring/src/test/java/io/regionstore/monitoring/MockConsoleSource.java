@@ -69,7 +69,8 @@ final class MockConsoleSource {
             ? FileServerSummary.State.UNREACHABLE
             : FileServerSummary.State.SERVING,
         0,
-        0);
+        0,
+        /* isSpaceLow= */ false);
   }
 
   private NodeSummary createNode(String name, NodeRole role, String address) {

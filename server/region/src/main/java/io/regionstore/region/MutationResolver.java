@@ -54,6 +54,9 @@ final class MutationResolver {
       TableSchema schema,
       ReadContext context,
       ByteWriter output) {
+    if (schema.getPendingDrop().getIsWholeTable()) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, "the table is being dropped");
+    }
     Limits.checkKeyLength(entry.getKeyLength());
     Limits.checkLength("row mutation", entry.getMutationsLength(), Limits.MAX_MUTATION_BYTES);
     wasEntryCostly = entry.getLength() > MAX_CHEAP_ENTRY_BYTES;
@@ -154,7 +157,12 @@ final class MutationResolver {
           ErrorCode.INVALID_ARGUMENT, "a request must not have a retention version header");
     }
     if (type != MutationType.DELETE_ROW) {
-      getFamily(schema, mutations.getFamilyId());
+      FamilySchema family = getFamily(schema, mutations.getFamilyId());
+      if (schema.hasPendingDrop()
+          && schema.getPendingDrop().getFamilyIdsList().contains(family.getFamilyId())) {
+        throw new StoreException(
+            ErrorCode.UNAVAILABLE, "family '" + family.getName() + "' is being dropped");
+      }
     }
     if (type == MutationType.SET_CELL || type == MutationType.DELETE_COLUMN) {
       Limits.checkLength("qualifier", mutations.getQualifierLength(), Limits.MAX_QUALIFIER_BYTES);

@@ -1,6 +1,7 @@
 package io.regionstore.faulttest;
 
 import io.regionstore.client.Retention;
+import io.regionstore.client.UndoMode;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.Verdict;
@@ -162,8 +163,10 @@ final class SoakCommand implements Callable<Integer> {
               history.getEvents(),
               Files.createDirectory(directory.resolve("cycle-" + cycleNumber)));
       if (verdict.isOk()) {
-        runtime.getAdmin().dropTable(FaultRun.TABLE_NAME);
-        runtime.getAdmin().dropTable(FaultRun.TABLE_NAME + Workload.EXPIRY_TABLE_SUFFIX);
+        runtime.getAdmin().dropTable(FaultRun.TABLE_NAME, UndoMode.PURGE);
+        runtime
+            .getAdmin()
+            .dropTable(FaultRun.TABLE_NAME + Workload.EXPIRY_TABLE_SUFFIX, UndoMode.PURGE);
       }
       return new CycleResult(
           cycleNumber,

@@ -18,6 +18,7 @@ final class WorkloadRun {
   private static final long MAX_REGION_SIZE_BYTES = 256 << 10;
   private static final Duration OPERATION_INTERVAL = Duration.ofMillis(15);
   private static final Duration SPLIT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
 
   /** One client has this timeout, so that faults produce rejections and unknown outcomes. */
@@ -50,6 +51,7 @@ final class WorkloadRun {
               }
               workload.startExpiryChecks(environment, runtime.createClient());
               workload.startAdmin(environment, runtime.createClient());
+              workload.startSnapshots(environment, runtime.createClient(), SNAPSHOT_INTERVAL);
             });
   }
 

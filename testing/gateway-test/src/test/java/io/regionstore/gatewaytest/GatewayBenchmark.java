@@ -12,6 +12,7 @@ import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Table;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.client.UndoMode;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.runtime.Futures;
 import java.io.IOException;
@@ -81,7 +82,7 @@ final class GatewayBenchmark {
               Integer.parseInt(arguments[1]),
               Duration.ofSeconds(Long.parseLong(arguments[2])))
           .runWorkloads();
-      client.getAdmin().dropTable(TABLE_NAME);
+      client.getAdmin().dropTable(TABLE_NAME, UndoMode.PURGE);
     }
   }
 

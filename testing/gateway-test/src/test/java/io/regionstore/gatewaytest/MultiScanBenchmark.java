@@ -9,6 +9,7 @@ import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
+import io.regionstore.client.UndoMode;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.runtime.Futures;
 import java.io.IOException;
@@ -69,7 +70,7 @@ final class MultiScanBenchmark {
               "%s, repeat %d: %s%n", method, repeat, benchmark.measureQueries(method, duration));
         }
       }
-      client.getAdmin().dropTable(TABLE_NAME);
+      client.getAdmin().dropTable(TABLE_NAME, UndoMode.PURGE);
     }
   }
 

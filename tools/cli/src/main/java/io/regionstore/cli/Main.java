@@ -49,6 +49,7 @@ public final class Main {
           TransferCommands.Import.class,
           TransferCommands.Export.class,
           RegionCommands.class,
+          SnapshotCommands.class,
           NodeCommands.class,
           CheckCommand.class,
           SecurityCommands.class,

@@ -29,6 +29,7 @@ import picocli.CommandLine.ParameterException;
       TableCommands.Describe.class,
       TableCommands.Alter.class,
       TableCommands.Drop.class,
+      TableCommands.Undrop.class,
       TableCommands.Flush.class,
       TableCommands.Compact.class
     })
@@ -160,6 +161,8 @@ final class TableCommands {
                 + " from it when they are next compacted.")
     private @Nullable Integer seriesPrefixLength;
 
+    @Mixin private UndoArguments undo;
+
     @Override
     void execute(RegionStoreClient client) {
       var changes = new ArrayList<TableChange>();
@@ -180,16 +183,22 @@ final class TableCommands {
             "expected --add-family, --update-family, --drop-family, --max-region-size or"
                 + " --series-prefix-length");
       }
-      printTable(client.getAdmin().alterTable(tableName, changes), output);
+      undo.runChange(
+          client.getAdmin(),
+          tableName,
+          output,
+          mode -> printTable(client.getAdmin().alterTable(tableName, changes, mode), output));
     }
   }
 
   @Command(
       name = "drop",
-      description = "Drop a table and all its rows. On a terminal, ask first.",
+      description =
+          "Drop a table. 'table undrop' restores it for 24 hours. On a terminal, ask first.",
       footer = "  regionstore table drop vehicles --yes")
   static final class Drop extends ClientCommand.ForTable {
     @Mixin private Confirmation confirmation;
+    @Mixin private UndoArguments undo;
 
     @Override
     void execute(RegionStoreClient client) {
@@ -198,7 +207,22 @@ final class TableCommands {
         throw new StoreException(
             ErrorCode.INVALID_ARGUMENT, "not confirmed: table '" + tableName + "' is unchanged");
       }
-      client.getAdmin().dropTable(tableName);
+      undo.runChange(
+          client.getAdmin(),
+          tableName,
+          output,
+          mode -> client.getAdmin().dropTable(tableName, mode));
+    }
+  }
+
+  @Command(
+      name = "undrop",
+      description = "Restore the most recently dropped table of this name from its undo snapshot.",
+      footer = "  regionstore table undrop vehicles")
+  static final class Undrop extends ClientCommand.ForTable {
+    @Override
+    void execute(RegionStoreClient client) {
+      printTable(client.getAdmin().undropTable(tableName), output);
     }
   }
 
@@ -265,7 +289,7 @@ final class TableCommands {
     }
   }
 
-  private static void printTable(TableDefinition table, OutputArguments output) {
+  static void printTable(TableDefinition table, OutputArguments output) {
     TableResult result = TableResult.fromDefinition(table);
     output.printResult(result, result::formatText);
   }

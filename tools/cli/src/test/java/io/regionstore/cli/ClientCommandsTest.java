@@ -122,6 +122,33 @@ class ClientCommandsTest {
   }
 
   @Test
+  void clonesSnapshotAndUndoesChanges() {
+    run("table create source --family f g");
+    run("put source row f:q=old");
+    run("snapshot create source saved");
+    run("put source row f:q=new");
+    run("snapshot clone saved cloned");
+    assertThat(getValues("cloned row")).containsExactly("old");
+    assertThat(cluster.queryField("snapshot list", "name")).contains("saved");
+    run("snapshot drop saved");
+    cluster.execute("snapshot clone saved other").expectError(1, "'saved' does not exist");
+
+    assertThat(cluster.execute("table drop source").errors())
+        .contains("regionstore table undrop source");
+    run("table undrop source");
+    String advice = cluster.execute("table alter source --drop-family f").errors();
+    run(
+        advice
+            .substring(advice.indexOf("snapshot clone"))
+            .strip()
+            .replace("NEW_TABLE", "undone"));
+    assertThat(getValues("undone row")).containsExactly("new");
+
+    assertThat(cluster.execute("table drop cloned --purge").errors()).isEmpty();
+    cluster.execute("table undrop cloned").expectError(1, "no dropped table 'cloned'");
+  }
+
+  @Test
   void secondStartLaunchesNothing() {
     Map<String, JsonNode> expectedProcesses = cluster.getProcesses();
     cluster.executeClusterCommand("start").expectSuccess();

@@ -25,10 +25,13 @@ import io.regionstore.client.Table;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.CloneSnapshotRequest;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.ReadSnapshotRequest;
+import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.RpcMethod;
@@ -133,6 +136,42 @@ class SecureClusterTest {
     assertThat(cluster.executeAs("admin", "table list").expectSuccess())
         .contains("private")
         .doesNotContain("owned");
+  }
+
+  @Test
+  void snapshotsRequireAdminRightOnTheirTables() {
+    cluster.createClient("cloner", "cloned admin");
+    cluster.executeAs("admin", "snapshot create private secret").expectSuccess();
+    cluster.executeAs("cloner", "table create cloned --family f").expectSuccess();
+    cluster.executeAs("cloner", "snapshot create cloned own").expectSuccess();
+
+    assertThat(cluster.executeAs("cloner", "snapshot list").expectSuccess())
+        .contains("own")
+        .doesNotContain("secret");
+    for (String commandLine :
+        List.of("snapshot create private other", "snapshot clone own other")) {
+      cluster.executeAs("cloner", commandLine).expectError(1, "lacks the admin right on table");
+    }
+    SnapshotHandle secret = SnapshotHandle.newBuilder().setTableName("private").build();
+    assertDeniedToCloner(AdminMethods.DROP_SNAPSHOT, secret);
+    assertDeniedToCloner(
+        AdminMethods.READ_SNAPSHOT, ReadSnapshotRequest.newBuilder().setSnapshot(secret).build());
+    assertDeniedToCloner(
+        AdminMethods.CLONE_SNAPSHOT,
+        CloneSnapshotRequest.newBuilder().setSnapshot(secret).setNewTableName("cloned").build());
+  }
+
+  private static <Q> void assertDeniedToCloner(RpcMethod<Q, ?> method, Q request) {
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .callAs(
+                        cluster.getClientDirectory("cloner"),
+                        cluster.getAddresses(Role.MASTER).getFirst(),
+                        method,
+                        request)
+                    .join())
+        .hasMessageContaining("lacks the admin right on table 'private'");
   }
 
   @Test

@@ -39,6 +39,13 @@ public final class DiskSpace {
     return freeDataBytes;
   }
 
+  /**
+   * Returns whether the cluster should release space now, in time before store files are rejected.
+   */
+  public boolean isNearlyFull() {
+    return freeDataBytes / 4 < reservedBytes;
+  }
+
   public boolean isDataDiskLow() {
     return freeDataBytes < 2 * reservedBytes;
   }

@@ -243,6 +243,7 @@ final class ReplicaService {
         .setDiskEpoch(published.getDiskEpoch())
         .setAcceptsLogSegments(acceptsReplicas && store.getSpace().hasSpace(true))
         .setAcceptsStoreFiles(acceptsReplicas && store.getSpace().hasSpace(false))
+        .setIsSpaceLow(store.getSpace().isNearlyFull())
         .setIsDecommissioning(isDecommissioning)
         .setDiskFailure(diskFailure.orElse(""))
         .setReplicaCount(store.getReplicaCount())

@@ -13,6 +13,7 @@ import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeMethods;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Service;
@@ -62,8 +63,12 @@ public final class NodeServices {
     transport.serve(AdminMethods.LIST_NODE_WAITS, _ -> queries.listWaits());
     transport.serve(
         AdminMethods.DECLARE_NODE_LOST,
-        request ->
-            declarer.declareLost(request.getName()).thenApply(_ -> Empty.getDefaultInstance()));
+        AuditLog.wrapHandler(
+            AdminMethods.DECLARE_NODE_LOST,
+            request ->
+                declarer
+                    .declareLost(request.getName())
+                    .thenApply(_ -> Empty.getDefaultInstance())));
     transport.serve(
         NodeMethods.RECORD_NODE_HEARTBEAT,
         heartbeat -> {

@@ -42,6 +42,14 @@ public sealed interface Event {
       Interval time, int startKey, int endKey, boolean isReverse, int limit, List<ScannedRow> rows)
       implements Event {}
 
+  /**
+   * A scan of a snapshot's clone.
+   *
+   * @param time from the request for the snapshot to the end of the scan
+   * @param scan has the time of the call that took the snapshot
+   */
+  record SnapshotScan(Interval time, RangeScan scan) implements Event {}
+
   record ScannedRow(int key, RowState state) {}
 
   /** One snapshot of the table's regions. */

@@ -63,6 +63,10 @@ final class ExpiryRules {
         : Optional.empty();
   }
 
+  boolean hasWrongClocks(Event.Interval time) {
+    return periods.stream().anyMatch(period -> period.time().overlaps(time));
+  }
+
   /** Returns the values of the puts among {@code operations} that can expire by {@code nanos}. */
   Set<Long> findExpirableValues(List<RowOperation> operations, long nanos) {
     long lastExpiryNanos =

@@ -69,6 +69,7 @@ public final class HistoryChecker {
     switch (event) {
       case RowOperation operation -> addOperation(operation);
       case RangeScan scan -> checkScan(scan);
+      case Event.SnapshotScan snapshot -> checkSnapshot(snapshot);
       case Listing listing -> checkListing(listing);
       case Event.ClusterCheck check -> {
         outageViolations.clear();
@@ -125,6 +126,24 @@ public final class HistoryChecker {
     for (; scan.rows().size() < scan.limit() && nextKey != stopKey; nextKey += step) {
       addScanRead(scan, nextKey, RowState.ABSENT);
     }
+  }
+
+  /**
+   * A snapshot is a read during its creation. Wrong clocks can expire its cells until the clone is
+   * scanned.
+   */
+  private void checkSnapshot(Event.SnapshotScan snapshot) {
+    RangeScan scan = snapshot.scan();
+    checkScan(
+        expiryRules.hasWrongClocks(snapshot.time())
+            ? new RangeScan(
+                snapshot.time(),
+                scan.startKey(),
+                scan.endKey(),
+                scan.isReverse(),
+                scan.limit(),
+                scan.rows())
+            : scan);
   }
 
   private void addScanRead(RangeScan scan, int key, RowState state) {
@@ -188,6 +207,7 @@ public final class HistoryChecker {
         History.selectEvents(events, Event.Move.class).size(),
         splits.size(),
         merges.size(),
+        History.selectEvents(events, Event.SnapshotScan.class).size(),
         faults.size(),
         faults.stream()
             .collect(Collectors.groupingBy(Event.Fault::kind, TreeMap::new, Collectors.counting())),

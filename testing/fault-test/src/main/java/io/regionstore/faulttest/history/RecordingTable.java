@@ -123,10 +123,7 @@ final class RecordingTable {
 
   private void recordScan(long startNanos, ScanQuery query, List<Row> rows) {
     Interval time = history.measureSince(startNanos);
-    List<ScannedRow> scannedRows =
-        rows.stream()
-            .map(row -> new ScannedRow(RowFormat.decodeKey(row), RowFormat.decodeRow(row)))
-            .toList();
+    List<ScannedRow> scannedRows = RowFormat.decodeRows(rows);
     history.add(
         new Event.RangeScan(
             time, query.startKey, query.endKey, query.isReverse, query.limit, scannedRows));

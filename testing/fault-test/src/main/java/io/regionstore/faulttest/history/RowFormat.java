@@ -110,6 +110,10 @@ final class RowFormat {
     return state;
   }
 
+  static List<Event.ScannedRow> decodeRows(List<Row> rows) {
+    return rows.stream().map(row -> new Event.ScannedRow(decodeKey(row), decodeRow(row))).toList();
+  }
+
   private static byte[] encodeNumber(long number) {
     return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
   }

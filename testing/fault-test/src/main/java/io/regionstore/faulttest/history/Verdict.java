@@ -22,6 +22,7 @@ public record Verdict(
     int moveCount,
     int splitCount,
     int mergeCount,
+    int snapshotCount,
     int faultCount,
     Map<String, Long> faultCounts,
     Distribution splitUnavailability,

@@ -81,6 +81,17 @@ public final class Workload {
   }
 
   /**
+   * Starts snapshots, clones and undrops through {@code client}. They are removed on {@link #stop},
+   * if the cluster responds.
+   */
+  public void startSnapshots(
+      Environment environment, RegionStoreClient client, Duration meanDelay) {
+    var probe = new SnapshotProbe(environment, client, options.tableName(), keys, history);
+    startLoop(environment, meanDelay, () -> runUnlessSettling(probe::checkSnapshot));
+    loops.add(loops.getLast().thenCompose(_ -> Futures.awaitEnd(probe.removeClonesAndSnapshots())));
+  }
+
+  /**
    * Returns the definition of the table of {@link #startExpiryChecks}, which the caller creates.
    */
   public TableDefinition defineExpiryTable() {

@@ -39,6 +39,18 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void requiresSnapshotToHaveEarlierWritesAndNoLaterOne() {
+    Event snapshotWithRow =
+        new Event.SnapshotScan(createInterval(2, 9), createScan(false, 10, KEY));
+    Event emptySnapshot = new Event.SnapshotScan(createInterval(2, 9), createScan(false, 10));
+    Event laterPut = createAcknowledged(4, 5, new Put(1));
+    assertThat(findInvariants(FIRST_PUT, snapshotWithRow)).isEmpty();
+    assertThat(findInvariants(laterPut, emptySnapshot)).isEmpty();
+    assertThat(findInvariants(FIRST_PUT, emptySnapshot)).containsExactly("LINEARIZABLE");
+    assertThat(findInvariants(laterPut, snapshotWithRow)).containsExactly("LINEARIZABLE");
+  }
+
+  @Test
   void rejectsLostReorderedAndRepeatedPuts() {
     Event secondPut = createAcknowledged(2, 3, new Put(2));
     for (Event read : List.of(readPuts(4, 1), readPuts(4, 2, 1), readPuts(4, 1, 2, 2))) {
@@ -366,7 +378,7 @@ class HistoryCheckerTest {
     return createAcknowledged(startMillis, startMillis + 1, new Read(state));
   }
 
-  private static Event createScan(boolean isReverse, int limit, int... keys) {
+  private static Event.RangeScan createScan(boolean isReverse, int limit, int... keys) {
     List<ScannedRow> rows =
         Arrays.stream(keys)
             .mapToObj(key -> new ScannedRow(key, RowState.ABSENT.applyPut(1)))

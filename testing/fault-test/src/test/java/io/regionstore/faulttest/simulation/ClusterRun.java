@@ -136,6 +136,11 @@ final class ClusterRun {
     largeValueWorkloads.forEach(LargeValueWorkload::runLoop);
   }
 
+  /** Adds snapshots, clones and undrops of the workload's table. */
+  void startSnapshots() {
+    workload.startSnapshots(adminEnvironment, adminClient, Duration.ofMillis(500));
+  }
+
   void setFailpointListener(BiConsumer<Node, Failpoint> listener) {
     failpointListener = listener;
   }

@@ -13,6 +13,7 @@ import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.log.LogRecord;
 import io.regionstore.master.MetadataRow;
 import io.regionstore.master.RootRecord;
+import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
@@ -31,11 +32,12 @@ final class GarbageInspector {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(90);
 
   private final Simulation simulation;
+  private final SimulatedProcess process;
   private final RegionStoreClient client;
   private final FileServiceClient fileService;
 
   GarbageInspector(SimulatedCluster cluster) {
-    SimulatedProcess process = cluster.startClientProcess("inspector");
+    this.process = cluster.startClientProcess("inspector");
     this.simulation = cluster.getSimulation();
     this.client = cluster.createClient(process);
     this.fileService = new FileServiceClient(process.getContext());
@@ -51,6 +53,7 @@ final class GarbageInspector {
     } while (!findings.isEmpty() && simulation.getNowNanos() < deadlineNanos);
     assertThat(findings).as("findings after %s without load or faults", DRAIN_TIMEOUT).isEmpty();
     fileService.close();
+    process.kill();
   }
 
   private CompletableFuture<List<String>> listFindings() {
@@ -82,6 +85,11 @@ final class GarbageInspector {
     List<String> findings = new ArrayList<>();
     Set<Long> expectedFileIds = new TreeSet<>();
     Set<Long> expectedLogIds = new TreeSet<>();
+    List<Long> snapshotIds =
+        rows.stream()
+            .filter(MetadataRow::hasSnapshot)
+            .map(row -> row.getSnapshot().getSummary().getSnapshotId())
+            .toList();
     for (MetadataRow row : rows) {
       switch (row.getContentCase()) {
         case REGION -> {
@@ -91,6 +99,21 @@ final class GarbageInspector {
           }
         }
         case SERVER -> expectedLogIds.add(row.getServer().getServerId());
+        case SNAPSHOT -> {
+          if (row.getSnapshot().getSummary().getCause() != SnapshotSummary.Cause.REQUEST) {
+            findings.add("unexpired snapshot " + row.getSnapshot().getSummary().getName());
+          }
+        }
+        case SNAPSHOT_REGION -> {
+          row.getSnapshotRegion()
+              .getRecord()
+              .getFilesList()
+              .forEach(file -> expectedFileIds.add(file.getFileId()));
+          if (!snapshotIds.contains(row.getSnapshotRegion().getSnapshotId())) {
+            findings.add(
+                "a region of the absent snapshot " + row.getSnapshotRegion().getSnapshotId());
+          }
+        }
         case GARBAGE_FILE_ID, GARBAGE_LOG_ID, SPLIT_PARENT ->
             findings.add("row " + row.getContentCase());
         case COUNTERS, CLOCK_VOTER, CLUSTER_TIME_MICROS, TABLE, CONTENT_NOT_SET -> {}

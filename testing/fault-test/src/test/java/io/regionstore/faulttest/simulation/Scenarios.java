@@ -79,6 +79,10 @@ final class Scenarios {
 
   /** Random faults at random times, and in half of the runs also at random failpoints. */
   void runRandomFaults() {
+    // Each snapshot flushes the table, so the other runs have longer logs to replay.
+    if (simulation.getSeed() % 2 == 0) {
+      run.startSnapshots();
+    }
     faults.startRandomFaults();
     if (simulation.getRandom().nextBoolean()) {
       run.setFailpointListener(
@@ -154,6 +158,9 @@ final class Scenarios {
   }
 
   void runFailpointFault(Failpoint failpoint, Action action) {
+    if (failpoint.name().startsWith("SNAPSHOT_")) {
+      run.startSnapshots();
+    }
     awaitFailpoint(
         failpoint,
         simulation.getRandom().nextInt(1, 4),

@@ -1,8 +1,11 @@
 package io.regionstore.faulttest.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Cell;
+import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Row;
@@ -88,6 +91,18 @@ final class ScriptedCluster {
 
   List<String> scanKeys(Scan scan) {
     return await(table.scanToList(scan)).stream().map(Row::getKeyAsString).toList();
+  }
+
+  List<String> scanValues(String tableName) {
+    return await(createClient().getAsyncTable(tableName).scanToList(Scan.ALL)).stream()
+        .map(ScriptedCluster::getValue)
+        .toList();
+  }
+
+  void assertRejected(CompletableFuture<?> call, String expectedMessage) {
+    assertThat(simulation.awaitFailure(call, TIMEOUT))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   void splitAt(String key) {

@@ -160,6 +160,7 @@ final class SimulatedCluster {
         .withValue(StorageSettings.BLOCK_CACHE_SIZE, choose("16KiB", "4MiB"))
         .withValue(StorageSettings.MAX_FILE_SIZE, choose("4KiB", "1GiB"))
         .withValue(StorageSettings.SCAN_PAGE_SIZE, choose("512B", "256KiB"))
+        .withValue(MasterSettings.UNDO_PERIOD, "10s")
         .withValue(MasterSettings.GARBAGE_DELAY, choose("0s", "100ms", "2s"));
   }
 }

@@ -1,0 +1,34 @@
+package io.regionstore.client;
+
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * A snapshot of a table.
+ *
+ * @param expiryTime empty for a requested snapshot, and until the hosts have confirmed cluster time
+ * @param sizeBytes the stored size of its rows in one replica, which it may share with tables and
+ *     other snapshots
+ * @param isComplete false if regions were unavailable for an undo snapshot, which may then lack
+ *     their unflushed writes
+ */
+public record SnapshotInfo(
+    long id,
+    String name,
+    String tableName,
+    Cause cause,
+    Instant creationTime,
+    Optional<Instant> expiryTime,
+    int regionCount,
+    long sizeBytes,
+    boolean isComplete) {
+  /** Why a snapshot was taken. */
+  public enum Cause {
+    /** {@link AsyncAdmin#createSnapshot}. */
+    REQUEST,
+    /** The table was dropped. */
+    DROP,
+    /** A family was dropped, or a retention rule was shortened. */
+    ALTER
+  }
+}

@@ -1,0 +1,64 @@
+package io.regionstore.rpc;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs administrative changes with their clients. */
+public final class AuditLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
+  private static final int MAX_TEXT_LENGTH = 1_000;
+  private static final int MAX_ELEMENT_COUNT = 16;
+
+  private AuditLog() {}
+
+  /**
+   * Returns {@code handler}, with a log of each call by the {@link CurrentCaller} and of its
+   * failure.
+   */
+  public static <Q extends Message, R> Function<Q, CompletableFuture<R>> wrapHandler(
+      RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    return request -> {
+      String client = CurrentCaller.getCaller().description();
+      logRequest(client, method.name(), request);
+      return Futures.invoke(() -> handler.apply(request))
+          .whenComplete(
+              (result, failure) -> {
+                if (failure != null) {
+                  LOGGER.info(
+                      "client={} failed in {} with {}",
+                      client,
+                      method.name(),
+                      StoreException.getCode(failure));
+                }
+              });
+    };
+  }
+
+  /** Call it before the change, so that a crash cannot leave a change unlogged. */
+  public static void logRequest(String client, String methodName, Message request) {
+    LOGGER.info("client={} requests {} {}", client, methodName, formatRequest(request));
+  }
+
+  /** Returns one line of bounded length. The text format escapes control characters. */
+  static String formatRequest(Message request) {
+    Message.Builder abbreviated = request.newBuilderForType();
+    request
+        .getAllFields()
+        .forEach(
+            (field, value) ->
+                abbreviated.setField(
+                    field,
+                    value instanceof List<?> elements
+                        ? elements.subList(0, Math.min(elements.size(), MAX_ELEMENT_COUNT))
+                        : value));
+    String text = TextFormat.printer().emittingSingleLine(true).printToString(abbreviated).strip();
+    return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
+  }
+}

@@ -1,0 +1,32 @@
+package io.regionstore.master;
+
+import io.regionstore.protocol.RegionRecord;
+
+/**
+ * Bounds the region records of one transaction or response, which is one turn of the event loop.
+ */
+final class RegionBatch {
+  private static final int MAX_REGION_COUNT = 2_000;
+  private static final long MAX_SIZE_BYTES = 1 << 20;
+
+  private int regionCount;
+  private long sizeBytes;
+
+  boolean isFull() {
+    return regionCount >= MAX_REGION_COUNT || sizeBytes >= MAX_SIZE_BYTES;
+  }
+
+  /** Counts {@code record} and returns true, unless the batch is full. */
+  boolean tryAdd(RegionRecord record) {
+    if (isFull()) {
+      return false;
+    }
+    addRecord(record);
+    return true;
+  }
+
+  void addRecord(RegionRecord record) {
+    regionCount++;
+    sizeBytes += record.getSerializedSize();
+  }
+}

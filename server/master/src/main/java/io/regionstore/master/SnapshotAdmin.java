@@ -1,0 +1,133 @@
+package io.regionstore.master;
+
+import static io.regionstore.runtime.StoreException.checkArgument;
+
+import io.regionstore.protocol.CreateSnapshotRequest;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.ReadSnapshotRequest;
+import io.regionstore.protocol.SnapshotHandle;
+import io.regionstore.protocol.SnapshotList;
+import io.regionstore.protocol.SnapshotPage;
+import io.regionstore.protocol.SnapshotSummary;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates, lists, reads and drops snapshots on request. {@link TableCreator} clones them. */
+final class SnapshotAdmin {
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final SnapshotIndex snapshots;
+  private final RegionAdmin regionAdmin;
+  private final SnapshotWriter writer;
+  private final SnapshotQuota quota;
+
+  SnapshotAdmin(
+      MasterTerm term, MetadataStore store, RegionAdmin regionAdmin, SnapshotWriter writer) {
+    this.store = store;
+    this.state = store.getState();
+    this.snapshots = state.getSnapshots();
+    this.regionAdmin = regionAdmin;
+    this.writer = writer;
+    quota = new SnapshotQuota(term, snapshots);
+  }
+
+  CompletableFuture<SnapshotSummary> createSnapshot(CreateSnapshotRequest request) {
+    SchemaRules.checkTableName(request.getTableName());
+    SchemaRules.checkName("snapshot", request.getSnapshotName());
+    checkArgument(
+        !UndoSnapshots.isReservedName(request.getSnapshotName()),
+        "the name '" + request.getSnapshotName() + "' is reserved for undo snapshots");
+    return store
+        .read(() -> findEarlierAttempt(request))
+        .thenCompose(
+            earlier ->
+                earlier
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> flushAndWrite(request)));
+  }
+
+  CompletableFuture<SnapshotList> listSnapshots() {
+    return store.read(
+        () ->
+            SnapshotList.newBuilder()
+                .addAllSnapshots(
+                    snapshots.getRecords().stream().map(SnapshotRecord::getSummary).toList())
+                .build());
+  }
+
+  CompletableFuture<SnapshotPage> readSnapshot(ReadSnapshotRequest request) {
+    checkArgument(
+        request.getStartIndex() >= 0, "startIndex=" + request.getStartIndex() + " is negative");
+    return store.read(
+        () ->
+            SnapshotPage.newBuilder()
+                .setSchema(snapshots.getByHandle(request.getSnapshot()).getSchema())
+                .addAllRegions(
+                    snapshots
+                        .streamRegionRecords(
+                            request.getSnapshot().getSnapshotId(), request.getStartIndex())
+                        .takeWhile(new RegionBatch()::tryAdd)
+                        .toList())
+                .build());
+  }
+
+  /** Removes the snapshot's row, if it exists. {@link SnapshotCleaner} removes its regions. */
+  CompletableFuture<Empty> dropSnapshot(SnapshotHandle handle) {
+    return store
+        .update(
+            edit -> snapshots.findByHandle(handle).map(MetadataRows::of).ifPresent(edit::removeRow))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<SnapshotSummary> flushAndWrite(CreateSnapshotRequest request) {
+    return store
+        .read(
+            () -> {
+              long tableId = state.getTable(request.getTableName()).getSchema().getTableId();
+              quota.checkCapacity(state.getTableRegions(tableId));
+              return tableId;
+            })
+        .thenCompose(
+            tableId ->
+                regionAdmin
+                    .flushRegions(tableId)
+                    .thenCompose(
+                        _ ->
+                            writer.writeSnapshot(
+                                tableId,
+                                (snapshot, edit) -> commitSnapshot(request, snapshot, edit))));
+  }
+
+  private SnapshotSummary commitSnapshot(
+      CreateSnapshotRequest request, SnapshotRecord.Builder snapshot, MetadataEdit edit) {
+    Optional<SnapshotSummary> earlier = findEarlierAttempt(request);
+    if (earlier.isPresent()) {
+      return earlier.get();
+    }
+    quota.checkCapacity(state.getTableRegions(snapshot.getSchema().getTableId()));
+    snapshot
+        .setCreateRequestId(request.getRequestId())
+        .getSummaryBuilder()
+        .setName(request.getSnapshotName());
+    // Commit point: the snapshot exists.
+    edit.putRow(MetadataRows.of(snapshot.build()));
+    return snapshot.getSummary();
+  }
+
+  /**
+   * Returns the result of another attempt of {@code request}, or throws if another request has its
+   * name.
+   */
+  private Optional<SnapshotSummary> findEarlierAttempt(CreateSnapshotRequest request) {
+    Optional<SnapshotRecord> existing = snapshots.findByName(request.getSnapshotName());
+    if (existing.isPresent()
+        && (request.getRequestId() == 0
+            || existing.get().getCreateRequestId() != request.getRequestId())) {
+      throw new StoreException(
+          ErrorCode.ALREADY_EXISTS, "snapshot '" + request.getSnapshotName() + "' already exists");
+    }
+    return existing.map(SnapshotRecord::getSummary);
+  }
+}

@@ -1,0 +1,40 @@
+package io.regionstore.master;
+
+import io.regionstore.runtime.AsyncLoops;
+import java.time.Duration;
+
+/**
+ * Removes the regions of dropped snapshots and of failed creations, also those of earlier terms.
+ */
+final class SnapshotCleaner {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final SnapshotIndex snapshots;
+
+  SnapshotCleaner(MasterTerm term, MetadataStore store) {
+    this.term = term;
+    this.store = store;
+    this.snapshots = store.getState().getSnapshots();
+  }
+
+  void start() {
+    term.repeatTask(
+        POLL_INTERVAL,
+        "removing the regions of dropped snapshots",
+        () ->
+            AsyncLoops.repeatWhile(
+                term.getLoop(),
+                () -> snapshots.streamOrphanedRegions().findAny().isPresent(),
+                () -> store.update(this::removeNextBatch)));
+  }
+
+  private void removeNextBatch(MetadataEdit edit) {
+    var batch = new RegionBatch();
+    snapshots
+        .streamOrphanedRegions()
+        .takeWhile(region -> batch.tryAdd(region.getRecord()))
+        .forEach(region -> edit.removeRow(MetadataRows.of(region)));
+  }
+}

@@ -1,0 +1,153 @@
+package io.regionstore.master;
+
+import io.regionstore.fileservice.FileServerSummary;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.protocol.SnapshotSummary;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Drops undo snapshots when they expire, and earlier if disks or the master's memory would fill up.
+ */
+final class UndoExpirer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UndoExpirer.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** How long space must be low. It covers the delay of the file servers' probes. */
+  private static final Duration LOW_SPACE_DELAY = Duration.ofSeconds(2);
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final SnapshotIndex snapshots;
+  private final ClusterClock clock;
+  private final FileServiceClient fileService;
+  private final SnapshotQuota quota;
+  private long nextEvictionNanos;
+
+  UndoExpirer(
+      MasterTerm term, MetadataStore store, ClusterClock clock, FileServiceClient fileService) {
+    this.term = term;
+    this.store = store;
+    this.snapshots = store.getState().getSnapshots();
+    this.clock = clock;
+    this.fileService = fileService;
+    quota = new SnapshotQuota(term, snapshots);
+    postponeEviction(Duration.ZERO);
+  }
+
+  void start() {
+    term.runPeriodically(
+        POLL_INTERVAL,
+        () -> {
+          dropExpiredSnapshots();
+          evictAboveQuota();
+          evictIfSpaceIsLow();
+        });
+  }
+
+  /** Returns the end of an undo period that starts now, or 0 while cluster time may be behind. */
+  long computeExpiryTimeMicros() {
+    return clock.isConfirmed()
+        ? clock.getTimeMicros()
+            + TimeUnit.MICROSECONDS.convert(term.getSetting(MasterSettings.UNDO_PERIOD))
+        : 0;
+  }
+
+  /**
+   * Returns whether too few failure domains will soon have space for the replicas of a new file.
+   */
+  static boolean isSpaceLow(List<FileServerSummary> servers) {
+    return servers.stream()
+            .anyMatch(
+                server ->
+                    server.isSpaceLow() && server.state() != FileServerSummary.State.UNREACHABLE)
+        && servers.stream()
+                .filter(
+                    server ->
+                        server.state() == FileServerSummary.State.SERVING && !server.isSpaceLow())
+                .map(FileServerSummary::failureDomain)
+                .distinct()
+                .count()
+            < FileRecords.REPLICA_COUNT;
+  }
+
+  private void dropExpiredSnapshots() {
+    if (!clock.isConfirmed()) {
+      return;
+    }
+    for (SnapshotRecord snapshot : listUndoSnapshots()) {
+      long expiryTimeMicros = snapshot.getSummary().getExpiryTimeMicros();
+      if (expiryTimeMicros == 0) {
+        SnapshotRecord.Builder updated = snapshot.toBuilder();
+        updated.getSummaryBuilder().setExpiryTimeMicros(computeExpiryTimeMicros());
+        term.runInBackground(
+            store.update(edit -> edit.putRow(MetadataRows.of(updated.build()))),
+            "setting the expiry of an undo snapshot");
+      } else if (expiryTimeMicros <= clock.getTimeMicros()) {
+        dropSnapshot(snapshot, Level.INFO, "it has expired");
+      }
+    }
+  }
+
+  /** The newest stays, so that the last change of a table of any size can be undone. */
+  private void evictAboveQuota() {
+    List<SnapshotRecord> candidates = listUndoSnapshots();
+    long excessCount = quota.countExcessEntries();
+    for (int index = 0; index < candidates.size() - 1 && excessCount > 0; index++) {
+      excessCount -= SnapshotQuota.countEntries(candidates.get(index));
+      dropSnapshot(
+          candidates.get(index),
+          Level.WARN,
+          "the snapshots exceed " + MasterSettings.MAX_SNAPSHOT_ENTRIES.key());
+    }
+  }
+
+  /**
+   * Drops the oldest that hold half of the bytes, and then lets the garbage collector delete their
+   * files.
+   */
+  private void evictIfSpaceIsLow() {
+    List<SnapshotRecord> candidates = listUndoSnapshots();
+    if (candidates.isEmpty() || !isSpaceLow(fileService.listFileServers())) {
+      postponeEviction(Duration.ZERO);
+    } else if (term.getNowNanos() - nextEvictionNanos >= 0) {
+      long remainingBytes =
+          Math.ceilDiv(
+              candidates.stream().mapToLong(snapshot -> snapshot.getSummary().getSizeBytes()).sum(),
+              2);
+      for (int index = 0; remainingBytes > 0; index++) {
+        remainingBytes -= candidates.get(index).getSummary().getSizeBytes();
+        dropSnapshot(candidates.get(index), Level.WARN, "the file servers are low on disk space");
+      }
+      postponeEviction(term.getSetting(MasterSettings.GARBAGE_DELAY).plus(LOW_SPACE_DELAY));
+    }
+  }
+
+  private void postponeEviction(Duration extraDelay) {
+    nextEvictionNanos = term.getNowNanos() + LOW_SPACE_DELAY.plus(extraDelay).toNanos();
+  }
+
+  private List<SnapshotRecord> listUndoSnapshots() {
+    return snapshots.getRecords().stream()
+        .filter(snapshot -> snapshot.getSummary().getCause() != SnapshotSummary.Cause.REQUEST)
+        .toList();
+  }
+
+  private void dropSnapshot(SnapshotRecord snapshot, Level logLevel, String reason) {
+    LOGGER
+        .atLevel(logLevel)
+        .log(
+            "Dropping snapshot '{}' of table '{}': {}",
+            snapshot.getSummary().getName(),
+            snapshot.getSummary().getTableName(),
+            reason);
+    term.runInBackground(
+        store.update(edit -> edit.removeRow(MetadataRows.of(snapshot))),
+        "dropping an undo snapshot");
+  }
+}

@@ -1,0 +1,158 @@
+package io.regionstore.master;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.protocol.PendingDrop;
+import io.regionstore.protocol.SnapshotSummary;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits a change that destroys data together with a snapshot of the table.
+ *
+ * <p>A drop first marks the schema, so that servers reject writes to what is dropped and the flush
+ * captures every acknowledged one. The commit removes the mark. After a failure before it, this
+ * master or the next one does.
+ */
+final class UndoSnapshots {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UndoSnapshots.class);
+  private static final String NAME_PREFIX = "undo-";
+
+  // Both together leave time for the copy within a client's default timeout of 30 s.
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(12);
+  private static final Duration PARTIAL_FLUSH_TIMEOUT = Duration.ofSeconds(5);
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final ServerMonitor monitor;
+  private final RegionAdmin regionAdmin;
+  private final SnapshotWriter writer;
+  private final UndoExpirer expirer;
+
+  UndoSnapshots(
+      MasterTerm term,
+      MetadataStore store,
+      ServerMonitor monitor,
+      RegionAdmin regionAdmin,
+      SnapshotWriter writer,
+      UndoExpirer expirer) {
+    this.term = term;
+    this.store = store;
+    this.state = store.getState();
+    this.monitor = monitor;
+    this.regionAdmin = regionAdmin;
+    this.writer = writer;
+    this.expirer = expirer;
+  }
+
+  static boolean isReservedName(String snapshotName) {
+    return snapshotName.matches(NAME_PREFIX + "[0-9]+");
+  }
+
+  /** Lets tables take writes again whose drop an earlier term has left unfinished. */
+  CompletableFuture<Void> rollBackPendingDrops() {
+    return store.update(
+        edit ->
+            state
+                .getTables()
+                .forEach(table -> clearPendingDrop(table.getSchema().getTableId(), edit)));
+  }
+
+  /**
+   * Commits {@code change} with a snapshot. No other change of the table's schema may run
+   * meanwhile.
+   */
+  <T> CompletableFuture<T> commitWithSnapshot(
+      long tableId, PendingDrop drop, Function<MetadataEdit, T> change) {
+    return store
+        .update(edit -> setPendingDrop(tableId, drop, edit))
+        .thenCompose(_ -> tryFlush(tableId))
+        .thenCompose(
+            isFlushed ->
+                writer.writeSnapshot(
+                    tableId,
+                    (snapshot, edit) -> {
+                      // Commit point: the snapshot and the change take effect together.
+                      addSnapshot(snapshot, drop, isFlushed, edit);
+                      return change.apply(edit);
+                    }))
+        .exceptionallyCompose(
+            failure ->
+                term.bind(store.update(edit -> clearPendingDrop(tableId, edit)))
+                    .thenCompose(_ -> failedFuture(failure)));
+  }
+
+  private void addSnapshot(
+      SnapshotRecord.Builder snapshot, PendingDrop drop, boolean isFlushed, MetadataEdit edit) {
+    SnapshotSummary.Builder summary = snapshot.getSummaryBuilder();
+    summary
+        .setName(NAME_PREFIX + summary.getSnapshotId())
+        .setCause(drop.getIsWholeTable() ? SnapshotSummary.Cause.DROP : SnapshotSummary.Cause.ALTER)
+        .setExpiryTimeMicros(expirer.computeExpiryTimeMicros())
+        .setIsIncomplete(!isFlushed);
+    edit.putRow(MetadataRows.of(snapshot.build()));
+  }
+
+  /**
+   * Returns whether all regions were flushed. If not, the change goes ahead: a broken table must be
+   * droppable.
+   */
+  private CompletableFuture<Boolean> tryFlush(long tableId) {
+    return limitDuration(
+            monitor.awaitMapPropagated().thenCompose(_ -> regionAdmin.flushRegions(tableId)),
+            FLUSH_TIMEOUT)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure -> {
+              if (!term.isActive()) {
+                return failedFuture(failure);
+              }
+              LOGGER.warn(
+                  "The undo snapshot of tableId={} may lack unflushed writes: {}",
+                  tableId,
+                  Futures.unwrap(failure).getMessage());
+              return limitDuration(
+                      regionAdmin.flushAvailableRegions(tableId), PARTIAL_FLUSH_TIMEOUT)
+                  .handle((_, _) -> false);
+            });
+  }
+
+  private CompletableFuture<Void> limitDuration(CompletableFuture<Void> flush, Duration timeout) {
+    CompletableFuture<Void> result = flush.copy();
+    term.schedule(
+        timeout,
+        () ->
+            result.completeExceptionally(
+                new StoreException(
+                    ErrorCode.UNAVAILABLE,
+                    "the flush timed out after " + timeout.toSeconds() + " s")));
+    return result;
+  }
+
+  private void clearPendingDrop(long tableId, MetadataEdit edit) {
+    if (state.hasTable(tableId)) {
+      setPendingDrop(tableId, PendingDrop.getDefaultInstance(), edit);
+    }
+  }
+
+  private void setPendingDrop(long tableId, PendingDrop drop, MetadataEdit edit) {
+    TableRecord.Builder table = state.getTableById(tableId).toBuilder();
+    TableSchema.Builder schema = table.getSchemaBuilder();
+    if (schema.getPendingDrop().equals(drop)) {
+      return;
+    }
+    schema.setVersion(schema.getVersion() + 1).clearPendingDrop();
+    if (!drop.equals(PendingDrop.getDefaultInstance())) {
+      schema.setPendingDrop(drop);
+    }
+    edit.putRow(MetadataRows.of(table.build()));
+  }
+}
