@@ -70,6 +70,10 @@ final class ClusterArguments {
       description = "How long to wait for the cluster to serve. Default: 2m.")
   private @Nullable Duration startTimeout;
 
+  boolean hasBasePort() {
+    return basePort != null;
+  }
+
   /** Overrides {@code options} with those on the command line, and returns them. */
   ClusterOptions applyTo(ClusterOptions options) {
     Optional.ofNullable(basePort).ifPresent(options::setBasePort);

@@ -35,9 +35,11 @@ final class TemporaryCluster implements AutoCloseable {
   LocalCluster start(ClusterArguments arguments) throws IOException {
     output.printProgress("Starting a cluster in " + cluster.getDirectory());
     long startNanos = System.nanoTime();
-    int processCount =
-        cluster.start(
-            arguments.applyTo(new ClusterOptions().setBasePort(LocalPorts.reserveBlock())));
+    ClusterOptions options = arguments.applyTo(new ClusterOptions());
+    if (!arguments.hasBasePort()) {
+      options.setBasePort(LocalPorts.reserveBlock());
+    }
+    int processCount = cluster.start(options);
     output.printProgress(
         "Started %d processes in %d ms"
             .formatted(
