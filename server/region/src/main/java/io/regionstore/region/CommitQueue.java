@@ -97,6 +97,7 @@ final class CommitQueue {
     return host.retryWhileRunning(() -> committer.commit(request))
         .handle(
             (response, failure) -> {
+              host.scheduleChecks();
               if (failure != null) {
                 // An attempt may still succeed. Only the recovery of this host decides that.
                 host.log().abort();

@@ -65,7 +65,7 @@ final class CompactionScheduler {
   void start() {
     host.engine().setLogDelaySource(host.log()::getAppendDelayNanos);
     host.regions().addRemovalListener(this::forgetRegion);
-    host.repeatWhileRunning(CHECK_INTERVAL, this::startCompactions);
+    host.startCheckTimer(CHECK_INTERVAL, this::runCheck);
   }
 
   void reportMetrics(MetricSink sink) {
@@ -77,6 +77,17 @@ final class CompactionScheduler {
                 + duePlans.getInputBytes()
                 + deferredMerges.getInputBytes()
                 + deferredRewrites.getInputBytes()));
+  }
+
+  /** Writes change no plan until their flush commits. */
+  private long runCheck() {
+    startCompactions();
+    boolean isIdle =
+        compactor.getUsedSlotCount() == 0
+            && !compactor.hasWaiter()
+            && findStartablePlan().isEmpty()
+            && cursor.hasCheckedAllRegions();
+    return isIdle ? Long.MAX_VALUE : CheckTimer.WORK_PENDING;
   }
 
   private void startCompactions() {

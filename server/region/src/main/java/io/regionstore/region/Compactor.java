@@ -83,6 +83,7 @@ final class Compactor {
               .thenComposeAsync(_ -> compactAllFiles(region), host.environment().getEventLoop()));
     }
     waiterCount++;
+    host.scheduleChecks();
     return Futures.awaitAll(trafficClasses).whenComplete((_, _) -> waiterCount--);
   }
 

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 final class FlushScheduler {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
+  /** The number of checks while the log grows by the smallest of the limits that cause a flush. */
+  private static final int CHECKS_PER_LIMIT = 256;
+
   /** Each move leaves frozen memtables in the other regions, and every read consults them. */
   private static final int MAX_FROZEN_MEMTABLES = 6;
 
@@ -65,18 +68,23 @@ final class FlushScheduler {
   }
 
   void start() {
-    host.repeatWhileRunning(
-        CHECK_INTERVAL,
-        () -> {
-          intervalCountSinceCheck++;
-          if (intervalCountSinceCheck * RegionCursor.REGIONS_PER_CHECK
-                  >= host.regions().getRegionCount()
-              || (flusher.getRunningCount() == 0 && isFlushUrgent())) {
-            intervalCountSinceCheck = 0;
-            truncateLog();
-            startFlushes();
-          }
-        });
+    host.startCheckTimer(CHECK_INTERVAL, this::runCheck);
+  }
+
+  private long runCheck() {
+    intervalCountSinceCheck++;
+    if (intervalCountSinceCheck * RegionCursor.REGIONS_PER_CHECK < host.regions().getRegionCount()
+        && (flusher.getRunningCount() > 0 || !isFlushUrgent())) {
+      return CheckTimer.WORK_PENDING;
+    }
+    intervalCountSinceCheck = 0;
+    truncateLog();
+    startFlushes();
+    if (flusher.getRunningCount() > 0 || !host.regions().areAllOnline()) {
+      return CheckTimer.WORK_PENDING;
+    }
+    long minLimitBytes = Math.min(flushSizeBytes, Math.min(memoryThresholdBytes, logMaxSizeBytes));
+    return Math.ceilDiv(minLimitBytes, CHECKS_PER_LIMIT);
   }
 
   /** Every region pins the log by itself, also while it is offline or lost. */

@@ -11,7 +11,9 @@ import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.StorageEngine;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** What the parts of one {@link RegionHost} share. */
@@ -23,7 +25,8 @@ record HostContext(
     ClusterView cluster,
     RegionIndex regions,
     TimestampSource timestamps,
-    RequestStatistics statistics) {
+    RequestStatistics statistics,
+    List<CheckTimer> checkTimers) {
 
   /** Returns this host's part of {@code processLimitBytes}, which all shards divide equally. */
   long getShardLimitBytes(long processLimitBytes) {
@@ -52,6 +55,25 @@ record HostContext(
   /** Runs {@code task} every {@code interval} for as long as the host runs. */
   void repeatWhileRunning(Duration interval, Runnable task) {
     PeriodicTasks.repeatAtInterval(environment.getEventLoop(), interval, this::isRunning, task);
+  }
+
+  /** Runs {@code check} with a {@link CheckTimer} for as long as the host runs. */
+  void startCheckTimer(Duration delay, LongSupplier check) {
+    var timer = new CheckTimer(environment.getEventLoop(), delay, this::isRunning, check);
+    checkTimers.add(timer);
+    timer.start();
+  }
+
+  void scheduleChecks() {
+    checkTimers.forEach(CheckTimer::scheduleCheck);
+  }
+
+  /** Appends the first {@code length} bytes of {@code entry} to the log. */
+  void appendLogEntry(byte[] entry, int length) {
+    log.append(entry, 0, length);
+    for (CheckTimer timer : checkTimers) {
+      timer.recordWrite(length);
+    }
   }
 
   /** Repeats an idempotent {@code attempt} while its failure is transient and the host runs. */

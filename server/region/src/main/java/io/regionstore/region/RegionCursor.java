@@ -13,6 +13,11 @@ final class RegionCursor {
     this.index = index;
   }
 
+  /** Returns whether the rotation has ended, and no region is in a state that a check skips. */
+  boolean hasCheckedAllRegions() {
+    return remainingRegions.isEmpty() && index.areAllOnline();
+  }
+
   /** Returns the next regions. Some may have been closed since the rotation began. */
   List<Region> takeNextRegions() {
     List<Region> regions = remainingRegions.isEmpty() ? index.listAll() : remainingRegions;

@@ -38,6 +38,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.LsmStorageEngine;
 import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +88,8 @@ public final class RegionHost {
             cluster,
             new RegionIndex(),
             new TimestampSource(cluster),
-            new RequestStatistics(process.environment().getEventLoop(), log.getLogId()));
+            new RequestStatistics(process.environment().getEventLoop(), log.getLogId()),
+            new ArrayList<>());
 
     var heldRejections = new HeldRejections(process.environment().getEventLoop());
     var router = new RequestRouter(host, process.address(), heldRejections);

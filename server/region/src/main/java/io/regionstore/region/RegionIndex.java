@@ -79,6 +79,11 @@ final class RegionIndex {
     return tableRegions == null ? null : tableRegions.firstEntry().getValue().getActiveMemtable();
   }
 
+  /** Returns whether no region is opening, splitting, merging, moving or lost. */
+  boolean areAllOnline() {
+    return regionsById.values().stream().allMatch(Region::isOnline);
+  }
+
   int getRegionCount() {
     return regionsById.size();
   }

@@ -76,7 +76,7 @@ final class RowApplier {
   void endBatch() {
     if (logEntry.getLength() > LogEntry.HEADER_BYTES) {
       LogEntry.finish(logEntry, host.timestamps().getLastTimestampMicros());
-      host.log().append(logEntry.getArray(), 0, logEntry.getLength());
+      host.appendLogEntry(logEntry.getArray(), logEntry.getLength());
     }
     if (logEntry.getArray().length > RETAINED_BUFFER_BYTES) {
       releaseIdleBuffer();

@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 final class SizeSplitScheduler {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
+  /** The number of checks while the log grows by the smallest size limit of the host's tables. */
+  private static final int CHECKS_PER_LIMIT = 256;
+
   private static final Duration DELAY_AFTER_FAILED_SPLIT = Duration.ofSeconds(1);
   private static final int MAX_CONCURRENT_SPLITS = 4;
 
@@ -26,7 +29,19 @@ final class SizeSplitScheduler {
   }
 
   void start() {
-    host.repeatWhileRunning(CHECK_INTERVAL, this::startSplits);
+    host.startCheckTimer(CHECK_INTERVAL, this::runCheck);
+  }
+
+  private long runCheck() {
+    startSplits();
+    if (!postponedRegionIds.isEmpty() || !cursor.hasCheckedAllRegions()) {
+      return CheckTimer.WORK_PENDING;
+    }
+    long minLimitBytes = Long.MAX_VALUE;
+    for (long tableId : host.regions().listTableIds()) {
+      minLimitBytes = Math.min(minLimitBytes, host.getSchema(tableId).getMaxRegionSizeBytes());
+    }
+    return Math.ceilDiv(minLimitBytes, CHECKS_PER_LIMIT);
   }
 
   private void startSplits() {
