@@ -9,6 +9,7 @@
 
   <modules>
     <module>../../common/runtime</module>
+    <module>../../tools/option-parsing</module>
     <module>../workload</module>
     <module>driver</module>
     <module>jars</module>

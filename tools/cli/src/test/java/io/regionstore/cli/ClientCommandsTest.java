@@ -137,11 +137,7 @@ class ClientCommandsTest {
         .contains("regionstore table undrop source");
     run("table undrop source");
     String advice = cluster.execute("table alter source --drop-family f").errors();
-    run(
-        advice
-            .substring(advice.indexOf("snapshot clone"))
-            .strip()
-            .replace("NEW_TABLE", "undone"));
+    run(advice.substring(advice.indexOf("snapshot clone")).strip().replace("NEW_TABLE", "undone"));
     assertThat(getValues("undone row")).containsExactly("new");
 
     assertThat(cluster.execute("table drop cloned --purge").errors()).isEmpty();
