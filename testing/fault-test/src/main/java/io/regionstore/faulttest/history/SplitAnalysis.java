@@ -15,7 +15,9 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds every split of a history, as a boundary that is new in a listing, and its unavailability.
@@ -53,26 +55,36 @@ public final class SplitAnalysis {
     var splits = new ArrayList<RangeChange>();
     var boundaries = new TreeSet<>(List.of(""));
     long previousStartNanos = 0;
-    var mergeEndNanosByBoundary = new HashMap<String, Long>();
+    // Each boundary last appeared or disappeared before this time. Earlier listings may be stale.
+    var changeNanosByBoundary = new HashMap<String, Long>();
     for (Event event : events) {
       if (event instanceof MergeRequest merge && merge.isAcknowledged()) {
         boundaries.remove(merge.upper().startKey());
-        mergeEndNanosByBoundary.put(merge.upper().startKey(), merge.time().endNanos());
+        changeNanosByBoundary.put(merge.upper().startKey(), merge.time().endNanos());
       }
       if (!(event instanceof Listing listing)) {
         continue;
       }
+      Predicate<String> isListingCurrent =
+          key -> changeNanosByBoundary.getOrDefault(key, 0L) <= listing.time().startNanos();
+      // Only a listing shows an automatic merge, or one whose request failed.
+      List<String> removedKeys =
+          boundaries.tailSet("", /* inclusive= */ false).stream()
+              .filter(key -> !listing.hasBoundary(key))
+              .filter(isListingCurrent)
+              .toList();
+      removedKeys.forEach(boundaries::remove);
       var window = new Interval(previousStartNanos, listing.time().endNanos());
       List<String> newKeys =
           listing.regions().stream()
               .map(ListedRegion::startKey)
               .filter(key -> !boundaries.contains(key))
-              .filter(
-                  key ->
-                      mergeEndNanosByBoundary.getOrDefault(key, 0L) <= listing.time().startNanos())
+              .filter(isListingCurrent)
               .toList();
       newKeys.forEach(key -> splits.add(analysis.measureSplit(key, boundaries, window)));
       boundaries.addAll(newKeys);
+      Stream.concat(removedKeys.stream(), newKeys.stream())
+          .forEach(key -> changeNanosByBoundary.put(key, listing.time().endNanos()));
       previousStartNanos = Math.max(previousStartNanos, listing.time().startNanos());
     }
     return splits;

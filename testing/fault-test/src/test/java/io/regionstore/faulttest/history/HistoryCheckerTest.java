@@ -247,6 +247,25 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void countsSplitAtKeyOfEarlierMerge() {
+    String key = RowFormat.formatKey(KEY);
+    for (boolean isAcknowledged : List.of(false, true)) {
+      List<Event> events =
+          List.of(
+              createListing(2, List.of(LOWER, UPPER)),
+              createMerge(4, 5, isAcknowledged),
+              createListing(8, List.of(MERGED)),
+              // A listing that overlaps a change may show the state before it.
+              new Event.Listing(createInterval(3, 10), List.of(LOWER, UPPER)),
+              createListing(12, "", key, key, ""),
+              new Event.Listing(createInterval(11, 14), List.of(MERGED)),
+              createListing(16, "", key, key, ""));
+
+      assertThat(SplitAnalysis.findSplits(events)).hasSize(2);
+    }
+  }
+
+  @Test
   void rejectsLongMergeStalls() {
     var events = new ArrayList<Event>(List.of(createAcknowledged(0, 2000, new Put(1))));
     events.addAll(Collections.nCopies(300, createMerge(1, 2001, true)));
