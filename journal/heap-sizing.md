@@ -79,4 +79,4 @@ The heap now has 1,904 MiB, of which only the live data and the allocation betwe
 File servers use G1, because Shenandoah with one generation took 18% of a core in the four of them, against 3%. Their pauses of about 5 to 10 ms come every 8 s, and a quorum does not wait for one.
 
 With 133 MiB, the peak of all servers at 80,000 rows/s was 5,886 and 6,080 MiB, against 6,552 and 6,589 before. The larger step gives that up for a quarter of a core at the peak rate,
-since the preload and the audit run at full speed.
+since the preload and the audit run at full speed: the peak is 6,958 MiB, so **6 GB is missed**.

@@ -53,4 +53,50 @@ The target was to need no pinning, and that is missed. zstd is still 31% of the 
 ## The full fleet
 
 **Wrong guess:** that these runs predicted 340,000 to 400,000 rows/s. With 400,000 vehicles and an idle machine, 400,000 rows/s fell behind after 150 s and never recovered, and 300,000 was
-[at the limit](../docs/performance.md#the-main-job). By the end of the first run, regions had 23 files each and the region servers held 8.6 GiB. So the cost of reads that miss the cache is the next suspect. It was not profiled.
+[at the limit](../docs/performance.md#the-main-job). By the end of the first run, regions had 23 files each and the region servers held 8.6 GiB. Reads that miss the cache were the suspect.
+
+**That guess was wrong too.** The same code later held 400,000 rows/s for 190 s, with 5 of 131 measured seconds over 50 ms. A server had 400 misses a second, and took no more CPU time at 170 s than at 95 s.
+What varies is the host. Compressing the log, which is fixed work, took 1.1 to 1.5 µs a row within one hour, and up to 2.9 of the 8 cores were stolen. Runs fell behind from about one stolen core.
+The first collapse was not reproduced, so the host is its likely cause, and no proven one. Two things then add to a backlog's cost:
+
+- Clients cannot report their operations as completed, so deduplication records are searched for and flushed. That took 6% of a region server.
+- With full memtables, [the collector ran continuously](heap-sizing.md#one-generation).
+
+## Cheaper rows
+
+Costs are in units of the log's compression in the same profile, which removes the host's speed. They are from two profiles before and two after.
+
+| change | its own effect |
+| --- | --- |
+| Deduplication records in an append-only list per client, and tree nodes in slabs | A memtable insert fell from about 0.6 to 0.4. The prefetch of leaves stayed at 0.35 to 0.45, so **slabs showed no gain of their own** |
+| A flush first touches one cache line of up to 32 rows | Reading the memtable fell from 0.30 to between 0.17 and 0.22 |
+| [Fewer collections](heap-sizing.md#one-generation), with [pooled reads](buffers.md#pooled-reads) | 0.1 to 0.2 cores |
+| [A target for the file count](file-count-target.md) | A level count. Listing a series' files rose from about 0.25 to between 0.29 and 0.35 |
+| [LZ4 for the log or flushes](codecs.md#lz4-for-short-lived-bytes-and-larger-merged-blocks), [a shared log](shards.md#a-shared-log) | Not kept |
+
+**Failed at first:** a flush sorted the deduplication records as objects. Released memtables kept 1.5 million of them reachable, and the collectors took two cores. The lists are now merged as arrays.
+
+## The result
+
+Full runs of `f5ae1e9d`, which also has other changes to the client and the servers: 3 minutes after 60 s, with pinned loops. Each is **one run**, without a failed operation or a violation.
+
+| rows/s | 360,000 | 400,000 | 400,000 |
+| --- | --- | --- | --- |
+| Stolen cores, in means of 10 s | up to 0.6 | up to 0.7 | none, on another machine |
+| Write; read p99, ms | **38; 27** | 71; 49 | 70; 43 |
+| Stall p99, ms | 44 | 64 | 53 |
+| Files a region at the start; middle; end | 17.2; 16.6; 16.3 | 21.9; 23.1; 18.0 | 18.2; 16.3; 16.5 |
+| References | 1,131; 753; 469 | 1,942; 2,207; 716 | 1,141; 721; 341 |
+| Server µs a row | 16.9 | 17.1 | 18.1 |
+
+**400,000 rows/s is missed** by its write p99, with 6.7 to 7.6 cores busy on the idle machine. So are 14 µs, and 1,000 disk bytes: a row still writes about 1,060.
+Of 6.4 cores at 360,000 rows/s, the event loops took 2.3, flushes and compactions 1.6, the file servers 1.1, log compression 0.5, and the coordinators and masters 0.4. zstd is 29% of the region servers' time.
+
+On the idle machine, three runs of 56 s at 400,000 rows/s alternated with `8a40548`. Both versions were saturated, so **they show no gain in CPU time a row**. In the warm-up's second 10 s the new one used
+5.9 to 6.7 cores against 7.6 to 7.7, but it also defers merges then.
+
+**Pinning is still needed.** Without it, the loops waited for a CPU 24% of the time, and 81 of 90 seconds at 400,000 rows/s exceeded 50 ms.
+
+At 80,000 rows/s, one run of 150 s had a write p99 of 33 ms and a stall p99 of 48, and its files per region rose from 12.4 to 15.6, toward the target. The machine was busy:
+side by side on it, the median of the one-second write p99s was 28 ms for `8a40548` and 32 for the new code. On 5 cores, four runs had a write p99 of 28 to 38 ms without the changes above,
+and 28 to 51 with them. **A small loss at low rates is not excluded.**
