@@ -177,9 +177,10 @@ public final class Master implements Service {
 
   private <Q extends Message, R> void serveChange(
       RpcMethod<Q, R> method, BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler) {
-    context
-        .transport()
-        .serve(method, AuditLog.wrapHandler(method, request -> invokeIfActive(handler, request)));
+    serveIfActive(
+        method,
+        (master, request) ->
+            AuditLog.wrapHandler(method, _ -> handler.apply(master, request)).apply(request));
   }
 
   private <Q, R> CompletableFuture<R> invokeIfActive(

@@ -65,12 +65,12 @@ public final class MasterSettings {
           "master.undo-period",
           "24h",
           "How long the snapshot lasts that precedes a drop of a table or family, or a shorter retention rule.");
-  public static final Setting<Integer> MAX_SNAPSHOT_ENTRIES =
-      Setting.ofCount(
-          "master.max-snapshot-entries",
-          "3000000",
-          "The most regions and file references in all snapshots, plus 300 per snapshot. The master holds them in memory."
-              + " Above it, new snapshots are rejected, and old undo snapshots are dropped.");
+  public static final Setting<Long> SNAPSHOT_MEMORY =
+      Setting.ofSize(
+          "master.snapshot-memory",
+          "1GiB",
+          "The memory for the metadata of all snapshots, of which at most a quarter of the heap is used. Above it, new snapshots are rejected,"
+              + " and old undo snapshots are dropped.");
 
   public static final List<Setting<?>> ALL =
       List.of(
@@ -79,7 +79,7 @@ public final class MasterSettings {
           GARBAGE_DELAY,
           SWEEP_INTERVAL,
           UNDO_PERIOD,
-          MAX_SNAPSHOT_ENTRIES,
+          SNAPSHOT_MEMORY,
           MERGE_ENABLED,
           MERGE_QUIET_TIME,
           MERGE_BOUNDARY_AGE,

@@ -1,5 +1,6 @@
 package io.regionstore.master;
 
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -63,7 +64,12 @@ final class MetadataRows {
 
   /** Returns the region record of a table or a snapshot. For other rows it references nothing. */
   static RegionRecord getRegionRecord(MetadataRow row) {
-    return row.hasSnapshotRegion() ? row.getSnapshotRegion().getRecord() : row.getRegion();
+    return row.hasSnapshotRegion() ? parseRecord(row.getSnapshotRegion()) : row.getRegion();
+  }
+
+  static RegionRecord parseRecord(SnapshotRegion region) {
+    return StoredMessages.parse(
+        RegionRecord.parser(), region.getRecord().toByteArray(), "a region of a snapshot");
   }
 
   static String getKey(MetadataRow row) {

@@ -1,6 +1,6 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.RegionRecord;
+import com.google.protobuf.MessageLite;
 
 /**
  * Bounds the region records of one transaction or response, which is one turn of the event loop.
@@ -17,7 +17,7 @@ final class RegionBatch {
   }
 
   /** Counts {@code record} and returns true, unless the batch is full. */
-  boolean tryAdd(RegionRecord record) {
+  boolean tryAdd(MessageLite record) {
     if (isFull()) {
       return false;
     }
@@ -25,7 +25,7 @@ final class RegionBatch {
     return true;
   }
 
-  void addRecord(RegionRecord record) {
+  void addRecord(MessageLite record) {
     regionCount++;
     sizeBytes += record.getSerializedSize();
   }

@@ -31,10 +31,9 @@ final class SnapshotCleaner {
   }
 
   private void removeNextBatch(MetadataEdit edit) {
-    var batch = new RegionBatch();
     snapshots
         .streamOrphanedRegions()
-        .takeWhile(region -> batch.tryAdd(region.getRecord()))
+        .takeWhile(new RegionBatch()::tryAdd)
         .forEach(region -> edit.removeRow(MetadataRows.of(region)));
   }
 }

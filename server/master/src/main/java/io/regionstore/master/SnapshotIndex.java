@@ -41,12 +41,12 @@ final class SnapshotIndex {
     regionsBySnapshotId
         .computeIfAbsent(region.getSnapshotId(), _ -> new TreeMap<>())
         .put(region.getIndex(), region);
-    referenceCounts.addSnapshotRegion(region.getRecord());
+    referenceCounts.addSnapshotRegion(MetadataRows.parseRecord(region));
   }
 
   void removeRegion(SnapshotRegion region) {
     MetadataState.removeFromGroup(regionsBySnapshotId, region.getSnapshotId(), region.getIndex());
-    referenceCounts.removeSnapshotRegion(region.getRecord());
+    referenceCounts.removeSnapshotRegion(MetadataRows.parseRecord(region));
   }
 
   /** Returns the snapshots, oldest first. */
@@ -91,7 +91,7 @@ final class SnapshotIndex {
   /** Returns a snapshot's region records in key order. */
   Stream<RegionRecord> streamRegionRecords(long snapshotId, int startIndex) {
     return getRegions(snapshotId).tailMap(startIndex).values().stream()
-        .map(SnapshotRegion::getRecord);
+        .map(MetadataRows::parseRecord);
   }
 
   /** Keeps the regions of a snapshot, also while it has no row, until {@link #unpinRegions}. */

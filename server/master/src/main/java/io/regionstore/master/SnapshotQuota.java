@@ -13,38 +13,46 @@ final class SnapshotQuota {
    * What a snapshot counts for by itself. It bounds the number of snapshots, and so the size of
    * their list.
    */
-  private static final int BASE_ENTRY_COUNT = 300;
+  private static final long SNAPSHOT_OVERHEAD_BYTES = 100 << 10;
+
+  /** The row's key, message objects and index entries. */
+  private static final long REGION_OVERHEAD_BYTES = 350;
 
   private final SnapshotIndex snapshots;
-  private final int maxEntryCount;
+  private final long maxBytes;
 
   SnapshotQuota(MasterTerm term, SnapshotIndex snapshots) {
     this.snapshots = snapshots;
-    maxEntryCount = term.getSetting(MasterSettings.MAX_SNAPSHOT_ENTRIES);
+    maxBytes =
+        Math.min(
+            term.getSetting(MasterSettings.SNAPSHOT_MEMORY), Runtime.getRuntime().maxMemory() / 4);
   }
 
-  static long countEntries(SnapshotRecord snapshot) {
-    return BASE_ENTRY_COUNT
-        + snapshot.getSummary().getFileReferenceCount()
-        + snapshot.getSummary().getRegionCount();
+  static long estimateRegionBytes(RegionRecord record) {
+    return REGION_OVERHEAD_BYTES + record.getSerializedSize();
   }
 
-  /** Returns the entries above the limit. It is negative while there is free capacity. */
-  long countExcessEntries() {
-    return snapshots.getRecords().stream().mapToLong(SnapshotQuota::countEntries).sum()
-        - maxEntryCount;
+  static long estimateSnapshotBytes(SnapshotRecord snapshot) {
+    return SNAPSHOT_OVERHEAD_BYTES
+        + snapshot.getSerializedSize()
+        + snapshot.getSummary().getMemoryBytes();
+  }
+
+  /** Returns the bytes above the limit. It is negative while there is free capacity. */
+  long computeExcessBytes() {
+    return snapshots.getRecords().stream().mapToLong(SnapshotQuota::estimateSnapshotBytes).sum()
+        - maxBytes;
   }
 
   /** Throws {@code INVALID_ARGUMENT} if a snapshot of {@code regions} would exceed the limit. */
   void checkCapacity(Collection<RegionRecord> regions) {
-    long excessCount =
-        countExcessEntries()
-            + BASE_ENTRY_COUNT
-            + regions.size()
-            + regions.stream().mapToLong(RegionRecord::getFilesCount).sum();
+    long excessBytes =
+        computeExcessBytes()
+            + SNAPSHOT_OVERHEAD_BYTES
+            + regions.stream().mapToLong(SnapshotQuota::estimateRegionBytes).sum();
     checkArgument(
-        excessCount <= 0,
-        "the snapshots would exceed %s=%d by %d regions and file references: drop a snapshot, or raise the setting"
-            .formatted(MasterSettings.MAX_SNAPSHOT_ENTRIES.key(), maxEntryCount, excessCount));
+        excessBytes <= 0,
+        "the snapshots' metadata would exceed its limit of %d bytes by %d: drop a snapshot, or raise %s and the master's heap"
+            .formatted(maxBytes, excessBytes, MasterSettings.SNAPSHOT_MEMORY.key()));
   }
 }

@@ -88,7 +88,7 @@ final class SnapshotWriter {
               SnapshotRegion.newBuilder()
                   .setSnapshotId(summary.getSnapshotId())
                   .setIndex(summary.getRegionCount())
-                  .setRecord(record)
+                  .setRecord(record.toByteString())
                   .build()));
       countRegion(summary, record, 1);
       batch.addRecord(record);
@@ -104,12 +104,13 @@ final class SnapshotWriter {
   private ByteString rewindToBoundary(
       long tableId, SnapshotSummary.Builder summary, MetadataEdit edit) {
     for (SnapshotRegion copy : snapshots.getRegions(summary.getSnapshotId()).reversed().values()) {
-      ByteString endKey = copy.getRecord().getEndKey();
+      RegionRecord record = MetadataRows.parseRecord(copy);
+      ByteString endKey = record.getEndKey();
       if (getRegion(tableId, endKey).getStartKey().equals(endKey)) {
         return endKey;
       }
       edit.removeRow(MetadataRows.of(copy));
-      countRegion(summary, copy.getRecord(), -1);
+      countRegion(summary, record, -1);
     }
     return ByteString.EMPTY;
   }
@@ -121,8 +122,7 @@ final class SnapshotWriter {
   private static void countRegion(SnapshotSummary.Builder summary, RegionRecord record, int sign) {
     summary
         .setRegionCount(summary.getRegionCount() + sign)
-        .setFileReferenceCount(
-            summary.getFileReferenceCount() + (long) sign * record.getFilesCount())
+        .setMemoryBytes(summary.getMemoryBytes() + sign * SnapshotQuota.estimateRegionBytes(record))
         .setSizeBytes(
             summary.getSizeBytes() + sign * FileReferences.sumSizes(record.getFilesList()));
   }

@@ -97,13 +97,13 @@ final class UndoExpirer {
   /** The newest stays, so that the last change of a table of any size can be undone. */
   private void evictAboveQuota() {
     List<SnapshotRecord> candidates = listUndoSnapshots();
-    long excessCount = quota.countExcessEntries();
-    for (int index = 0; index < candidates.size() - 1 && excessCount > 0; index++) {
-      excessCount -= SnapshotQuota.countEntries(candidates.get(index));
+    long excessBytes = quota.computeExcessBytes();
+    for (int index = 0; index < candidates.size() - 1 && excessBytes > 0; index++) {
+      excessBytes -= SnapshotQuota.estimateSnapshotBytes(candidates.get(index));
       dropSnapshot(
           candidates.get(index),
           Level.WARN,
-          "the snapshots exceed " + MasterSettings.MAX_SNAPSHOT_ENTRIES.key());
+          "the snapshots exceed " + MasterSettings.SNAPSHOT_MEMORY.key());
     }
   }
 

@@ -65,7 +65,10 @@ class SnapshotWriterTest {
                       .build()));
           edit.putRow(
               MetadataRows.of(
-                  SnapshotRegion.newBuilder().setSnapshotId(1).setRecord(record).build()));
+                  SnapshotRegion.newBuilder()
+                      .setSnapshotId(1)
+                      .setRecord(record.toByteString())
+                      .build()));
           edit.putRow(MetadataRows.ofGarbageFile(7));
         });
 

@@ -13,6 +13,7 @@ import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.log.LogRecord;
 import io.regionstore.master.MetadataRow;
 import io.regionstore.master.RootRecord;
+import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
@@ -105,8 +106,10 @@ final class GarbageInspector {
           }
         }
         case SNAPSHOT_REGION -> {
-          row.getSnapshotRegion()
-              .getRecord()
+          StoredMessages.parse(
+                  RegionRecord.parser(),
+                  row.getSnapshotRegion().getRecord().toByteArray(),
+                  "a record")
               .getFilesList()
               .forEach(file -> expectedFileIds.add(file.getFileId()));
           if (!snapshotIds.contains(row.getSnapshotRegion().getSnapshotId())) {

@@ -194,7 +194,7 @@ class SnapshotTest {
 
   @Test
   void rejectsInvalidRequests() {
-    script = startCluster(Map.of("master.max-snapshot-entries", "400"));
+    script = startCluster(Map.of("master.snapshot-memory", "150KiB"));
     script.await(script.admin.createSnapshot(TABLE, SNAPSHOT));
 
     script.assertRejected(script.admin.createSnapshot(TABLE, SNAPSHOT), "already exists");
@@ -202,7 +202,7 @@ class SnapshotTest {
     script.assertRejected(script.admin.createSnapshot(TABLE, "a b"), "invalid snapshot name");
     script.assertRejected(
         script.admin.createSnapshot("absent", "other"), "'absent' does not exist");
-    script.assertRejected(script.admin.createSnapshot(TABLE, "other"), "max-snapshot-entries=400");
+    script.assertRejected(script.admin.createSnapshot(TABLE, "other"), "limit of 153600 bytes");
     script.assertRejected(script.admin.cloneSnapshot(SNAPSHOT, TABLE), "already exists");
     script.assertRejected(script.admin.cloneSnapshot(SNAPSHOT, "regionstore.x"), "reserved");
     script.assertRejected(script.admin.dropSnapshot("absent"), "'absent' does not exist");

@@ -29,8 +29,8 @@ class UndoTest {
           Map.of(
               "master.undo-period",
               "24h",
-              "master.max-snapshot-entries",
-              "1000",
+              "master.snapshot-memory",
+              "350KiB",
               "file-server.reserved-space",
               "4MiB",
               "file-server.recycled-space",
