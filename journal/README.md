@@ -55,6 +55,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [failure-detection](failure-detection.md) | Heartbeats, master election and balancing |
 | [cluster-map-at-scale](cluster-map-at-scale.md) | Sending the cluster map to 600 servers, and loading 400,000 regions |
 | [stampede](stampede.md) | Releasing 50,000 clients with stale locations at once |
+| [snapshots](snapshots.md) | Snapshots as copies of region records, and an undo that loses no write |
 | [region-merge](region-merge.md) | Merging two regions in one commit, and which regions merge automatically |
 | [split-guards](split-guards.md) | Merging a byte about once while regions split |
 | [file-count-target](file-count-target.md) | Keeping files per region level while regions multiply |
