@@ -28,6 +28,9 @@ use, and would take no writes for seconds.
 One full disk does not evict undo snapshots, since placement avoids it. They are evicted once fewer than three failure domains have ample space, half of their bytes at a time,
 with a pause for the garbage collector.
 
+Seed 113 of the simulation with wrong clocks kept an undo snapshot past its period: one that is dated while cluster time is ahead expires late by that error.
+Moving its expiry back would let a wrong step backwards shorten the period. So a snapshot also expires once one master has held it for the whole period.
+
 ## The master's heap
 
 The first version kept parsed records, and limited them to 3 million references. That limit ignored the heap, which is 1 GiB in a local cluster. Records now stay

@@ -27,6 +27,7 @@ final class UndoExpirer {
   private final ClusterClock clock;
   private final FileServiceClient fileService;
   private final SnapshotQuota quota;
+  private final AgeTracker agesInTerm = new AgeTracker();
   private long nextEvictionNanos;
 
   UndoExpirer(
@@ -77,6 +78,11 @@ final class UndoExpirer {
   }
 
   private void dropExpiredSnapshots() {
+    agesInTerm.setPresentIds(
+        listUndoSnapshots().stream()
+            .map(snapshot -> snapshot.getSummary().getSnapshotId())
+            .toList(),
+        term.getNowNanos());
     if (!clock.isConfirmed()) {
       return;
     }
@@ -88,10 +94,19 @@ final class UndoExpirer {
         term.runInBackground(
             store.update(edit -> edit.putRow(MetadataRows.of(updated.build()))),
             "setting the expiry of an undo snapshot");
-      } else if (expiryTimeMicros <= clock.getTimeMicros()) {
+      } else if (expiryTimeMicros <= clock.getTimeMicros() || hasOutlivedUndoPeriod(snapshot)) {
         dropSnapshot(snapshot, Level.INFO, "it has expired");
       }
     }
+  }
+
+  /**
+   * A snapshot that was taken while cluster time was ahead would otherwise expire late by that
+   * error.
+   */
+  private boolean hasOutlivedUndoPeriod(SnapshotRecord snapshot) {
+    Duration age = agesInTerm.getAge(snapshot.getSummary().getSnapshotId(), term.getNowNanos());
+    return age.compareTo(term.getSetting(MasterSettings.UNDO_PERIOD)) >= 0;
   }
 
   /** The newest stays, so that the last change of a table of any size can be undone. */
