@@ -81,6 +81,10 @@ public final class Admin {
     caller.awaitWrite(() -> admin.compactTable(tableName));
   }
 
+  public void compactRange(String tableName, byte[] startKey, byte[] endKey) {
+    caller.awaitWrite(() -> admin.compactRange(tableName, startKey, endKey));
+  }
+
   public List<RegionInfo> listRegions(String tableName) {
     return caller.awaitRead(() -> admin.listRegions(tableName));
   }

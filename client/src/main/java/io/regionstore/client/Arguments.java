@@ -1,14 +1,29 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
 import io.regionstore.runtime.StoreException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Checks the arguments of the public API. Throws {@link InvalidRequestException}. */
 final class Arguments {
   private Arguments() {}
+
+  /** Returns [startKey, endKey). The extra byte admits the successor of the longest key. */
+  static KeyRange copyRange(byte[] startKey, byte[] endKey) {
+    checkLength("start key", startKey.length, Limits.MAX_KEY_BYTES + 1);
+    checkLength("end key", endKey.length, Limits.MAX_KEY_BYTES + 1);
+    KeyRange range = KeyRange.copyOf(startKey, endKey);
+    if (endKey.length > 0 && Arrays.compareUnsigned(startKey, endKey) > 0) {
+      throw new InvalidRequestException(
+          "the start key of %s is above its end key; every range, also that of a reverse scan, starts at the lower key"
+              .formatted(range));
+    }
+    return range;
+  }
 
   static byte[] encodeUtf8(String text) {
     return text.getBytes(StandardCharsets.UTF_8);

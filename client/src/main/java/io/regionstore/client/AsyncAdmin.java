@@ -78,6 +78,12 @@ public interface AsyncAdmin {
   /** Rewrites the table's files, without references and expired cells. */
   CompletableFuture<Void> compactTable(String tableName);
 
+  /**
+   * As {@link #compactTable}, for the regions that overlap [startKey, endKey). An empty key is
+   * unbounded.
+   */
+  CompletableFuture<Void> compactRange(String tableName, byte[] startKey, byte[] endKey);
+
   /** Returns one snapshot of the table's regions, in key order. */
   CompletableFuture<List<RegionInfo>> listRegions(String tableName);
 

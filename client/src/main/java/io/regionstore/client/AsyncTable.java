@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +49,29 @@ public interface AsyncTable {
 
   default CompletableFuture<Void> deleteRow(String key) {
     return deleteRow(Arguments.encodeUtf8(key));
+  }
+
+  /**
+   * Deletes the rows in [startKey, endKey), at a cost per region and not per row. An empty key is
+   * unbounded, so two empty keys delete every row.
+   *
+   * <p>It removes every write that was acknowledged before the call, and none that begins after it
+   * succeeds. Each region's part is atomic. After an {@link OutcomeUnknownException}, any of the
+   * parts may be deleted.
+   */
+  CompletableFuture<Void> deleteRange(byte[] startKey, byte[] endKey);
+
+  default CompletableFuture<Void> deleteRange(String startKey, String endKey) {
+    return deleteRange(Arguments.encodeUtf8(startKey), Arguments.encodeUtf8(endKey));
+  }
+
+  /** As {@link #deleteRange}, for the rows whose keys start with {@code prefix}. */
+  default CompletableFuture<Void> deletePrefix(byte[] prefix) {
+    return deleteRange(prefix, KeyRange.computePrefixEnd(prefix));
+  }
+
+  default CompletableFuture<Void> deletePrefix(String prefix) {
+    return deletePrefix(Arguments.encodeUtf8(prefix));
   }
 
   /**

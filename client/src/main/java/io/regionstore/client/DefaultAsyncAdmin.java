@@ -7,10 +7,12 @@ import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.CloneSnapshotRequest;
 import io.regionstore.protocol.CreateSnapshotRequest;
+import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MergeRegionsRequest;
 import io.regionstore.protocol.MoveRegionRequest;
 import io.regionstore.protocol.ReadSnapshotRequest;
@@ -162,7 +164,21 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   @Override
   public CompletableFuture<Void> compactTable(String tableName) {
-    return callForTable(Kind.LONG_WRITE, AdminMethods.COMPACT_TABLE, tableName)
+    return compactRange(tableName, new byte[0], new byte[0]);
+  }
+
+  @Override
+  public CompletableFuture<Void> compactRange(String tableName, byte[] startKey, byte[] endKey) {
+    return Futures.invoke(
+            () -> {
+              KeyRange range = Arguments.copyRange(startKey, endKey);
+              var request =
+                  CompactTableRequest.newBuilder()
+                      .setTableName(tableName)
+                      .setStartKey(range.start())
+                      .setEndKey(range.end());
+              return submitCall(Kind.LONG_WRITE, AdminMethods.COMPACT_TABLE, request::build);
+            })
         .thenAccept(unused -> {});
   }
 

@@ -3,6 +3,7 @@ package io.regionstore.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +80,17 @@ final class DefaultAsyncTable implements AsyncTable {
                         : failedFuture(failure)),
         result);
     return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteRange(byte[] startKey, byte[] endKey) {
+    return Futures.invoke(
+        () -> {
+          KeyRange range = Arguments.copyRange(startKey, endKey);
+          return submitWrite(
+              ClientContext.OPERATION_OVERHEAD_BYTES,
+              scope -> RangeDeletion.start(router, range, scope));
+        });
   }
 
   @Override

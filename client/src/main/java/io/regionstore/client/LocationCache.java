@@ -74,6 +74,11 @@ final class LocationCache {
     return requireNonNull(entry).getValue();
   }
 
+  /** Returns the lowest known region boundary above {@code key}, or null. */
+  byte @Nullable [] findNextBoundary(byte[] key) {
+    return intervalsByStartKey.higherKey(key);
+  }
+
   /** Adopts {@code location} wherever it is newer, and returns whether that changed anything. */
   boolean addLocation(RegionLocation location) {
     var added =

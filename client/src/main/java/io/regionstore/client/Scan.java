@@ -1,9 +1,6 @@
 package io.regionstore.client;
 
-import com.google.protobuf.ByteString;
 import io.regionstore.protocol.KeyRange;
-import io.regionstore.protocol.Limits;
-import java.util.Arrays;
 
 /** The key range, direction, row limit and cell selection of a scan. Immutable. */
 public final class Scan {
@@ -52,15 +49,7 @@ public final class Scan {
    * Narrows the scan to its keys that are also in [startKey, endKey). An empty key is unbounded.
    */
   public Scan withRange(byte[] startKey, byte[] endKey) {
-    // The extra byte admits the successor of the longest key.
-    Arguments.checkLength("start key", startKey.length, Limits.MAX_KEY_BYTES + 1);
-    Arguments.checkLength("end key", endKey.length, Limits.MAX_KEY_BYTES + 1);
-    var bounds = new KeyRange(ByteString.copyFrom(startKey), ByteString.copyFrom(endKey));
-    if (endKey.length > 0 && Arrays.compareUnsigned(startKey, endKey) > 0) {
-      throw new InvalidRequestException(
-          "the start key of %s is above its end key; a reverse scan also starts its range at the lower key"
-              .formatted(bounds));
-    }
+    KeyRange bounds = Arguments.copyRange(startKey, endKey);
     return new Scan(range.intersect(bounds), isReverse, maxRowCount, maxPageRowCount, selection);
   }
 

@@ -45,6 +45,22 @@ public final class Table {
     caller.awaitWrite(() -> table.deleteRow(key));
   }
 
+  public void deleteRange(byte[] startKey, byte[] endKey) {
+    caller.awaitWrite(() -> table.deleteRange(startKey, endKey));
+  }
+
+  public void deleteRange(String startKey, String endKey) {
+    caller.awaitWrite(() -> table.deleteRange(startKey, endKey));
+  }
+
+  public void deletePrefix(byte[] prefix) {
+    caller.awaitWrite(() -> table.deletePrefix(prefix));
+  }
+
+  public void deletePrefix(String prefix) {
+    caller.awaitWrite(() -> table.deletePrefix(prefix));
+  }
+
   /** Does not throw for a failed row: <b>check the result</b>. */
   public BatchResult mutateBatch(List<RowMutation> mutations) {
     return caller.awaitWrite(() -> table.mutateBatch(mutations));

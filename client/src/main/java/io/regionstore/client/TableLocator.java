@@ -87,6 +87,10 @@ final class TableLocator {
     return cache.findInterval(key, /* isReverse= */ false).owner();
   }
 
+  byte @Nullable [] findNextBoundary(byte[] key) {
+    return cache.findNextBoundary(key);
+  }
+
   boolean hasOtherOwner(Operation operation, Address server) {
     Address owner = findOwner(operation);
     return owner != null && !owner.equals(server);

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.CheckReport;
+import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeWaitList;
-import io.regionstore.protocol.TableRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -87,7 +87,7 @@ class AdminTest extends SimulatedClientTest {
 
   @Test
   void waitsForLongCompactionWithoutRepeatingIt() {
-    var requests = new ArrayList<TableRequest>();
+    var requests = new ArrayList<CompactTableRequest>();
     var context = firstServer.process.getContext();
     context
         .transport()

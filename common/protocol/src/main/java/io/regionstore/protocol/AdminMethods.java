@@ -23,8 +23,8 @@ public final class AdminMethods {
       defineMethod(104, "DescribeTable", TableRequest.parser(), TableSchema.parser());
   public static final RpcMethod<TableRequest, Empty> FLUSH_TABLE =
       defineMethod(105, "FlushTable", TableRequest.parser(), Empty.parser());
-  public static final RpcMethod<TableRequest, Empty> COMPACT_TABLE =
-      defineMethod(106, "CompactTable", TableRequest.parser(), Empty.parser());
+  public static final RpcMethod<CompactTableRequest, Empty> COMPACT_TABLE =
+      defineMethod(106, "CompactTable", CompactTableRequest.parser(), Empty.parser());
   public static final RpcMethod<TableRequest, RegionList> LIST_REGIONS =
       defineMethod(107, "ListRegions", TableRequest.parser(), RegionList.parser());
   public static final RpcMethod<SplitRegionRequest, Empty> SPLIT_REGION =

@@ -86,6 +86,14 @@ public final class DataMethods {
           new FieldLimitCodec<>(MultiScanRequest.parser(), MultiScanRequest::getDescriptor),
           MultiScanResponse.parser());
 
+  public static final RpcMethod<DeleteRangeRequest, DeleteRangeResponse> DELETE_RANGE =
+      defineMethod(
+          9,
+          "DeleteRange",
+          DeleteRangeRequest.parser(),
+          DeleteRangeRequest::getDescriptor,
+          DeleteRangeResponse.parser());
+
   private DataMethods() {}
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineRead(

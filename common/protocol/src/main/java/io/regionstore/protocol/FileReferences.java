@@ -18,6 +18,16 @@ public final class FileReferences {
     return file.getIsPartial() || file.hasPackedAtMicros();
   }
 
+  /** Returns whether {@code tombstone} masks any key within the bounds of {@code file}. */
+  public static boolean isMaskedBy(FileReference file, RangeTombstone tombstone) {
+    return tombstone.getSequence() > file.getRangeDeleteSequence()
+        && KeyRange.of(tombstone).overlaps(KeyRange.of(file));
+  }
+
+  public static boolean isMaskedByAny(FileReference file, List<RangeTombstone> tombstones) {
+    return tombstones.stream().anyMatch(tombstone -> isMaskedBy(file, tombstone));
+  }
+
   /** Returns the estimated bytes of {@code files} that lie within their bounds. */
   public static long sumSizes(List<FileReference> files) {
     return files.stream().mapToLong(FileReference::getSizeEstimateBytes).sum();

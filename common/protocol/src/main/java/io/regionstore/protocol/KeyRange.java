@@ -22,6 +22,10 @@ public record KeyRange(ByteString start, ByteString end) {
     return endKey;
   }
 
+  public static KeyRange copyOf(byte[] start, byte[] end) {
+    return new KeyRange(ByteString.copyFrom(start), ByteString.copyFrom(end));
+  }
+
   public static KeyRange of(RegionRecord record) {
     return new KeyRange(record.getStartKey(), record.getEndKey());
   }
@@ -32,6 +36,10 @@ public record KeyRange(ByteString start, ByteString end) {
 
   public static KeyRange of(FileReference reference) {
     return new KeyRange(reference.getLowerBound(), reference.getUpperBound());
+  }
+
+  public static KeyRange of(RangeTombstone tombstone) {
+    return new KeyRange(tombstone.getStartKey(), tombstone.getEndKey());
   }
 
   public boolean isEmpty() {

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.CreateSnapshotRequest;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.LocateRequest;
@@ -51,6 +53,7 @@ final class ClientGuard implements CallGuard {
           requireById(DataMethods.SCAN, ScanRequest::getTableId, Right.READ),
           requireById(DataMethods.MULTI_SCAN, MultiScanRequest::getTableId, Right.READ),
           requireById(DataMethods.WRITE, WriteRequest::tableId, Right.WRITE),
+          requireById(DataMethods.DELETE_RANGE, DeleteRangeRequest::getTableId, Right.WRITE),
           requireById(
               DataMethods.REPORT_COMPLETED_OPERATIONS,
               CompletedOperations::getTableId,
@@ -64,7 +67,7 @@ final class ClientGuard implements CallGuard {
           requireAdmin(AdminMethods.ALTER_TABLE, AlterTableRequest::getTableName),
           requireAdmin(AdminMethods.DROP_TABLE, DropTableRequest::getTableName),
           requireAdmin(AdminMethods.FLUSH_TABLE, TableRequest::getTableName),
-          requireAdmin(AdminMethods.COMPACT_TABLE, TableRequest::getTableName),
+          requireAdmin(AdminMethods.COMPACT_TABLE, CompactTableRequest::getTableName),
           requireAdmin(AdminMethods.SPLIT_REGION, SplitRegionRequest::getTableName),
           defineRule(AdminMethods.LIST_SNAPSHOTS, (_, _, _) -> {}), // Filtered by invokeHandler.
           requireAdmin(AdminMethods.CREATE_SNAPSHOT, CreateSnapshotRequest::getTableName),

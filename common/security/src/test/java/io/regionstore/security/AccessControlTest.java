@@ -12,6 +12,7 @@ import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeclareNodeLostRequest;
+import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.MultiScanRequest;
@@ -158,6 +159,17 @@ class AccessControlTest {
 
     grantRight("first", Right.READ);
     assertThat(findDenial(DataMethods.UPDATE, update)).isNull();
+  }
+
+  @Test
+  void rangeDeleteRequiresWriteRight() {
+    DeleteRangeRequest request = DeleteRangeRequest.newBuilder().setTableId(1).build();
+    grantRight("first", Right.READ);
+    assertThat(findDenial(DataMethods.DELETE_RANGE, request))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+
+    grantRight("first", Right.WRITE);
+    assertThat(findDenial(DataMethods.DELETE_RANGE, request)).isNull();
   }
 
   @Test

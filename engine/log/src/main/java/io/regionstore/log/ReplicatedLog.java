@@ -272,7 +272,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
         () -> {
           lastAppendLatencyNanos = loop.getMonotonicNanos() - sendNanos;
           batches.removeDurableBatch(batch);
-          segment.recordDurable(batch);
+          segment.recordDurable(batch, lastResponseNanos);
           scheduleBatch(/* isContended= */ true);
           batch.getDurableFuture().complete(null);
           barriers.completeThrough(barrierSequence);
@@ -340,7 +340,9 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private Optional<Segment> selectRollTarget() {
     Segment current = getUsableSegment();
     long maxBytes = segmentSizeBytes + dictionaries.getSegmentExtensionBytes();
-    if (current == null || current.getDurableBytes() + batches.getSentBytes() >= maxBytes) {
+    if (current == null
+        || current.getDurableBytes() + batches.getSentBytes() >= maxBytes
+        || current.isExpired(loop.getMonotonicNanos())) {
       return segments.selectSpare();
     }
     return current.isHealthy()

@@ -1,10 +1,15 @@
 package io.regionstore.log;
 
 import io.regionstore.fileservice.FileWriter;
+import java.time.Duration;
 
 /** A segment file as its writer knows it. Owned by the event loop. */
 final class Segment {
+  /** Bounds how long a quiet log keeps a deleted value. See journal/erasure.md. */
+  private static final Duration MAX_AGE = Duration.ofMinutes(4);
+
   private final FileWriter writer;
+  private long firstDurableNanos;
   private long durableBytes;
   private long lastDurableLsn;
   private boolean hasFailed;
@@ -30,7 +35,15 @@ final class Segment {
     return lastDurableLsn;
   }
 
-  void recordDurable(Batch batch) {
+  /** Returns whether the segment has an entry so old that it is to be rolled and truncated. */
+  boolean isExpired(long nowNanos) {
+    return durableBytes > 0 && nowNanos - firstDurableNanos > MAX_AGE.toNanos();
+  }
+
+  void recordDurable(Batch batch, long nowNanos) {
+    if (durableBytes == 0) {
+      firstDurableNanos = nowNanos;
+    }
     durableBytes += batch.getSizeBytes();
     lastDurableLsn = batch.getLastLsn();
   }

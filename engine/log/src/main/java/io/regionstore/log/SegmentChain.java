@@ -119,9 +119,11 @@ final class SegmentChain {
 
   long findTruncationLsn(long maxBytes) {
     long remainingBytes = maxBytes;
+    long nowNanos = environment.getEventLoop().getMonotonicNanos();
     for (Segment segment : usedSegments.reversed()) {
       remainingBytes -= segment.getDurableBytes();
-      if (remainingBytes < 0 && segment.getLastDurableLsn() > releasedLsn) {
+      if ((remainingBytes < 0 || segment.isExpired(nowNanos))
+          && segment.getLastDurableLsn() > releasedLsn) {
         return segment.getLastDurableLsn();
       }
     }

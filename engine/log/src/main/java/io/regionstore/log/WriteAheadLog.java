@@ -38,7 +38,10 @@ public interface WriteAheadLog {
   /** Permits the deletion of the segments that hold no entry after {@code lsn}. */
   void truncateThrough(long lsn);
 
-  /** Returns the LSN through which to truncate so that at most {@code maxBytes} remain, or 0. */
+  /**
+   * Returns the LSN through which to truncate so that at most {@code maxBytes} and no expired
+   * segment remain, or 0.
+   */
   long findTruncationLsn(long maxBytes);
 
   /** Returns the size of the entries that {@link #truncateThrough} has not released. */

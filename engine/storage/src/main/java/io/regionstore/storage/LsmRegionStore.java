@@ -9,8 +9,10 @@ import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.storage.file.FileCursor;
+import io.regionstore.storage.file.FileExtent;
 import io.regionstore.storage.memtable.ArenaMemtable;
 import io.regionstore.storage.policy.SplitKeyFinder;
+import io.regionstore.storage.read.RangeMask;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.RowReader;
 import io.regionstore.storage.read.SourceCursor;
@@ -21,6 +23,7 @@ import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.RowSizeLimit;
 import io.regionstore.storage.row.Slice;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +142,18 @@ final class LsmRegionStore implements RegionStore {
   @Override
   public long getSkippedRowCount() {
     return skippedRowCount;
+  }
+
+  /** Returns a compaction's cursor over the unmasked rows of one of the files, if any remain. */
+  Optional<SourceCursor> streamVisibleRows(FileExtent extent, FileAccess fileAccess) {
+    SourceCursor rows = extent.streamRows(fileAccess);
+    for (SourceSet.BoundedFile file : sources.files()) {
+      RangeMask mask = file.mask();
+      if (mask != null && file.reference().equals(extent.file())) {
+        return mask.encloses(file.bounds()) ? Optional.empty() : Optional.of(mask.filterRows(rows));
+      }
+    }
+    return Optional.of(rows);
   }
 
   /** Returns the keys at which a compaction divides its output into {@code fileCount} files. */

@@ -8,6 +8,7 @@ import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.BackgroundQueue;
 import io.regionstore.runtime.Environment;
@@ -144,9 +145,12 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public RegionStore openStore(
-      KeyRange range, List<Memtable> memtables, List<FileReference> files) {
+      KeyRange range,
+      List<Memtable> memtables,
+      List<FileReference> files,
+      List<RangeTombstone> tombstones) {
     return new LsmRegionStore(
-        SourceSet.of(loader, range, memtables, files), rowReader, rowSizeLimit);
+        SourceSet.of(loader, range, memtables, files, tombstones), rowReader, rowSizeLimit);
   }
 
   @Override
@@ -232,6 +236,15 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   @Override
+  public CompactionPlan planOverdueRewrite(
+      List<FileReference> files,
+      List<FileReference> overdueFiles,
+      TableSchema schema,
+      long nowMicros) {
+    return createPolicy(schema, nowMicros).planOverdueRewrite(files, overdueFiles);
+  }
+
+  @Override
   public Optional<CompactionPlan> planRequestedRewrite(
       List<FileReference> files, Set<Long> pendingFileIds, TableSchema schema, long nowMicros) {
     CompactionPolicy policy = createPolicy(schema, nowMicros);
@@ -286,7 +299,11 @@ public final class LsmStorageEngine implements StorageEngine {
           var input =
               new MergeJob.Input(
                   extents.stream()
-                      .map(extent -> extent.join().streamRows(jobResources.fileAccess()))
+                      .map(
+                          extent ->
+                              ((LsmRegionStore) store)
+                                  .streamVisibleRows(extent.join(), jobResources.fileAccess()))
+                      .flatMap(Optional::stream)
                       .toList(),
                   () -> deduplicationRecordCursors.stream().map(Supplier::get).toList(),
                   files.stream().map(KeyBounds::of).reduce(KeyBounds::span).orElse(KeyBounds.ALL),
@@ -303,11 +320,11 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public CompletableFuture<List<FileReference>> narrowReferences(
-      List<FileReference> files, KeyRange range) {
+      List<FileReference> files, KeyRange range, long nowMicros) {
     return Futures.collectAll(
         files.stream()
             .filter(file -> range.overlaps(KeyRange.of(file)))
-            .map(file -> narrowReference(file, range))
+            .map(file -> narrowReference(file, range, nowMicros))
             .toList());
   }
 
@@ -329,7 +346,7 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public CompletableFuture<Optional<ByteString>> findSplitKey(
       KeyRange range, List<Memtable> memtables, List<FileReference> files) {
-    SourceSet sources = SourceSet.of(loader, range, memtables, files);
+    SourceSet sources = SourceSet.of(loader, range, memtables, files, /* tombstones= */ List.of());
     double ratio =
         sources.memtables().stream()
             .mapToDouble(memtable -> getStoredBytesRatio(memtable.getTableId()))
@@ -338,7 +355,8 @@ public final class LsmStorageEngine implements StorageEngine {
     return new SplitKeyFinder(sources, ratio).findSplitKey();
   }
 
-  private CompletableFuture<FileReference> narrowReference(FileReference file, KeyRange range) {
+  private CompletableFuture<FileReference> narrowReference(
+      FileReference file, KeyRange range, long nowMicros) {
     KeyRange bounds = range.intersect(KeyRange.of(file));
     if (bounds.equals(KeyRange.of(file))) {
       return completedFuture(file);
@@ -348,6 +366,7 @@ public final class LsmStorageEngine implements StorageEngine {
             .setLowerBound(bounds.start())
             .setUpperBound(bounds.end())
             .setIsPartial(true)
+            .setPartialSinceMicros(file.getIsPartial() ? file.getPartialSinceMicros() : nowMicros)
             .build();
     return FileExtent.locateRows(loader, narrowed)
         .thenApply(

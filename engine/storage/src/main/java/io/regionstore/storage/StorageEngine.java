@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Throttle;
@@ -44,7 +45,11 @@ public interface StorageEngine {
    * Returns a view of the given sources, each list oldest first, without I/O. Only the last
    * memtable is written to. The caller holds the memtables for as long as it uses the view.
    */
-  RegionStore openStore(KeyRange range, List<Memtable> memtables, List<FileReference> files);
+  RegionStore openStore(
+      KeyRange range,
+      List<Memtable> memtables,
+      List<FileReference> files,
+      List<RangeTombstone> tombstones);
 
   /**
    * Returns the output of each of {@code inputs}, which may be of several tables. Those of one
@@ -62,6 +67,13 @@ public interface StorageEngine {
   Optional<CompactionPlan> planCompaction(
       List<FileReference> files,
       Predicate<FileReference> isMostlyLive,
+      TableSchema schema,
+      long nowMicros);
+
+  /** Returns a rewrite of the first of {@code overdueFiles}, and of others that are adjacent. */
+  CompactionPlan planOverdueRewrite(
+      List<FileReference> files,
+      List<FileReference> overdueFiles,
       TableSchema schema,
       long nowMicros);
 
@@ -100,7 +112,7 @@ public interface StorageEngine {
    * size estimates. A file that lies outside the range is left out.
    */
   CompletableFuture<List<FileReference>> narrowReferences(
-      List<FileReference> files, KeyRange range);
+      List<FileReference> files, KeyRange range, long nowMicros);
 
   /** Returns the size of the keys and mutations of {@code memtable} in {@code range}. */
   long estimateRowBytes(Memtable memtable, KeyRange range);

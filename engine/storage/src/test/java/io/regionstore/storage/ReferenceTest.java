@@ -154,7 +154,8 @@ final class ReferenceTest {
     for (KeyRange referenceRange : ranges) {
       var region = new TestRegion(fixture, KeyRange.ALL);
       region.files.addAll(
-          fixture.await(fixture.engine.narrowReferences(parent.files, referenceRange)));
+          fixture.await(
+              fixture.engine.narrowReferences(parent.files, referenceRange, fixture.nowMicros)));
       for (KeyRange scanRange : ranges) {
         List<String> expectedKeys =
             keys.stream()

@@ -39,7 +39,7 @@ public final class TestRegion {
   }
 
   public RegionStore openStore() {
-    return fixture.engine.openStore(range, memtables, files);
+    return fixture.engine.openStore(range, memtables, files, List.of());
   }
 
   public boolean applyEntry(RowEntryCursor entry) {
@@ -219,7 +219,9 @@ public final class TestRegion {
         List.of(new KeyRange(range.start(), splitKey), new KeyRange(splitKey, range.end()));
     List<List<FileReference>> references =
         ranges.stream()
-            .map(half -> fixture.await(fixture.engine.narrowReferences(files, half)))
+            .map(
+                half ->
+                    fixture.await(fixture.engine.narrowReferences(files, half, fixture.nowMicros)))
             .toList();
     var daughters = new ArrayList<TestRegion>();
     for (int index = 0; index < 2; index++) {

@@ -22,7 +22,6 @@ import io.grpc.stub.StreamObserver;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.RegionStoreClient;
-import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.security.ClientRights;
 import java.util.List;
@@ -115,9 +114,7 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
               request.getDeleteAllDataFromTable() || !request.getRowKeyPrefix().isEmpty(),
               "expected a non-empty row_key_prefix, or delete_all_data_from_table");
           AsyncTable table = client.getAsyncTable(ResourceNames.parseTableName(request.getName()));
-          return Calls.cancelWithCall(
-                  RangeDeleter.deleteRows(
-                      table, Scan.forPrefix(request.getRowKeyPrefix().toByteArray())))
+          return Calls.cancelWithCall(table.deletePrefix(request.getRowKeyPrefix().toByteArray()))
               .thenApply(_ -> Empty.getDefaultInstance());
         });
   }

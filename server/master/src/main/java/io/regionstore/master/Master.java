@@ -47,6 +47,7 @@ public final class Master implements Service {
         DataMethods.GET_CLUSTER_INFO, request -> completedFuture(election.getClusterInfo()));
     transport.serve(DataMethods.WRITE, request -> rejectWrite(request.tableId()));
     transport.serve(DataMethods.UPDATE, request -> rejectWrite(request.getTableId()));
+    transport.serve(DataMethods.DELETE_RANGE, request -> rejectWrite(request.getTableId()));
     serveIfActive(DataMethods.LOCATE, ActiveMaster::locate);
     serveIfActive(DataMethods.GET, (master, request) -> master.metadataRegion.get(request));
     serveIfActive(DataMethods.SCAN, (master, request) -> master.metadataRegion.scan(request));

@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MaintainTableRequest;
@@ -95,22 +96,25 @@ final class RegionAdmin {
   }
 
   CompletableFuture<Empty> flushTable(TableRequest request) {
-    return maintainTable(request, /* isCompaction= */ false);
+    return maintainTable(request.getTableName(), KeyRange.ALL, /* isCompaction= */ false);
   }
 
-  CompletableFuture<Empty> compactTable(TableRequest request) {
-    return maintainTable(request, /* isCompaction= */ true);
+  CompletableFuture<Empty> compactTable(CompactTableRequest request) {
+    var range = new KeyRange(request.getStartKey(), request.getEndKey());
+    return maintainTable(request.getTableName(), range, /* isCompaction= */ true);
   }
 
-  private CompletableFuture<Empty> maintainTable(TableRequest request, boolean isCompaction) {
+  private CompletableFuture<Empty> maintainTable(
+      String tableName, KeyRange range, boolean isCompaction) {
     return store
-        .read(() -> getTableId(request.getTableName()))
+        .read(() -> getTableId(tableName))
         .thenCompose(
             tableId ->
                 runToCompletion(
                     () ->
                         readRegions(tableId)
-                            .thenCompose(records -> maintainRegions(records, isCompaction))));
+                            .thenCompose(
+                                records -> maintainRegions(records, range, isCompaction))));
   }
 
   /** Repeats {@code attempt} after transient failures, and then waits for the cluster map. */
@@ -144,22 +148,30 @@ final class RegionAdmin {
   }
 
   /**
-   * Has the owners of {@code records} do the work, and then any server that got a range meanwhile.
+   * Has the owners of the {@code candidates} that overlap {@code range} do the work, and then any
+   * server that got one of them meanwhile.
    */
   private CompletableFuture<Void> maintainRegions(
-      List<RegionRecord> records, boolean isCompaction) {
+      List<RegionRecord> candidates, KeyRange range, boolean isCompaction) {
+    List<RegionRecord> records =
+        candidates.stream().filter(record -> KeyRange.of(record).overlaps(range)).toList();
     if (records.isEmpty()) {
       return Futures.completedVoid();
     }
     long tableId = records.getFirst().getTableId();
     MaintainTableRequest request =
-        MaintainTableRequest.newBuilder().setTableId(tableId).setIsCompaction(isCompaction).build();
+        MaintainTableRequest.newBuilder()
+            .setTableId(tableId)
+            .setStartKey(range.start())
+            .setEndKey(range.end())
+            .setIsCompaction(isCompaction)
+            .build();
     return reconciler
         .openRegions(records)
         .thenCompose(_ -> Futures.awaitAll(callOwners(records, request)))
         .thenCompose(_ -> readRegions(tableId))
         .thenCompose(current -> term.computeInBackground(() -> selectMoved(records, current)))
-        .thenCompose(movedRecords -> maintainRegions(movedRecords, isCompaction));
+        .thenCompose(movedRecords -> maintainRegions(movedRecords, range, isCompaction));
   }
 
   private List<CompletableFuture<Empty>> callOwners(

@@ -72,7 +72,7 @@ class GarbageCollectionTest {
     assertThat(cluster.listStoreFileIds()).containsAll(parentFileIds);
     assertThat(cluster.listMetadataRows()).anyMatch(MetadataRow::hasSplitParent);
 
-    cluster.callForTable(AdminMethods.COMPACT_TABLE);
+    cluster.compactTable();
     cluster.waitUntil(() -> Collections.disjoint(cluster.listStoreFileIds(), parentFileIds));
     assertThat(cluster.listMetadataRows()).noneMatch(MetadataRow::hasSplitParent);
     cluster.assertRows(ROW_COUNT);
@@ -169,7 +169,7 @@ class GarbageCollectionTest {
               .thenAccept(report -> assertThat(report.getViolationsList()).isEmpty());
       cluster.writeRows(ROW_COUNT);
       cluster.callMaster(AdminMethods.SPLIT_REGION, TestCluster.createSplitRequest(key));
-      cluster.callForTable(AdminMethods.COMPACT_TABLE);
+      cluster.compactTable();
       cluster.await(check);
     }
     simulation.getCoordination().healAll();

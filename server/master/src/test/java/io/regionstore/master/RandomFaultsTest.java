@@ -49,7 +49,7 @@ class RandomFaultsTest {
       cluster.assertRows(rowCount);
       assertThat(cluster.check().getViolationsList()).isEmpty();
     }
-    cluster.callForTable(AdminMethods.COMPACT_TABLE);
+    cluster.compactTable();
     cluster.waitUntil(() -> cluster.check().equals(CheckReport.getDefaultInstance()));
     assertThat(cluster.listRegions()).hasSize(11);
     cluster.assertRows(rowCount);

@@ -12,6 +12,7 @@ import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CheckReport;
 import io.regionstore.protocol.ClusterStatus;
+import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
@@ -179,6 +180,12 @@ final class TestCluster {
 
   void callForTable(RpcMethod<TableRequest, Empty> method) {
     callMaster(method, TableRequest.newBuilder().setTableName(TABLE_NAME).build());
+  }
+
+  void compactTable() {
+    callMaster(
+        AdminMethods.COMPACT_TABLE,
+        CompactTableRequest.newBuilder().setTableName(TABLE_NAME).build());
   }
 
   static SplitRegionRequest createSplitRequest(int key) {

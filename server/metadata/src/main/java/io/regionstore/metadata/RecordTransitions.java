@@ -8,6 +8,7 @@ import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SplitInTransition;
@@ -81,8 +82,12 @@ public final class RecordTransitions {
         isOpenedByOwner(record) && flushedLsn >= record.getRedoPointsList().getLast().getFromLsn(),
         record,
         "flushedLsn=" + flushedLsn + " is not at or after a redo point of its owner");
+    long sequence = record.getRangeDeleteSequence();
     return startJobVersion(record, output)
-        .addAllFiles(output.files())
+        .addAllFiles(
+            output.files().stream()
+                .map(file -> file.toBuilder().setRangeDeleteSequence(sequence).build())
+                .toList())
         .clearRedoPoints()
         .addRedoPoints(createRedoPoint(record, flushedLsn))
         .setMaxTimestampMicros(Math.max(record.getMaxTimestampMicros(), maxTimestampMicros))
@@ -118,6 +123,18 @@ public final class RecordTransitions {
   }
 
   /**
+   * Masks the range of {@code tombstone} in all present files. No log has a row in that range after
+   * the region's redo points.
+   */
+  public static RegionRecord deleteRange(RegionRecord record, RangeTombstone tombstone) {
+    long sequence = record.getRangeDeleteSequence() + 1;
+    return startNextVersion(record)
+        .setRangeDeleteSequence(sequence)
+        .addRangeTombstones(tombstone.toBuilder().setSequence(sequence))
+        .build();
+  }
+
+  /**
    * Returns the lower and the upper daughter. Both inherit the parent's redo points, so either one
    * recovers its part of the parent's unflushed rows.
    */
@@ -131,12 +148,16 @@ public final class RecordTransitions {
         KeyRange.of(parent).contains(splitKey) && !splitKey.equals(parent.getStartKey()),
         parent,
         "splitKey=" + ByteText.format(splitKey.toByteArray()) + " is not inside it");
-    return List.of(
-        startDaughter(parent, split.getLowerDaughterId(), lowerFiles).setEndKey(splitKey).build(),
-        startDaughter(parent, split.getUpperDaughterId(), upperFiles)
-            .setStartKey(splitKey)
-            .setStartBoundary(split.getBoundary())
-            .build());
+    return Stream.of(
+            startDaughter(parent, split.getLowerDaughterId(), lowerFiles)
+                .setEndKey(splitKey)
+                .build(),
+            startDaughter(parent, split.getUpperDaughterId(), upperFiles)
+                .setStartKey(splitKey)
+                .setStartBoundary(split.getBoundary())
+                .build())
+        .map(RangeTombstones::retainOverlapping)
+        .toList();
   }
 
   /** Returns whether {@code upper} directly follows {@code lower} in one table. */
@@ -178,6 +199,13 @@ public final class RecordTransitions {
         .setRedoPoints(0, createRedoPoint(lower, fromLsn))
         .clearMergeParentIds()
         .addAllMergeParentIds(List.of(lower.getRegionId(), upper.getRegionId()))
+        .clearRangeTombstones()
+        .addAllRangeTombstones(RangeTombstones.mergeTombstones(lower, upper))
+        .setRangeDeleteSequence(
+            Math.max(lower.getRangeDeleteSequence(), upper.getRangeDeleteSequence()))
+        .setDiscardedRangeDeleteTimeNanos(
+            Math.max(
+                lower.getDiscardedRangeDeleteTimeNanos(), upper.getDiscardedRangeDeleteTimeNanos()))
         .build();
   }
 

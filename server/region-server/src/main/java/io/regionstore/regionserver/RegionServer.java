@@ -15,6 +15,7 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.HeartbeatResponse;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.OpenRegionsRequest;
@@ -107,6 +108,7 @@ public final class RegionServer implements Service {
     transport.serve(DataMethods.LOCATE, this::locate);
     serveOnHost(DataMethods.WRITE, RegionHost::write);
     serveOnHost(DataMethods.UPDATE, RegionHost::update);
+    serveOnHost(DataMethods.DELETE_RANGE, RegionHost::deleteRange);
     serveOnHost(DataMethods.REPORT_COMPLETED_OPERATIONS, RegionHost::markOperationsCompleted);
     serveOnHost(DataMethods.GET, RegionHost::get);
     serveOnHost(DataMethods.SCAN, RegionHost::scan);
@@ -133,7 +135,11 @@ public final class RegionServer implements Service {
     serveOnHost(
         ClusterMethods.MAINTAIN_TABLE,
         (host, request) ->
-            replyEmpty(host.maintainTable(request.getTableId(), request.getIsCompaction())));
+            replyEmpty(
+                host.maintainTable(
+                    request.getTableId(),
+                    new KeyRange(request.getStartKey(), request.getEndKey()),
+                    request.getIsCompaction())));
     joinCluster();
     return Futures.completedVoid();
   }

@@ -77,6 +77,13 @@ final class ShardRouter implements Transport {
         DataMethods.UPDATE,
         update ->
             callShard(findOwner(update.getTableId(), update.getKey()), DataMethods.UPDATE, update));
+    addRoutingHandler(
+        DataMethods.DELETE_RANGE,
+        request ->
+            callShard(
+                findOwner(request.getTableId(), request.getStartKey()),
+                DataMethods.DELETE_RANGE,
+                request));
     addRoutingHandler(DataMethods.REPORT_COMPLETED_OPERATIONS, this::broadcastCompletedOperations);
   }
 

@@ -12,12 +12,10 @@ final class CompactionQueue {
    * What is due for a region whose record is at {@code recordVersion}.
    *
    * @param regionNumber orders the regions by their first assessment
-   * @param deferralEndNanos the time from which the region's references no longer wait
    */
   record Assessment(
       Region region,
       long regionNumber,
-      long deferralEndNanos,
       long recordVersion,
       long expiryNanos,
       Optional<CompactionPlan> plan) {}

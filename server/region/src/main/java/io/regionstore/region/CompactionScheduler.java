@@ -1,17 +1,18 @@
 package io.regionstore.region;
 
-import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.CompactionQueue.Assessment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.storage.CompactionPlan;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the most useful compactions of a host, a bounded number at a time. */
@@ -20,11 +21,6 @@ final class CompactionScheduler {
 
   /** Cells expire and packed files age without any change to a region's record. */
   private static final Duration MAX_PLAN_AGE = Duration.ofSeconds(5);
-
-  /**
-   * Bounds how long a reference keeps bytes on disk that a region on another server has rewritten.
-   */
-  private static final Duration MAX_DEFERRAL = Duration.ofMinutes(10);
 
   /**
    * A busy server starts deferrable merges only above this many files per region. That keeps the
@@ -166,7 +162,8 @@ final class CompactionScheduler {
   private void startCompaction(Assessment assessment) {
     Futures.logFailure(
         compactor
-            .startCompaction(assessment.region(), assessment.plan().orElseThrow())
+            .startCompaction(
+                assessment.region(), assessment.plan().orElseThrow(), /* isRequested= */ false)
             .thenRunAsync(this::startCompactions, host.environment().getEventLoop()),
         "The compaction of " + assessment.region());
   }
@@ -196,11 +193,7 @@ final class CompactionScheduler {
   }
 
   private CompactionQueue selectQueue(Assessment assessment, CompactionPlan plan) {
-    boolean hasOverdueReference =
-        host.environment().getEventLoop().getMonotonicNanos() - assessment.deferralEndNanos() >= 0
-            && assessment.region().getRecord().getFilesList().stream()
-                .anyMatch(FileReference::getIsPartial);
-    if (hasOverdueReference || regionsNearFileLimit.contains(assessment.region())) {
+    if (regionsNearFileLimit.contains(assessment.region())) {
       return duePlans;
     }
     if (plan.isDeferrableMerge()) {
@@ -236,14 +229,17 @@ final class CompactionScheduler {
     return new Assessment(
         region,
         previous == null ? nextRegionNumber++ : previous.regionNumber(),
-        previous == null ? nowNanos + MAX_DEFERRAL.toNanos() : previous.deferralEndNanos(),
         record.getVersion(),
         nowNanos + lifetimeNanos,
-        host.engine()
-            .planCompaction(
-                record.getFilesList(),
-                host.regions().getSharedFileUsage()::isMostlyLive,
-                host.getSchema(region.getTableId()),
-                host.cluster().getClusterTimeMicros()));
+        Stream.of(
+                host.engine()
+                    .planCompaction(
+                        record.getFilesList(),
+                        host.regions().getSharedFileUsage()::isMostlyLive,
+                        host.getSchema(region.getTableId()),
+                        host.cluster().getClusterTimeMicros()),
+                new ErasurePolicy(host).planRewrite(record))
+            .flatMap(Optional::stream)
+            .max(Comparator.comparingDouble(CompactionPlan::priority)));
   }
 }

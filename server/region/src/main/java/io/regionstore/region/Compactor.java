@@ -3,6 +3,7 @@ package io.regionstore.region;
 import static io.regionstore.protocol.FileReferences.isPartOf;
 import static io.regionstore.protocol.FileReferences.sumSizes;
 
+import io.regionstore.metadata.RangeTombstones;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Rewrites a region's files and references. */
@@ -109,7 +111,7 @@ final class Compactor {
             plan -> {
               List<FileReference> remainingFiles =
                   files.stream().filter(file -> !plan.inputs().contains(file)).toList();
-              return startCompaction(region, plan)
+              return startCompaction(region, plan, /* isRequested= */ true)
                   .thenCompose(
                       _ ->
                           remainingFiles.isEmpty()
@@ -135,7 +137,7 @@ final class Compactor {
   }
 
   /** Runs {@code plan}. No other compaction of {@code region} is running. */
-  CompletableFuture<Void> startCompaction(Region region, CompactionPlan plan) {
+  CompletableFuture<Void> startCompaction(Region region, CompactionPlan plan, boolean isRequested) {
     var job = new Job();
     region.setLastCompaction(job);
     int weight = isSmall(plan.inputs()) ? 1 : SMALL_JOBS_PER_SLOT;
@@ -145,8 +147,12 @@ final class Compactor {
     host.environment().reachFailpoint(Failpoint.COMPACTION_STARTED);
     CompletableFuture<Void> permit = awaitReferencePermit(plan);
     return job.endWith(
-        Futures.invoke(() -> writeFiles(region, plan))
-            .thenCompose(output -> commitFiles(new CompactionResult(job, region, plan, output)))
+        Futures.invoke(() -> writeFiles(region, plan, isRequested))
+            .thenCompose(
+                output ->
+                    commitFiles(
+                        new CompactionResult(
+                            job, region, plan, output, host.getMinOperationTimeNanos())))
             .thenCompose(_ -> permit)
             .whenComplete(
                 (_, _) -> {
@@ -170,7 +176,10 @@ final class Compactor {
     return sumSizes(files) < SMALL_JOB_BYTES;
   }
 
-  private CompletableFuture<JobOutput> writeFiles(Region region, CompactionPlan plan) {
+  private CompletableFuture<JobOutput> writeFiles(
+      Region region, CompactionPlan plan, boolean isRequested) {
+    UnaryOperator<FileReference> annotator =
+        new ErasurePolicy(host).createOutputAnnotator(region.getRecord(), plan, isRequested);
     return host.engine()
         .compact(
             region.getStore(),
@@ -179,7 +188,12 @@ final class Compactor {
                 host.regions().getRanges(region.getTableId()).getValues().stream()
                     .flatMap(hosted -> hosted.getRecord().getFilesList().stream()),
             host.getSchema(region.getTableId()),
-            host.cluster().getClusterTimeMicros());
+            host.cluster().getClusterTimeMicros())
+        .thenApply(
+            output ->
+                new JobOutput(
+                    output.files().stream().map(annotator).toList(),
+                    output.discardedOperationTimeNanos()));
   }
 
   private CompletableFuture<Void> commitFiles(CompactionResult result) {
@@ -190,7 +204,8 @@ final class Compactor {
         .thenRun(() -> host.environment().reachFailpoint(Failpoint.COMPACTION_COMMITTED));
   }
 
-  private record CompactionResult(Job job, Region origin, CompactionPlan plan, JobOutput output)
+  private record CompactionResult(
+      Job job, Region origin, CompactionPlan plan, JobOutput output, long minOperationTimeNanos)
       implements JobCommitter.JobResult {
     @Override
     public boolean isHeir(Region region) {
@@ -199,7 +214,8 @@ final class Compactor {
 
     @Override
     public RegionRecord createRecord(RegionRecord record, JobOutput outputInRange) {
-      return RecordTransitions.compact(record, plan.inputs(), outputInRange);
+      return RangeTombstones.discardObsolete(
+          RecordTransitions.compact(record, plan.inputs(), outputInRange), minOperationTimeNanos);
     }
 
     @Override

@@ -10,10 +10,12 @@ import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.StorageEngine;
+import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** What the parts of one {@link RegionHost} share. */
@@ -50,6 +52,12 @@ record HostContext(
       throw new StoreException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " does not exist");
     }
     return schema;
+  }
+
+  /** Returns the operation time below which deduplication records may be discarded. */
+  long getMinOperationTimeNanos() {
+    return TimeUnit.MICROSECONDS.toNanos(cluster.getClusterTimeMicros())
+        - settings.get(StorageSettings.DEDUPLICATION_RETENTION).toNanos();
   }
 
   /** Runs {@code task} every {@code interval} for as long as the host runs. */

@@ -106,7 +106,8 @@ final class JobCommitter {
   private CompletableFuture<RegionRecord> createReplacement(Heir heir) {
     JobOutput output = heir.result.output();
     return host.engine()
-        .narrowReferences(output.files(), heir.region.getRange())
+        .narrowReferences(
+            output.files(), heir.region.getRange(), host.cluster().getClusterTimeMicros())
         .thenApply(
             files ->
                 heir.result.createRecord(

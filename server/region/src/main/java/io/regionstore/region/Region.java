@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
@@ -61,6 +62,9 @@ final class Region {
 
   /** Created on demand after each change of the record or the memtables. */
   private @Nullable RegionStore store;
+
+  /** The ranges that take no writes, because a range delete is in progress. */
+  private final List<KeyRange> lockedRanges = new ArrayList<>();
 
   private long skippedRowCountOffset;
 
@@ -180,7 +184,9 @@ final class Region {
 
   RegionStore getStore() {
     if (store == null) {
-      store = engine.openStore(range, getMemtables(), record.getFilesList());
+      store =
+          engine.openStore(
+              range, getMemtables(), record.getFilesList(), record.getRangeTombstonesList());
     }
     return store;
   }
@@ -243,6 +249,22 @@ final class Region {
     state = state.transitionToClosed();
     fileUsage.removeRecord(record);
     getMemtables().forEach(Memtable::release);
+  }
+
+  void lockRange(KeyRange lockedRange) {
+    lockedRanges.add(lockedRange);
+  }
+
+  void unlockRange(KeyRange lockedRange) {
+    lockedRanges.remove(lockedRange);
+  }
+
+  boolean isKeyLocked(byte[] array, int keyOffset, int keyLength) {
+    if (lockedRanges.isEmpty()) {
+      return false;
+    }
+    ByteString key = ByteString.copyFrom(array, keyOffset, keyLength);
+    return lockedRanges.stream().anyMatch(lockedRange -> lockedRange.contains(key));
   }
 
   /** Takes note that the active memtable holds the current entry of {@code entry}. */

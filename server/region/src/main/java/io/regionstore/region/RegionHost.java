@@ -11,6 +11,8 @@ import io.regionstore.metadata.ClusterView;
 import io.regionstore.metadata.SplitJournal;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.CompletedOperations;
+import io.regionstore.protocol.DeleteRangeRequest;
+import io.regionstore.protocol.DeleteRangeResponse;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.GetRequest;
@@ -61,6 +63,7 @@ public final class RegionHost {
   private final MultiScanHandler multiScanHandler;
   private final WriteHandler writeHandler;
   private final UpdateHandler updateHandler;
+  private final RangeDeleteHandler rangeDeleteHandler;
   private final RegionOpener opener;
   private final RegionReleaser releaser;
   private final RegionAcceptor acceptor;
@@ -118,6 +121,7 @@ public final class RegionHost {
     var jobCommitter = new JobCommitter(host, commitQueue);
     flusher = new Flusher(host, jobCommitter);
     compactor = new Compactor(host, jobCommitter);
+    rangeDeleteHandler = new RangeDeleteHandler(host, router, flusher, commitQueue);
     var idAllocator = new RegionIdAllocator(host);
     splitter =
         new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue, idAllocator);
@@ -170,6 +174,10 @@ public final class RegionHost {
 
   public CompletableFuture<UpdateResponse> update(UpdateRequest request) {
     return Futures.invoke(() -> updateHandler.update(request));
+  }
+
+  public CompletableFuture<DeleteRangeResponse> deleteRange(DeleteRangeRequest request) {
+    return Futures.invoke(() -> rangeDeleteHandler.deleteRange(request));
   }
 
   public CompletableFuture<GetResponse> get(GetRequest request) {
@@ -240,9 +248,9 @@ public final class RegionHost {
             "regions %d and %d are not both online here".formatted(lowerRegionId, upperRegionId));
   }
 
-  /** Flushes this host's regions of a table, and then compacts them if so asked. */
-  public CompletableFuture<Void> maintainTable(long tableId, boolean isCompaction) {
-    List<Region> regions = host.regions().listOverlapping(tableId, KeyRange.ALL);
+  /** Flushes this host's regions that overlap {@code range}, and then compacts them if so asked. */
+  public CompletableFuture<Void> maintainTable(long tableId, KeyRange range, boolean isCompaction) {
+    List<Region> regions = host.regions().listOverlapping(tableId, range);
     CompletableFuture<Void> work =
         Futures.awaitAll(
                 regions.stream()
@@ -250,7 +258,7 @@ public final class RegionHost {
                     .distinct()
                     .map(Job::awaitEnd)
                     .toList())
-            .thenCompose(_ -> flusher.flushRange(tableId, KeyRange.ALL));
+            .thenCompose(_ -> flusher.flushRange(tableId, range));
     return isCompaction ? work.thenCompose(_ -> compactor.compactRegions(regions)) : work;
   }
 

@@ -29,6 +29,9 @@ final class Rejections {
   /** Needs no growing delay, because {@link HeldRejections} paces its retries. */
   static final Rejection OPENING = OFFLINE.toBuilder().setMessage("the region is opening").build();
 
+  static final Rejection RANGE_LOCKED =
+      OFFLINE.toBuilder().setMessage("a range delete of the key is in progress").build();
+
   private final Map<Rejection, List<Integer>> rowIndexesByRejection = new LinkedHashMap<>();
 
   void add(int rowIndex, Rejection rejection) {
@@ -76,6 +79,13 @@ final class Rejections {
   static Rejection createOverloaded(String cause) {
     return create(Rejection.Reason.OVERLOADED, cause).toBuilder()
         .setRetryDelayMicros(OVERLOAD_DELAY_MICROS)
+        .build();
+  }
+
+  static Rejection createStaleOperationId(long discardedTimeNanos) {
+    return Rejection.newBuilder()
+        .setReason(Rejection.Reason.STALE_OPERATION_ID)
+        .setDiscardedOperationTimeNanos(discardedTimeNanos)
         .build();
   }
 

@@ -60,6 +60,12 @@ final class SharedFileUsage {
         : 3 * usage.rewrittenBytes < file.getFileSizeBytes();
   }
 
+  /** Returns whether the regions use every store file that is packed with {@code file}. */
+  boolean isFullyLive(FileReference file) {
+    Usage usage = usagesByFileId.get(file.getFileId());
+    return usage != null && usage.liveBytes >= file.getPackedSizeBytes();
+  }
+
   private void countFiles(RegionRecord record, int sign) {
     fileCount += sign * record.getFilesCount();
     for (FileReference file : record.getFilesList()) {

@@ -139,9 +139,11 @@ final class Splitter {
     List<FileReference> files = parent.getRecord().getFilesList();
     var lowerRange = new KeyRange(parent.getRange().start(), split.getSplitKey());
     var upperRange = new KeyRange(split.getSplitKey(), parent.getRange().end());
+    long nowMicros = host.cluster().getClusterTimeMicros();
     return host.engine()
-        .narrowReferences(files, lowerRange)
-        .thenCombine(host.engine().narrowReferences(files, upperRange), DaughterFiles::new);
+        .narrowReferences(files, lowerRange, nowMicros)
+        .thenCombine(
+            host.engine().narrowReferences(files, upperRange, nowMicros), DaughterFiles::new);
   }
 
   /**

@@ -94,6 +94,9 @@ final class UpdateHandler {
       rejection =
           admission.checkRegion(region, request.getClientId(), request.getOperationTimeNanos());
     }
+    if (rejection == null && region.isKeyLocked(key, 0, key.length)) {
+      rejection = Rejections.RANGE_LOCKED;
+    }
     if (rejection != null) {
       return completedFuture(response.setRejection(rejection).build());
     }

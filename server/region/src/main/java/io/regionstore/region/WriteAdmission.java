@@ -66,10 +66,7 @@ final class WriteAdmission {
   @Nullable Rejection checkRegion(Region region, long clientId, long operationTimeNanos) {
     long discardedTimeNanos = region.getRecord().getDiscardedOperationTimeNanos();
     if (operationTimeNanos <= discardedTimeNanos && clientId != RowEntryCursor.NO_CLIENT_ID) {
-      return Rejection.newBuilder()
-          .setReason(Rejection.Reason.STALE_OPERATION_ID)
-          .setDiscardedOperationTimeNanos(discardedTimeNanos)
-          .build();
+      return Rejections.createStaleOperationId(discardedTimeNanos);
     }
     if (region.getRecord().getFilesCount() > maxFileCount) {
       return Rejections.createOverloaded(OverloadCause.FILE_COUNT);

@@ -28,6 +28,7 @@ class FaultTestCommandTest {
     assertThat(verdict.faultCount()).isPositive();
     assertThat(verdict.splitCount()).isPositive();
     assertThat(verdict.mergeCount()).isPositive();
+    assertThat(verdict.rangeDeleteCount()).isPositive();
     assertThat(verdict.scanCount()).isPositive();
     assertThat(directory.resolve("timeline.svg")).content().contains("<circle");
     assertSuccess("verify", historyFile);

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,6 +132,24 @@ public final class SimulatedDisk implements Disk {
 
   public void setFailureMode(FailureMode newFailureMode) {
     failureMode = newFailureMode;
+  }
+
+  /** Returns the names of the files in which {@code pattern} occurs. */
+  public List<String> listFilesContaining(byte[] pattern) {
+    var names = new ArrayList<String>();
+    for (String name : listFiles()) {
+      ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(getSizeBytes(name)));
+      try (DiskFile file = openFile(name)) {
+        file.read(0, content);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+      if (new String(content.array(), StandardCharsets.ISO_8859_1)
+          .contains(new String(pattern, StandardCharsets.ISO_8859_1))) {
+        names.add(name);
+      }
+    }
+    return names;
   }
 
   public long getUsedBytes() {

@@ -42,6 +42,7 @@ public final class Main {
           TableCommands.class,
           WriteCommands.Put.class,
           WriteCommands.Delete.class,
+          WriteCommands.DeleteRange.class,
           WriteCommands.Increment.class,
           ReadCommands.Get.class,
           ReadCommands.ScanRows.class,

@@ -8,12 +8,14 @@ import io.regionstore.client.Selection;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.options.ParsingConverter;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
@@ -97,6 +99,21 @@ final class ReadCommands {
     Scan createScan() {
       return Scan.forPrefix(ByteText.parse(prefix))
           .withRange(ByteText.parse(startKey), ByteText.parse(endKey));
+    }
+
+    /** Returns the selected keys. It is a usage error of {@code command} if there are none. */
+    KeyRange requireNonEmptyRange(CommandSpec command) {
+      byte[] prefixBytes = ByteText.parse(prefix);
+      KeyRange range =
+          KeyRange.copyOf(prefixBytes, KeyRange.computePrefixEnd(prefixBytes))
+              .intersect(KeyRange.copyOf(ByteText.parse(startKey), ByteText.parse(endKey)));
+      if (range.isEmpty()) {
+        throw new ParameterException(
+            command.commandLine(),
+            "no key matches --prefix '%s', --start '%s' and --end '%s'"
+                .formatted(prefix, startKey, endKey));
+      }
+      return range;
     }
   }
 

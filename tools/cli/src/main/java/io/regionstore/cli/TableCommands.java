@@ -7,6 +7,7 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.options.ParsingConverter;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
@@ -239,12 +240,21 @@ final class TableCommands {
 
   @Command(
       name = "compact",
-      description = "Rewrite all files of a table, which removes references and deleted cells.",
-      footer = "  regionstore table compact vehicles")
+      description =
+          "Rewrite the files of a table, or of the regions that overlap a key range, which removes references and deleted cells.",
+      footer = {
+        "  regionstore table compact vehicles",
+        "  regionstore table compact readings --prefix 'van-7#'"
+      })
   static final class Compact extends ClientCommand.ForTable {
+    @Mixin private ReadCommands.RangeArguments rangeArguments;
+
     @Override
     void execute(RegionStoreClient client) {
-      client.getAdmin().compactTable(tableName);
+      KeyRange range = rangeArguments.requireNonEmptyRange(command);
+      client
+          .getAdmin()
+          .compactRange(tableName, range.start().toByteArray(), range.end().toByteArray());
     }
   }
 

@@ -2,15 +2,18 @@ package io.regionstore.cli;
 
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.RowMutation;
+import io.regionstore.protocol.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 
-/** The commands that change one row. */
+/** The commands that change rows. */
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class WriteCommands {
   private WriteCommands() {}
@@ -80,6 +83,31 @@ final class WriteCommands {
         }
       }
       client.getTable(tableName).mutate(mutation);
+    }
+  }
+
+  @Command(
+      name = "delete-range",
+      description =
+          "Delete all rows of a key range, at a cost that does not grow with their number.",
+      footer = "  regionstore delete-range readings --prefix 'van-7#'")
+  static final class DeleteRange extends ClientCommand.ForTable {
+    @Mixin private ReadCommands.RangeArguments rangeArguments;
+
+    @Option(names = "--all", description = "Delete every row, in place of a range.")
+    private boolean deletesAllRows;
+
+    @Override
+    void execute(RegionStoreClient client) {
+      KeyRange range = rangeArguments.requireNonEmptyRange(command);
+      if (range.equals(KeyRange.ALL) != deletesAllRows) {
+        throw new ParameterException(
+            command.commandLine(),
+            "expected either --all, or a non-empty --prefix, --start or --end");
+      }
+      client
+          .getTable(tableName)
+          .deleteRange(range.start().toByteArray(), range.end().toByteArray());
     }
   }
 

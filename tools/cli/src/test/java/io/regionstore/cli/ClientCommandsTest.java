@@ -54,6 +54,26 @@ class ClientCommandsTest {
   }
 
   @Test
+  void deletesAndCompactsKeyRanges() {
+    cluster.execute("table create ranges --family f --split-key b2").expectSuccess();
+    for (String key : List.of("a", "b1", "b2", "c", "d", "e")) {
+      cluster.execute("put ranges " + key + " f:q=value").expectSuccess();
+    }
+
+    cluster.execute("delete-range ranges").expectError(2, "expected either --all");
+    cluster.execute("delete-range ranges --prefix=").expectError(2, "expected either --all");
+    cluster.execute("delete-range ranges --all --prefix a").expectError(2, "expected either --all");
+    cluster.execute("delete-range ranges --start d --end a").expectError(2, "no key matches");
+    cluster.execute("delete-range ranges --prefix b").expectSuccess();
+    cluster.execute("delete-range ranges --start d --end e").expectSuccess();
+    cluster.execute("table compact ranges --prefix b").expectSuccess();
+    assertThat(cluster.queryField("scan ranges", "key")).containsExactly("a", "c", "e");
+
+    cluster.execute("delete-range ranges --all").expectSuccess();
+    assertThat(cluster.queryField("count ranges", "count")).containsExactly("0");
+  }
+
+  @Test
   void benchReplacesOnlyItsOwnTable() {
     String command = "bench workload ycsb-a --records 10 --clients 1 --warmup 0s --duration 200ms";
     assertThat(cluster.queryField(command + " --keep-table", "audited_row_count"))

@@ -6,7 +6,6 @@ import io.regionstore.runtime.Disk.DiskFile;
 import io.regionstore.runtime.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Queue;
@@ -27,7 +26,7 @@ public final class RecycledFiles {
   public record Limits(long minFileBytes, int maxFileCount, long maxTotalBytes, Duration maxAge) {
     /** Logs release many segments at once after a flush, and then need as much space again. */
     public static Limits forJournalFiles(long maxTotalBytes) {
-      return new Limits(0, 32, maxTotalBytes, ChronoUnit.FOREVER.getDuration());
+      return new Limits(0, 32, maxTotalBytes, Duration.ofMinutes(2));
     }
 
     /** A small store file is freed by one short request. */

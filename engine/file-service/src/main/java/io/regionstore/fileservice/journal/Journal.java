@@ -106,6 +106,12 @@ public final class Journal {
             .toList());
   }
 
+  /** Deletes the expired recycled files, and closes an expired file so that it can be freed. */
+  public void expireFiles() {
+    files.deleteExpiredRecycledFiles();
+    files.findExpiredFile().ifPresent(writer::closeIfIdle);
+  }
+
   public boolean isDamaged(JournalFile file) {
     return file.getSequence() <= lastDamagedSequence;
   }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file of the journal, named {@code journal-SEQUENCE-ID} with the id of its pages in
@@ -26,8 +27,14 @@ public final class JournalFile {
   private final ReplicaFile diskFile;
   private int runningAccessCount;
 
+  /** Null unless this incarnation has filled the file. */
+  private @Nullable Overflow overflow;
+
   /** A lower bound on the size of the disk file. Owned by the running commit. */
   private int allocatedPageCount;
+
+  /** The pages of a full file's last commit that lie beyond the configured file size. */
+  record Overflow(int firstPageIndex, int endPageIndex) {}
 
   /** A blocking access to the file. */
   interface Operation {
@@ -69,6 +76,14 @@ public final class JournalFile {
 
   String getReleasedName() {
     return getName() + RELEASED_SUFFIX;
+  }
+
+  void markFull(Overflow lastCommitOverflow) {
+    overflow = lastCommitOverflow;
+  }
+
+  @Nullable Overflow getOverflow() {
+    return overflow;
   }
 
   /** Returns whether an {@link #access} is running, during which the file must not be released. */

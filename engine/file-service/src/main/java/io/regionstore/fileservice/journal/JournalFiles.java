@@ -4,12 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
+import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.RecycledFiles;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Futures;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -20,11 +27,20 @@ import java.util.concurrent.CompletableFuture;
  * end. Owned by the event loop.
  */
 public final class JournalFiles {
+  /**
+   * Bounds how long a quiet journal keeps the bytes of a deleted segment. See journal/erasure.md.
+   */
+  private static final Duration MAX_FILE_AGE = Duration.ofMinutes(5);
+
   private final Environment environment;
   private final Disk disk;
   private final DiskScheduler scheduler;
   private final RecycledFiles recycledFiles;
   private final NavigableMap<Long, JournalFile> filesBySequence = new TreeMap<>();
+
+  /** When each file was created or recovered. */
+  private final Map<Long, Long> startNanosBySequence = new HashMap<>();
+
   private long lastSequence;
   private long lastClosedSequence;
 
@@ -43,7 +59,7 @@ public final class JournalFiles {
             disk,
             scheduler,
             RecycledFiles.Limits.forJournalFiles(recycledBytes));
-    files.forEach(file -> filesBySequence.put(file.getSequence(), file));
+    files.forEach(this::addFile);
     this.lastSequence = files.isEmpty() ? 0 : filesBySequence.lastKey();
     this.lastClosedSequence = lastSequence;
   }
@@ -75,6 +91,17 @@ public final class JournalFiles {
         : Optional.of(getOldestFile());
   }
 
+  /** Returns the oldest file if it has exceeded its maximum age. */
+  public Optional<JournalFile> findExpiredFile() {
+    long nowNanos = environment.getEventLoop().getMonotonicNanos();
+    return Optional.ofNullable(filesBySequence.firstEntry())
+        .filter(
+            oldest ->
+                nowNanos - requireNonNull(startNanosBySequence.get(oldest.getKey()))
+                    > MAX_FILE_AGE.toNanos())
+        .map(Map.Entry::getValue);
+  }
+
   public int getFileCount() {
     return filesBySequence.size();
   }
@@ -90,7 +117,7 @@ public final class JournalFiles {
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
-                filesBySequence.put(file.getSequence(), file);
+                addFile(file);
               } else {
                 scheduler.deleteFile(disk, file.getName());
               }
@@ -98,21 +125,69 @@ public final class JournalFiles {
         .thenApply(_ -> file);
   }
 
-  /** Removes the oldest file, which must have no live entry. Calls must not overlap. */
+  /**
+   * Removes the oldest file, which must have no live entry. Calls must not overlap.
+   *
+   * <p>No appended byte may outlive the file's next use. So only a full file is recycled, since it
+   * has overwritten its previous content, and the pages that its next use may not reach are zeroed.
+   */
   public CompletableFuture<Void> releaseOldestFile() {
     JournalFile file = getOldestFile();
+    JournalFile.Overflow overflow = file.getOverflow();
     return scheduler
         .retireFile(Priority.URGENT, file.getDiskFile())
         .thenCompose(_ -> scheduler.call(Priority.URGENT, () -> renameDurably(file)))
-        .thenAccept(
+        .thenCompose(
             sizeBytes -> {
               filesBySequence.remove(file.getSequence());
-              recycledFiles.addFile(file.getReleasedName(), sizeBytes);
+              startNanosBySequence.remove(file.getSequence());
+              if (overflow != null) {
+                return recycleFile(file.getReleasedName(), sizeBytes, overflow);
+              }
+              scheduler.deleteFile(disk, file.getReleasedName());
+              return Futures.completedVoid();
             });
+  }
+
+  void deleteExpiredRecycledFiles() {
+    recycledFiles.deleteExpiredFiles();
   }
 
   public void deleteRecycledFiles() {
     recycledFiles.deleteAllFiles();
+  }
+
+  private void addFile(JournalFile file) {
+    filesBySequence.put(file.getSequence(), file);
+    startNanosBySequence.put(file.getSequence(), environment.getEventLoop().getMonotonicNanos());
+  }
+
+  private CompletableFuture<Void> recycleFile(
+      String name, long sizeBytes, JournalFile.Overflow overflow) {
+    return scheduler
+        .run(Priority.URGENT, () -> zeroPages(name, overflow))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                recycledFiles.addFile(name, sizeBytes);
+              } else {
+                scheduler.deleteFile(disk, name);
+              }
+            });
+  }
+
+  /** Needs no sync, because a restart recycles none of the files that it finds. */
+  private void zeroPages(String name, JournalFile.Overflow overflow) throws IOException {
+    long endOffset = (long) overflow.endPageIndex() * Page.BYTES;
+    try (Disk.DiskFile file = disk.openFile(name)) {
+      for (long offset = (long) overflow.firstPageIndex() * Page.BYTES; offset < endOffset; ) {
+        ByteBuffer buffer = disk.getTransferBuffer();
+        int length = (int) Math.min(buffer.capacity(), endOffset - offset);
+        MemorySegment.ofBuffer(buffer.limit(length)).fill((byte) 0);
+        file.write(offset, buffer);
+        offset += length;
+      }
+    }
   }
 
   /** Gives {@code file} its released name, and returns its size. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,21 @@ final class JournalWriter {
     queue.add(request);
     startIfIdle();
     return request.result();
+  }
+
+  /** Closes the oldest file before it is full, unless a commit is running. */
+  void closeIfIdle(JournalFile oldestFile) {
+    if (isRunning) {
+      return;
+    }
+    if (oldestFile.equals(activeFile)) {
+      finishFile(oldestFile);
+    } else if (nextFile != null
+        && nextFile.state() == Future.State.SUCCESS
+        && oldestFile.equals(nextFile.resultNow())) {
+      nextFile = null;
+      files.closeThrough(oldestFile);
+    }
   }
 
   private void startIfIdle() {
@@ -144,6 +160,7 @@ final class JournalWriter {
       nextFile = files.createFile();
     }
     if (manifest.endPageIndex() >= filePageCount) {
+      file.markFull(new JournalFile.Overflow((int) filePageCount, manifest.endPageIndex()));
       finishFile(file);
     }
     if (isLast) {

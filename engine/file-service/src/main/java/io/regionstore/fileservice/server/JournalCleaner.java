@@ -48,6 +48,7 @@ final class JournalCleaner {
 
   /** Frees files for as long as the freed space justifies the writes. Calls must not overlap. */
   CompletableFuture<Void> freeFiles(BooleanSupplier isActive) {
+    journal.expireFiles();
     if (space.isJournalDiskLow()) {
       journal.getFiles().deleteRecycledFiles();
     }
@@ -71,6 +72,7 @@ final class JournalCleaner {
         && (liveBytes <= fileBytes / SPARSE_FILE_RATIO
             || garbageBytes > index.getLiveBytes() + toleratedGarbageBytes
             || needsSpace
+            || journal.getFiles().findExpiredFile().isPresent()
             || index.getEntryCount() > MAX_ENTRY_COUNT
             || journal.isDamaged(file));
   }

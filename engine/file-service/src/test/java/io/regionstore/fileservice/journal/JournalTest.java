@@ -67,6 +67,36 @@ class JournalTest {
   }
 
   @Test
+  void erasesLongLastCommitOfFileThatIsRecycledContinually() {
+    byte[] content = createContent(2, 2 * FILE_BYTES);
+    byte[] sample = Arrays.copyOfRange(content, content.length - 16, content.length);
+    FileWriter writer = cluster.createLogSegment(client);
+    cluster.append(writer, content, 0, content.length);
+    cluster.runForSeconds(1);
+    assertThat(node.disk.listFilesContaining(sample)).isNotEmpty();
+
+    deleteSegment(writer.getFileId());
+    for (int count = 0; count < 10; count++) {
+      deleteSegment(writeSegment(10 * LARGE_APPEND_BYTES, LARGE_APPEND_BYTES));
+    }
+
+    assertThat(node.disk.listFilesContaining(sample)).isEmpty();
+  }
+
+  @Test
+  void freesExpiredActiveFileAndItsUnusedSuccessor() {
+    int length = 9 * LARGE_APPEND_BYTES;
+    long fileId = writeSegment(length, LARGE_APPEND_BYTES);
+    assertThat(node.listJournalFiles()).hasSize(2);
+
+    cluster.runForSeconds(310);
+    assertThat(node.listJournalFiles()).isEmpty();
+    deleteSegment(writeSegment(1000, 1000));
+
+    assertReplicaAfterPowerLoss(fileId, length);
+  }
+
+  @Test
   void relocatesQuietOpenLogThatPinsFile() {
     FileWriter quietWriter = cluster.createLogSegment(client);
     cluster.append(quietWriter, CONTENT, 0, 100);

@@ -74,7 +74,9 @@ public final class FileStatistics {
   }
 
   /** Adds a deduplication record. Deduplication records arrive by ascending operation time. */
-  void addDeduplicationRecord(Slice deduplicationKey) {
+  void addDeduplicationRecord(Slice deduplicationKey, Slice result) {
+    // A write has no result, and a check-and-mutate has one byte.
+    reference.setHasResultCells(reference.getHasResultCells() || result.getLength() > 1);
     rowKeys.addValue(DeduplicationKeys.getRowKey(deduplicationKey));
     reference.setMaxOperationTimeNanos(DeduplicationKeys.getOperationTimeNanos(deduplicationKey));
   }

@@ -74,7 +74,7 @@ public final class StoreFileWriter {
   }
 
   public void addDeduplicationRecord(Slice deduplicationKey, Slice result) {
-    statistics.addDeduplicationRecord(deduplicationKey);
+    statistics.addDeduplicationRecord(deduplicationKey, result);
     if (deduplicationRecords.isExternal(result)) {
       deduplicationRecords.addExternalEntry(deduplicationKey, result, /* isRow= */ false);
     } else {

@@ -75,6 +75,16 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
         .max(Comparator.comparingDouble(CompactionPlan::priority));
   }
 
+  /** See {@link StorageEngine#planOverdueRewrite}. */
+  public CompactionPlan planOverdueRewrite(
+      List<FileReference> files, List<FileReference> overdueFiles) {
+    return planRewriteAround(
+        files,
+        overdueFiles,
+        new TimeWindows(files, retention, maxFileBytes),
+        ReclaimPolicy.RECLAIM_PRIORITY);
+  }
+
   /** Plans a merge among the {@code runs} of one window. A closed window becomes one run. */
   private Optional<CompactionPlan> planWindow(
       List<FileReference> files, List<SortedRun> runs, TimeWindows windows, boolean isBusy) {
@@ -147,7 +157,7 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
     return references.stream()
         .filter(file -> !file.hasPackedAtMicros() && !isMostlyLive.test(file))
         .findFirst()
-        .map(file -> planRewriteAround(files, file, windows, DEAD_BYTES_PRIORITY))
+        .map(file -> planRewriteAround(files, List.of(file), windows, DEAD_BYTES_PRIORITY))
         .or(
             () ->
                 references.stream()
@@ -155,17 +165,24 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
                     .map(
                         file ->
                             planRewriteAround(
-                                files, file, windows, CompactionPlan.DEFERRABLE_PRIORITY)));
+                                files,
+                                List.of(file),
+                                windows,
+                                CompactionPlan.DEFERRABLE_PRIORITY)));
   }
 
+  /** Rewrites the first of {@code dueFiles}, with the adjacent due and shared files. */
   private CompactionPlan planRewriteAround(
-      List<FileReference> files, FileReference reference, TimeWindows windows, double priority) {
-    int startIndex = files.indexOf(reference);
+      List<FileReference> files,
+      List<FileReference> dueFiles,
+      TimeWindows windows,
+      double priority) {
+    int startIndex = files.indexOf(dueFiles.getFirst());
     int endIndex = startIndex + 1;
-    while (isRewritableTogether(files, startIndex, endIndex + 1, windows)) {
+    while (isRewritableTogether(files, dueFiles, startIndex, endIndex + 1, windows)) {
       endIndex++;
     }
-    while (isRewritableTogether(files, startIndex - 1, endIndex, windows)) {
+    while (isRewritableTogether(files, dueFiles, startIndex - 1, endIndex, windows)) {
       startIndex--;
     }
     return createPlan(files, startIndex, endIndex, priority);
@@ -173,12 +190,16 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
 
   /** A shared file has to be rewritten at some time in any case. */
   private boolean isRewritableTogether(
-      List<FileReference> files, int startIndex, int endIndex, TimeWindows windows) {
+      List<FileReference> files,
+      List<FileReference> dueFiles,
+      int startIndex,
+      int endIndex,
+      TimeWindows windows) {
     return startIndex >= 0
         && endIndex <= files.size()
         && endIndex - startIndex <= MAX_MERGE_WIDTH
-        && isShared(files.get(startIndex))
-        && isShared(files.get(endIndex - 1))
+        && Stream.of(files.get(startIndex), files.get(endIndex - 1))
+            .allMatch(file -> isShared(file) || dueFiles.contains(file))
         && sumSizes(files.subList(startIndex, endIndex)) <= maxFileBytes
         && windows.fitsWindow(files.subList(startIndex, endIndex));
   }

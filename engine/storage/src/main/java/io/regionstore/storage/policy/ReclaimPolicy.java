@@ -25,7 +25,7 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
   private static final double FAMILY_PRIORITY = 0.01;
 
   /** Above ordinary merges, which a region under heavy writes never runs out of. */
-  private static final double RECLAIM_PRIORITY = 3;
+  static final double RECLAIM_PRIORITY = 3;
 
   /**
    * The share of expired bytes or of tombstones that justifies a rewrite. It exceeds the share of

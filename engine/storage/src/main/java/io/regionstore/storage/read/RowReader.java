@@ -121,11 +121,7 @@ public final class RowReader {
         resumeKey = isReverse ? lastKey.toByteArray() : lastKey.createSuccessor();
       }
     }
-    KeyBounds remainingBounds =
-        requestBounds.intersect(
-            isReverse
-                ? new KeyBounds(Bytes.EMPTY, resumeKey)
-                : new KeyBounds(resumeKey, Bytes.EMPTY));
+    KeyBounds remainingBounds = requestBounds.resumeAt(resumeKey, isReverse);
     ScanResponse.Builder response = ScanResponse.newBuilder().setRows(page.toByteString());
     context.setPageRowCount(page.getRowCount());
     releaseLargeRow();

@@ -1,7 +1,9 @@
 package io.regionstore.storage.read;
 
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.SeriesBounds;
 import io.regionstore.storage.Memtable;
 import io.regionstore.storage.WouldBlockException;
@@ -33,6 +35,7 @@ public record SourceSet(
    *
    * @param age higher for an older source of the set
    * @param seriesPrefixLength 0 if the suffixes are unknown
+   * @param mask null unless a range tombstone masks the file
    */
   public record BoundedFile(
       FileReference reference,
@@ -41,8 +44,10 @@ public record SourceSet(
       KeyBounds bounds,
       int seriesPrefixLength,
       byte[] minSuffix,
-      byte[] endSuffix) {
-    static BoundedFile of(FileReference reference, int age, KeyBounds regionBounds) {
+      byte[] endSuffix,
+      @Nullable RangeMask mask) {
+    static BoundedFile of(
+        FileReference reference, int age, KeyBounds regionBounds, @Nullable RangeMask mask) {
       SeriesBounds series = reference.getSeriesBounds();
       return new BoundedFile(
           reference,
@@ -51,7 +56,19 @@ public record SourceSet(
           KeyBounds.of(reference).intersect(regionBounds),
           series.getPrefixLength(),
           series.getMinSuffix().toByteArray(),
-          Slice.wrap(series.getMaxSuffix().toByteArray()).createSuccessor());
+          Slice.wrap(series.getMaxSuffix().toByteArray()).createSuccessor(),
+          mask);
+    }
+
+    boolean isKeyVisible(Slice key) {
+      return bounds.contains(key) && (mask == null || !mask.findFragment(key).isMasked());
+    }
+
+    SourceCursor openRows(BlockLoader loader, SourceQuery query, RequestContext context) {
+      return mask == null
+          ? new FileCursor(loader, storeFile, query, context)
+          : new MaskedFileCursor(
+              mask, query, remainder -> new FileCursor(loader, storeFile, remainder, context));
     }
 
     /** Returns bounds on the keys with {@code seriesPrefix}, from the reference alone. */
@@ -74,11 +91,19 @@ public record SourceSet(
 
   /** Returns the set of the given sources, each list oldest first. */
   public static SourceSet of(
-      BlockLoader loader, KeyRange range, List<Memtable> memtables, List<FileReference> files) {
+      BlockLoader loader,
+      KeyRange range,
+      List<Memtable> memtables,
+      List<FileReference> files,
+      List<RangeTombstone> tombstones) {
     KeyBounds bounds = KeyBounds.of(range);
+    RangeMask mask = RangeMask.fromTombstones(tombstones);
     var boundedFiles = new ArrayList<BoundedFile>(files.size());
     for (FileReference reference : files.reversed()) {
-      var file = BoundedFile.of(reference, memtables.size() + boundedFiles.size(), bounds);
+      RangeMask fileMask =
+          FileReferences.isMaskedByAny(reference, tombstones) ? mask.forFile(reference) : null;
+      var file =
+          BoundedFile.of(reference, memtables.size() + boundedFiles.size(), bounds, fileMask);
       if (!file.bounds().isEmpty()) {
         boundedFiles.add(file);
       }
@@ -119,7 +144,7 @@ public record SourceSet(
       emitFirstEntry(memtable.openRows(query, context), sink);
     }
     for (BoundedFile file : files) {
-      if (!sink.hasRowDelete() && file.bounds().contains(keySlice)) {
+      if (!sink.hasRowDelete() && file.isKeyVisible(keySlice)) {
         emitFirstEntry(new FileCursor(loader, file.storeFile(), query, context), sink);
       }
     }
@@ -172,9 +197,8 @@ public record SourceSet(
         if (!fileBounds.isEmpty()) {
           byte[] openingKey = orderingBounds.getFirstBound(query.isReverse());
           return new MergingCursor.Input(
-              new FileCursor(
+              file.openRows(
                   sources.loader,
-                  file.storeFile(),
                   query.narrowToFile(fileBounds, candidate.seriesRowCount()),
                   context),
               file.age(),

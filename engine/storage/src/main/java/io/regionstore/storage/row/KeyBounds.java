@@ -51,6 +51,12 @@ public record KeyBounds(byte[] start, byte[] end) {
             : other.end);
   }
 
+  /** Returns what remains for a scan that continues at {@code boundary}. */
+  public KeyBounds resumeAt(byte[] boundary, boolean isReverse) {
+    return intersect(
+        isReverse ? new KeyBounds(Bytes.EMPTY, boundary) : new KeyBounds(boundary, Bytes.EMPTY));
+  }
+
   /** Returns the narrowest bounds that contain both these and {@code other}. */
   public KeyBounds span(KeyBounds other) {
     return new KeyBounds(

@@ -37,6 +37,9 @@ public sealed interface Event {
   record RowOperation(Interval time, int key, Action action, Outcome outcome, boolean isBatched)
       implements Event {}
 
+  /** A delete of the keys in [startKey, endKey). */
+  record RangeDelete(Interval time, int startKey, int endKey, Outcome outcome) implements Event {}
+
   /** A completed scan of the keys in [startKey, endKey), with the rows in the order received. */
   record RangeScan(
       Interval time, int startKey, int endKey, boolean isReverse, int limit, List<ScannedRow> rows)

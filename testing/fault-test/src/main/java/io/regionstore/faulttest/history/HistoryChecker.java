@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  *
  * <p>Linearizability of each row implies durability, a single owner, atomic rows, that a rejected
  * write never applies and that no write applies twice. A scan counts as a read of every key that it
- * covered, so a missing or stale row violates linearizability too.
+ * covered, so a missing or stale row violates linearizability too. A range delete counts as one
+ * delete of each of its keys.
  */
 public final class HistoryChecker {
   static final Duration MAX_SETTLING_TIME = Duration.ofSeconds(30);
@@ -70,6 +71,11 @@ public final class HistoryChecker {
       case RowOperation operation -> addOperation(operation);
       case RangeScan scan -> checkScan(scan);
       case Event.SnapshotScan snapshot -> checkSnapshot(snapshot);
+      case Event.RangeDelete(var time, int startKey, int endKey, var outcome) -> {
+        for (int key = startKey; key < endKey; key++) {
+          addOperation(new RowOperation(time, key, new Action.DeleteRow(), outcome, true));
+        }
+      }
       case Listing listing -> checkListing(listing);
       case Event.ClusterCheck check -> {
         outageViolations.clear();
@@ -203,6 +209,9 @@ public final class HistoryChecker {
         outcomeCounts.getOrDefault(Outcome.REFUSED, 0L),
         outcomeCounts.getOrDefault(Outcome.UNKNOWN, 0L),
         History.selectEvents(events, RangeScan.class).size(),
+        History.selectEvents(events, Event.RangeDelete.class).stream()
+            .filter(delete -> delete.outcome() == Outcome.ACKNOWLEDGED)
+            .count(),
         History.selectEvents(events, Listing.class).size(),
         History.selectEvents(events, Event.Move.class).size(),
         splits.size(),

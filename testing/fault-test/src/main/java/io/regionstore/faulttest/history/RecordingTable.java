@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordingTable {
   private static final int MAX_SCAN_KEYS = 60;
   private static final int MAX_BATCH_ROWS = 20;
+  private static final int MAX_RANGE_DELETE_KEYS = 12;
   private static final int MAX_SCANS_PER_CALL = 4;
 
   private record ScanQuery(int startKey, int endKey, boolean isReverse, int limit, int pageSize) {
@@ -73,6 +75,43 @@ final class RecordingTable {
             (completed, failure) -> {
               Action action = failure == null ? completed : request;
               recordWrite(history.measureSince(startNanos), key, action, failure, false);
+              return null;
+            });
+  }
+
+  /** Deletes a range at or above {@code minKey}, between and beside writes of its first row. */
+  CompletableFuture<Void> deleteRandomRange(int minKey) {
+    int startKey = random.nextInt(minKey, keys.getKeyCount());
+    int endKey = Math.min(keys.getKeyCount(), startKey + 1 + random.nextInt(MAX_RANGE_DELETE_KEYS));
+    return writeRow(startKey)
+        .thenCompose(
+            _ ->
+                CompletableFuture.allOf(
+                    deleteRange(startKey, endKey),
+                    writeRow(startKey).thenCompose(_ -> writeRow(startKey))))
+        .thenCompose(_ -> runScan(chooseScan(startKey)));
+  }
+
+  /** Ends the range before the first key that has too many open writes. */
+  private CompletableFuture<Void> deleteRange(int startKey, int maxEndKey) {
+    int endKey =
+        IntStream.range(startKey, maxEndKey)
+            .dropWhile(keys::tryOpenWrite)
+            .findFirst()
+            .orElse(maxEndKey);
+    long startNanos = history.getNanos();
+    return table
+        .deleteRange(RowFormat.encodeKey(startKey), RowFormat.encodeKey(endKey))
+        .handle(
+            (_, failure) -> {
+              Outcome outcome =
+                  classifyOutcome(failure, () -> "a range delete from key " + startKey);
+              if (outcome != Outcome.UNKNOWN) {
+                IntStream.range(startKey, endKey).forEach(keys::closeWrite);
+              }
+              history.add(
+                  new Event.RangeDelete(
+                      history.measureSince(startNanos), startKey, endKey, outcome));
               return null;
             });
   }
@@ -167,7 +206,7 @@ final class RecordingTable {
             });
   }
 
-  /** Odd keys are never deleted, so a lost or repeated increment stays visible until the audit. */
+  /** Deletes no odd key, so a lost or repeated increment stays visible until the audit. */
   private Action chooseWrite(int key) {
     long value = keys.createUniqueValue();
     boolean isDeletable = key % 2 == 0;
@@ -207,16 +246,21 @@ final class RecordingTable {
     };
   }
 
+  private Outcome classifyOutcome(@Nullable Throwable failure, Supplier<String> description) {
+    if (failure == null) {
+      return Outcome.ACKNOWLEDGED;
+    }
+    if (!Futures.isTransient(failure)) {
+      history.addAnomaly(description.get() + " failed with " + failure);
+    }
+    return Futures.unwrap(failure) instanceof OutcomeUnknownException
+        ? Outcome.UNKNOWN
+        : Outcome.REFUSED;
+  }
+
   private void recordWrite(
       Interval time, int key, Action action, @Nullable Throwable failure, boolean isBatched) {
-    Outcome outcome = Outcome.ACKNOWLEDGED;
-    if (failure != null) {
-      boolean isUnknown = Futures.unwrap(failure) instanceof OutcomeUnknownException;
-      outcome = isUnknown ? Outcome.UNKNOWN : Outcome.REFUSED;
-      if (!Futures.isTransient(failure)) {
-        history.addAnomaly("%s on key %d failed with %s".formatted(action, key, failure));
-      }
-    }
+    Outcome outcome = classifyOutcome(failure, () -> action + " on key " + key);
     if (outcome != Outcome.UNKNOWN) {
       keys.closeWrite(key);
     }

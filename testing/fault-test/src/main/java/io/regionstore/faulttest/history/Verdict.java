@@ -18,6 +18,7 @@ public record Verdict(
     long refusedCount,
     long unknownCount,
     int scanCount,
+    long rangeDeleteCount,
     int listingCount,
     int moveCount,
     int splitCount,

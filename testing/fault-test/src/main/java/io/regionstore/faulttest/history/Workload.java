@@ -33,7 +33,8 @@ public final class Workload {
   /**
    * The shape of the load.
    *
-   * @param keyCount the number of distinct row keys, which bounds the number of splits
+   * @param keyCount the number of row keys that no range delete covers. Range deletes get a further
+   *     eighth
    * @param operationInterval the mean delay between a result and the same loop's next operation
    * @param splitInterval the mean delay between requested splits. Merges and moves are each a third
    *     as frequent
@@ -51,7 +52,7 @@ public final class Workload {
   public Workload(Options options, History history) {
     this.options = options;
     this.history = history;
-    this.keys = new KeySpace(options.keyCount());
+    this.keys = new KeySpace(options.keyCount() + options.keyCount() / 8);
   }
 
   /** Returns the definition of the table, which the caller creates. */
@@ -59,12 +60,16 @@ public final class Workload {
     return RowFormat.defineTable(options.tableName());
   }
 
-  /** Starts row operations and scans through {@code client}. */
+  /** Starts row operations, scans and range deletes through {@code client}. */
   public void startClient(Environment environment, RegionStoreClient client) {
     RecordingTable table = createTable(environment, client);
     for (int index = 0; index < LOOPS_PER_CLIENT; index++) {
       startLoop(environment, options.operationInterval(), table::runRandomOperation);
     }
+    startLoop(
+        environment,
+        options.splitInterval().multipliedBy(3),
+        () -> table.deleteRandomRange(options.keyCount()));
   }
 
   /** Starts splits, merges, moves, flushes, compactions and checks through {@code client}. */
@@ -133,7 +138,7 @@ public final class Workload {
   /** Scans the whole table in both directions, and lists and checks its regions. */
   public CompletableFuture<Void> auditTable(Environment environment, RegionStoreClient client) {
     RecordingTable table = createTable(environment, client);
-    int keyCount = options.keyCount();
+    int keyCount = keys.getKeyCount();
     return table
         .scanRange(0, keyCount, false, Integer.MAX_VALUE, AUDIT_PAGE_SIZE)
         .thenCompose(_ -> table.scanRange(0, keyCount, true, Integer.MAX_VALUE, AUDIT_PAGE_SIZE))

@@ -52,6 +52,18 @@ class BackgroundRewriteTest {
   }
 
   @Test
+  void rewritesOverdueReferencesWhileBusy() {
+    ScriptedCluster script = startCluster(defineTable(), "384");
+    writeAndFlushRows(script, 300);
+    script.splitAt("row250");
+
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofMinutes(10)));
+    script.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(script.listRegions()).allMatch(region -> region.referenceCount() == 0);
+  }
+
+  @Test
   void removesFewTombstonesOnceScansHaveSkippedThemOften() {
     var script = new ScriptedCluster(1, defineTable(), Map.of("storage.scan-page-size", "256KiB"));
     script.await(

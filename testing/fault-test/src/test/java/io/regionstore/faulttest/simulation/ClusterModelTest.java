@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares a series table with an in-memory model, across changes to its retention rule, rejections
- * at the row size limit, splits, merges, concurrent moves and log replays.
+ * at the row size limit, range deletes, splits, merges, concurrent moves and log replays.
  */
 class ClusterModelTest {
   private static final int OPERATION_COUNT = 400;
@@ -87,6 +87,9 @@ class ClusterModelTest {
     script.await(script.table.deleteRow("clock"));
 
     for (int count = 0; count < OPERATION_COUNT; count++) {
+      if (count % 40 == 39) {
+        deleteRandomRange();
+      }
       int choice = random.nextInt(100);
       if (choice < 60) {
         mutateRow();
@@ -138,6 +141,13 @@ class ClusterModelTest {
       assertThat(rejection).hasMessageContaining("storage.max-row-size");
       assertThat(valueBytes + CELL_OVERHEAD_BYTES * liveCells.size()).isGreaterThan(MAX_ROW_BYTES);
     }
+  }
+
+  private void deleteRandomRange() {
+    String startKey = drawKey();
+    String endKey = startKey.substring(0, random.nextInt(2, 4)) + "~";
+    script.await(script.table.deleteRange(startKey, endKey));
+    expectedRows.subMap(startKey, endKey).clear();
   }
 
   private void changeRule() {

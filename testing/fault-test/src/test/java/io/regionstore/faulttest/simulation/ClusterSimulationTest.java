@@ -43,6 +43,7 @@ class ClusterSimulationTest {
             Failpoint.SPLIT_PARENT_OFFLINE,
             Failpoint.MERGE_PARENTS_OFFLINE,
             Failpoint.MOVE_LOGGED,
+            Failpoint.RANGE_DELETE_FLUSHED,
             Failpoint.FLUSH_WRITTEN,
             Failpoint.COMPACTION_WRITTEN)) {
       for (CommitFault fault : CommitFault.values()) {
