@@ -60,6 +60,8 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [split-guards](split-guards.md) | Merging a byte about once while regions split |
 | [file-count-target](file-count-target.md) | Keeping files per region level while regions multiply |
 | [expiry-and-tombstones](expiry-and-tombstones.md) | Time windows, wrong timestamps, and compactions that deletes trigger |
+| [range-delete](range-delete.md) | Range tombstones in the region record, and why references are not cut |
+| [erasure](erasure.md) | Every copy of a deleted value, and the age limit that removes each |
 | [unpacking](unpacking.md) | When to rewrite a packed file |
 | [dense-machines](dense-machines.md) | Latency with 24 servers on a machine, local and delayed replicas, replays that shared one machine, and the CPU time of a start |
 | [lean-servers](lean-servers.md) | Collector pauses, compilers, the ahead-of-time cache and wake-ups of many small servers |

@@ -20,7 +20,7 @@ retries in 1.6 s, and no client retries an increment, so the gateway has to hide
   timestamps between gateways. Rounding down per request can hide a write behind a native one in the same
   millisecond. Rounding up makes timestamps run ahead of the clock when both kinds alternate.
 - **`DropRowRange` scans and deletes.** A range tombstone would be faster, but needs a new stored format
-  and its own split handling. Deletes by key need neither.
+  and its own split handling. Deletes by key need neither. A [range delete](range-delete.md) has since replaced this.
 - **Filters run after the merge, on a list of cells.** A read without a filter pays two untaken branches
   per row. Leading column, version and time bounds are pushed into the merge. Labels travel as cells of
   family 0, so the stored format is unchanged.

@@ -120,8 +120,9 @@ final class ErasurePolicy {
         && file.getErasableOperationTimeNanos() < host.getMinOperationTimeNanos();
   }
 
+  /** A time far in the future came from a wrong clock, and must not delay a rewrite. */
   private boolean isOlderThan(long timeMicros, Duration maxAge) {
-    return host.cluster().getClusterTimeMicros() - timeMicros
+    return Math.abs(host.cluster().getClusterTimeMicros() - timeMicros)
         > TimeUnit.MICROSECONDS.convert(maxAge);
   }
 }

@@ -68,7 +68,7 @@ class JournalTest {
 
   @Test
   void erasesLongLastCommitOfFileThatIsRecycledContinually() {
-    byte[] content = createContent(2, 2 * FILE_BYTES);
+    byte[] content = createContent(2, 13 * LARGE_APPEND_BYTES);
     byte[] sample = Arrays.copyOfRange(content, content.length - 16, content.length);
     FileWriter writer = cluster.createLogSegment(client);
     cluster.append(writer, content, 0, content.length);
