@@ -20,6 +20,8 @@ Only the last was built. The others were rejected by reasoning and arithmetic, n
 
 - **The range is locked during the flush and the commit.** With "flush, then commit" alone, an increment between the two reads the old counter and its
   result survives the delete, which no order of the two explains. Taking the whole region offline would also work, but would stall the other vehicles for a flush.
+- **Reads wait for the commit too.** At first they did not, since only the owner could reveal the deletion. Snapshots made that wrong: one can copy the tombstone
+  while the owner still awaits the commit's response.
 - **A running compaction is not abandoned.** Its output gets the sequence of its start, so later tombstones mask it. Otherwise a stream of deletes would starve
   the very compactions that remove their tombstones. For the same reason, a rewrite takes the file with the lowest sequence first.
 - **A split does not narrow a tombstone.** A retry is routed by its start key, and must learn how far the first attempt reached, or the upper daughter's part would

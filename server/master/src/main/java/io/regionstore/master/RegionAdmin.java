@@ -68,7 +68,8 @@ final class RegionAdmin {
         RETRY_TIMEOUT,
         () ->
             readRegions(tableId)
-                .thenCompose(records -> maintainRegions(records, /* isCompaction= */ false)));
+                .thenCompose(
+                    records -> maintainRegions(records, KeyRange.ALL, /* isCompaction= */ false)));
   }
 
   /** Asks each owner once to flush the table, whether or not the others can. */

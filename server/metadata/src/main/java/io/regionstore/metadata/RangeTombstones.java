@@ -64,6 +64,23 @@ public final class RangeTombstones {
         .build();
   }
 
+  /**
+   * Returns the tombstones without the keys of other regions. A snapshot copies regions at
+   * different times, so in a clone such a key may not have been deleted.
+   */
+  static List<RangeTombstone> narrowToRegion(RegionRecord record) {
+    return record.getRangeTombstonesList().stream()
+        .map(
+            tombstone -> {
+              KeyRange range = KeyRange.of(tombstone).intersect(KeyRange.of(record));
+              return tombstone.toBuilder()
+                  .setStartKey(range.start())
+                  .setEndKey(range.end())
+                  .build();
+            })
+        .toList();
+  }
+
   /** Returns the tombstones of two regions. One that both have inherited occurs once. */
   static List<RangeTombstone> mergeTombstones(RegionRecord lower, RegionRecord upper) {
     return Stream.of(lower, upper)

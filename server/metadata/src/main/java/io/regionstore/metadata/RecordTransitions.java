@@ -50,7 +50,12 @@ public final class RecordTransitions {
    * includes the maximum timestamp, so that new cells are newer than the cloned ones.
    */
   public static RegionRecord cloneContent(RegionRecord emptyRegion, RegionRecord source) {
-    return clearHistory(source).toBuilder().clearMergeParentIds().mergeFrom(emptyRegion).build();
+    return clearHistory(source).toBuilder()
+        .clearMergeParentIds()
+        .clearRangeTombstones()
+        .addAllRangeTombstones(RangeTombstones.narrowToRegion(source))
+        .mergeFrom(emptyRegion)
+        .build();
   }
 
   /** Gives the region to {@code newOwnerId}. The caller has fenced the present owner's log. */

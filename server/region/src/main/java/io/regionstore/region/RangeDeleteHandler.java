@@ -13,6 +13,7 @@ import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Lock the range, so that it rejects writes. Reads, and writes of other keys, continue.
  *   <li>Flush the region if a memtable has a row in the range. No replay restores one afterwards.
- *   <li>Commit point: one CAS adds a {@link RangeTombstone} that masks all present files.
+ *   <li>Commit point: one CAS adds a {@link RangeTombstone} that masks all present files. The range
+ *       also rejects reads until the outcome is definite.
  *   <li>Unlock the range.
  * </ol>
  *
@@ -128,7 +130,7 @@ final class RangeDeleteHandler {
   /** Runs while no other commit is in flight, so the record shows every earlier attempt. */
   private CompletableFuture<DeleteRangeResponse> commitOnce(
       Region region, DeleteRangeRequest request, RangeTombstone tombstone) {
-    if (!region.isServing()) {
+    if (!region.isServing() || isBeingDropped(region)) {
       return completedFuture(createRejection(Rejections.OFFLINE));
     }
     RegionRecord record = region.getRecord();
@@ -146,6 +148,7 @@ final class RangeDeleteHandler {
     RegionRecord replacement =
         RangeTombstones.discardObsolete(
             RecordTransitions.deleteRange(record, tombstone), host.getMinOperationTimeNanos());
+    region.setCommittingRange(KeyRange.of(tombstone));
     return commitQueue
         .commit(List.of(region), List.of(replacement))
         .thenApply(
@@ -154,13 +157,24 @@ final class RangeDeleteHandler {
                   case CommitQueue.Committed(var records) -> {
                     region.setRecord(records.getFirst());
                     host.environment().reachFailpoint(Failpoint.RANGE_DELETE_COMMITTED);
+                    if (isBeingDropped(region)) {
+                      throw new StoreException(
+                          ErrorCode.OUTCOME_UNKNOWN, "the table is being dropped");
+                    }
                     yield createSuccess(request, tombstone);
                   }
                   case CommitQueue.Superseded _ -> createRejection(Rejections.OFFLINE);
                   case CommitQueue.Lost _ ->
                       throw new StoreException(
                           ErrorCode.OUTCOME_UNKNOWN, region + " was lost during a range delete");
-                });
+                })
+        .whenComplete((_, _) -> region.setCommittingRange(null));
+  }
+
+  /** The undo snapshot of a drop may lack a tombstone that is committed meanwhile. */
+  private boolean isBeingDropped(Region region) {
+    TableSchema schema = host.cluster().findSchema(region.getTableId());
+    return schema == null || schema.getPendingDrop().getIsWholeTable();
   }
 
   private static @Nullable Rejection checkAdmission(

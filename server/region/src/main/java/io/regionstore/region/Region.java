@@ -66,6 +66,9 @@ final class Region {
   /** The ranges that take no writes, because a range delete is in progress. */
   private final List<KeyRange> lockedRanges = new ArrayList<>();
 
+  /** The range that serves no reads, because its tombstone may already be in a snapshot. */
+  private @Nullable KeyRange committingRange;
+
   private long skippedRowCountOffset;
 
   private Job lastFlush = Job.createEnded();
@@ -257,6 +260,14 @@ final class Region {
 
   void unlockRange(KeyRange lockedRange) {
     lockedRanges.remove(lockedRange);
+  }
+
+  @Nullable KeyRange getCommittingRange() {
+    return committingRange;
+  }
+
+  void setCommittingRange(@Nullable KeyRange deletedRange) {
+    committingRange = deletedRange;
   }
 
   boolean isKeyLocked(byte[] array, int keyOffset, int keyLength) {

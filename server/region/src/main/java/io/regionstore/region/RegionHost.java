@@ -11,6 +11,7 @@ import io.regionstore.metadata.ClusterView;
 import io.regionstore.metadata.SplitJournal;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.CompletedOperations;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.DeleteRangeResponse;
 import io.regionstore.protocol.Empty;
@@ -33,6 +34,7 @@ import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.UpdateResponse;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
+import io.regionstore.rpc.AuditLog;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
@@ -177,7 +179,8 @@ public final class RegionHost {
   }
 
   public CompletableFuture<DeleteRangeResponse> deleteRange(DeleteRangeRequest request) {
-    return Futures.invoke(() -> rangeDeleteHandler.deleteRange(request));
+    return AuditLog.wrapHandler(DataMethods.DELETE_RANGE, rangeDeleteHandler::deleteRange)
+        .apply(request);
   }
 
   public CompletableFuture<GetResponse> get(GetRequest request) {

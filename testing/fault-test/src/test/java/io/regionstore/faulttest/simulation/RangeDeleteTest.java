@@ -138,12 +138,37 @@ class RangeDeleteTest {
     CompletableFuture<Long> increment = script.table.increment("c", FAMILY, "q", 1);
     CompletableFuture<Void> put = script.table.put("d", FAMILY, "q", "value");
     script.put("z", "value");
-    assertKeys("a", "b", "c", "n", "y", "z");
+    assertThat(script.scanKeys(Scan.forRange("y", ""))).containsExactly("y", "z");
     assertThat(delete).isNotDone();
 
     assertThat(script.await(increment)).isEqualTo(1);
     script.await(put);
     assertKeys("a", "c", "d", "y", "z");
+  }
+
+  @Test
+  void servesNoRowWhoseTombstoneMayBeCommitted() {
+    NetworkRule replies =
+        network.delayMessages(
+            NetworkRule.matchReplies(ClusterMethods.COMMIT), Duration.ofMillis(300));
+    CompletableFuture<Void> _ = startDelete();
+    script.simulation.runUntil(() -> replies.getMatchCount() > 0, TIMEOUT);
+
+    CompletableFuture<Long> rowCount = script.table.countRows(Scan.ALL);
+
+    assertThat(script.get("n")).isEmpty();
+    assertThat(script.await(rowCount)).isEqualTo(2);
+  }
+
+  @Test
+  void restoresNoDeletedRowByUndrop() {
+    script.await(startDelete());
+    script.splitAt("m");
+
+    script.await(script.admin.dropTable(TABLE));
+    script.await(script.admin.undropTable(TABLE));
+
+    assertKeys("a", "y");
   }
 
   @Test
