@@ -51,6 +51,11 @@ Then 5,000 of 10,000 vehicles with 50 flushed rows each were deleted from one re
 | 4,000 | 5.6 ms | 18 ms | 236 ms | 40 MB |
 | 5,000 | 6.8 ms | 18 ms | 99 ms | 33 MB |
 
+The worst case is a vehicle that still reports, since each delete then flushes. 2,000 such deletes on one region took 15 ms at p50 and 35 ms at p99, with the data on tmpfs.
+The region had at most 40 files when sampled, and a writer of other vehicles in it saw 0.6 ms and 5.4 ms. On the shared disk, at a load average of 65, a put and its delete took about 110 ms.
+
+A 45 s `fault-test` acknowledged 261 range deletes beside 124 splits, 37 merges, 41 moves and 13 faults, with no violation.
+
 ## Costs that remain
 
 - A delete of unflushed rows freezes the table's memtable on that shard, as a move does, and adds a small file.

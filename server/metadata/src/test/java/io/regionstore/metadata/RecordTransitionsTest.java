@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SplitInTransition;
@@ -158,6 +159,18 @@ class RecordTransitionsTest {
     assertThat(RecordTransitions.merge(parents.getFirst(), parents.getLast(), 9).getFilesList())
         .extracting(FileReference::getFileId)
         .containsExactly(10L, 20L, 30L, 50L, 5L, 60L);
+  }
+
+  @Test
+  void narrowsRangeTombstonesOfCloneToItsRegion() {
+    var range = new KeyRange(ByteString.copyFromUtf8("b"), ByteString.copyFromUtf8("m"));
+    RegionRecord emptyRegion = RecordTransitions.createRegion(1, 1, range, 1);
+    RegionRecord source =
+        RecordTransitions.deleteRange(emptyRegion, RangeTombstone.getDefaultInstance());
+
+    RegionRecord clone = RecordTransitions.cloneContent(emptyRegion, source);
+
+    assertThat(KeyRange.of(clone.getRangeTombstones(0))).isEqualTo(range);
   }
 
   @Test

@@ -93,7 +93,7 @@ final class RangeDeleteHandler {
   private CompletableFuture<DeleteRangeResponse> runLocked(
       Region region, DeleteRangeRequest request) {
     KeyRange range = getRange(request).intersect(region.getRange());
-    region.lockRange(range);
+    region.getRangeLocks().lockWrites(range);
     return Futures.invoke(() -> flushRows(region, range))
         .thenCompose(_ -> estimateMaskedBytes(region.getRecord(), range))
         .thenApply(
@@ -107,7 +107,7 @@ final class RangeDeleteHandler {
                     .build())
         .thenCompose(
             tombstone -> commitQueue.runExclusively(() -> commitOnce(region, request, tombstone)))
-        .whenComplete((_, _) -> region.unlockRange(range));
+        .whenComplete((_, _) -> region.getRangeLocks().unlockWrites(range));
   }
 
   /** A running flush may already have the rows, so concurrent range deletes share flushes. */
@@ -148,7 +148,7 @@ final class RangeDeleteHandler {
     RegionRecord replacement =
         RangeTombstones.discardObsolete(
             RecordTransitions.deleteRange(record, tombstone), host.getMinOperationTimeNanos());
-    region.setCommittingRange(KeyRange.of(tombstone));
+    region.getRangeLocks().lockReads(KeyRange.of(tombstone));
     return commitQueue
         .commit(List.of(region), List.of(replacement))
         .thenApply(
@@ -168,7 +168,7 @@ final class RangeDeleteHandler {
                       throw new StoreException(
                           ErrorCode.OUTCOME_UNKNOWN, region + " was lost during a range delete");
                 })
-        .whenComplete((_, _) -> region.setCommittingRange(null));
+        .whenComplete((_, _) -> region.getRangeLocks().unlockReads());
   }
 
   /** The undo snapshot of a drop may lack a tombstone that is committed meanwhile. */

@@ -6,7 +6,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
-import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
@@ -96,8 +95,7 @@ final class ReadHandler {
       if (region == null || isOverloaded()) {
         rejections.add(
             index, region == null ? routes.createRejection(key, false) : createOverloadRejection());
-      } else if (region.getCommittingRange() != null
-          && region.getCommittingRange().contains(request.getKeys(index))) {
+      } else if (region.getRangeLocks().rejectsRead(request.getKeys(index))) {
         rejections.add(index, Rejections.RANGE_LOCKED);
       } else {
         try {
@@ -152,8 +150,7 @@ final class ReadHandler {
                 routes.getSchema(),
                 host.cluster().getClusterTimeMicros(),
                 context);
-    if (region.getCommittingRange() != null
-        && region.getCommittingRange().overlaps(getCoveredRange(request, page))) {
+    if (region.getRangeLocks().rejectsPage(request, page)) {
       return ScanResponse.newBuilder().setRejection(Rejections.RANGE_LOCKED).build();
     }
     region.getLoad().recordScanPage(firstBound, context.getPageRowCount());
@@ -206,15 +203,6 @@ final class ReadHandler {
     return response.getRejectionsCount() == 1
         && Rejections.isOpening(response.getRejections(0))
         && response.getRejections(0).getRowIndexesCount() == response.getRowsCount();
-  }
-
-  private static KeyRange getCoveredRange(ScanRequest request, ScanResponse page) {
-    if (page.getResumeKey().isEmpty()) {
-      return new KeyRange(request.getStartKey(), request.getEndKey());
-    }
-    return request.getIsReverse()
-        ? new KeyRange(page.getResumeKey(), request.getEndKey())
-        : new KeyRange(request.getStartKey(), page.getResumeKey());
   }
 
   private boolean isOverloaded() {

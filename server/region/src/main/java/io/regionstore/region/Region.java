@@ -2,7 +2,6 @@ package io.regionstore.region;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
@@ -50,6 +49,7 @@ final class Region {
   private final SharedFileUsage fileUsage;
   private final KeyRange range;
   private final RegionLoad load = new RegionLoad();
+  private final RangeLocks rangeLocks = new RangeLocks();
   private final List<FrozenMemtable> frozenMemtables = new ArrayList<>();
   private RegionRecord record;
   private RegionLifecycle state;
@@ -62,12 +62,6 @@ final class Region {
 
   /** Created on demand after each change of the record or the memtables. */
   private @Nullable RegionStore store;
-
-  /** The ranges that take no writes, because a range delete is in progress. */
-  private final List<KeyRange> lockedRanges = new ArrayList<>();
-
-  /** The range that serves no reads, because its tombstone may already be in a snapshot. */
-  private @Nullable KeyRange committingRange;
 
   private long skippedRowCountOffset;
 
@@ -254,28 +248,8 @@ final class Region {
     getMemtables().forEach(Memtable::release);
   }
 
-  void lockRange(KeyRange lockedRange) {
-    lockedRanges.add(lockedRange);
-  }
-
-  void unlockRange(KeyRange lockedRange) {
-    lockedRanges.remove(lockedRange);
-  }
-
-  @Nullable KeyRange getCommittingRange() {
-    return committingRange;
-  }
-
-  void setCommittingRange(@Nullable KeyRange deletedRange) {
-    committingRange = deletedRange;
-  }
-
-  boolean isKeyLocked(byte[] array, int keyOffset, int keyLength) {
-    if (lockedRanges.isEmpty()) {
-      return false;
-    }
-    ByteString key = ByteString.copyFrom(array, keyOffset, keyLength);
-    return lockedRanges.stream().anyMatch(lockedRange -> lockedRange.contains(key));
+  RangeLocks getRangeLocks() {
+    return rangeLocks;
   }
 
   /** Takes note that the active memtable holds the current entry of {@code entry}. */

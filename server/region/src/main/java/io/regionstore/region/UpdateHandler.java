@@ -94,7 +94,7 @@ final class UpdateHandler {
       rejection =
           admission.checkRegion(region, request.getClientId(), request.getOperationTimeNanos());
     }
-    if (rejection == null && region.isKeyLocked(key, 0, key.length)) {
+    if (rejection == null && region.getRangeLocks().rejectsWrite(key, 0, key.length)) {
       rejection = Rejections.RANGE_LOCKED;
     }
     if (rejection != null) {

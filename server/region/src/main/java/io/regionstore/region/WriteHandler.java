@@ -190,7 +190,9 @@ final class WriteHandler {
     if (region == null) {
       return routes.createRejection(entry.copyKey(), false);
     }
-    if (region.isKeyLocked(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength())) {
+    if (region
+        .getRangeLocks()
+        .rejectsWrite(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength())) {
       return Rejections.RANGE_LOCKED;
     }
     Rejection rejection =

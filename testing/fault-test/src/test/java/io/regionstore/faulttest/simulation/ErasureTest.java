@@ -75,6 +75,20 @@ class ErasureTest {
   }
 
   @Test
+  void erasesSmallRangeWithoutRequestAfterOneDay() {
+    script.await(script.table.put(KEY, FAMILY, QUALIFIER, erasedValue));
+    putRows("z", 100);
+    script.await(script.table.deletePrefix(KEY));
+    script.simulation.runFor(ERASURE_DEADLINE);
+    assertThat(listFilesWithValue()).isNotEmpty();
+
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofDays(1)));
+    script.simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(listFilesWithValue()).isEmpty();
+  }
+
+  @Test
   void freesSpaceOfLargeRangeWithoutRequest() {
     putRows("k", 100);
     putRows("z", 100);

@@ -6,6 +6,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.OutcomeUnknownException;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RowMutation;
@@ -169,6 +170,18 @@ class RangeDeleteTest {
     script.await(script.admin.undropTable(TABLE));
 
     assertKeys("a", "y");
+  }
+
+  @Test
+  void acknowledgesNoDeleteWhileTableIsBeingDropped() {
+    NetworkRule flushReplies =
+        network.delayMessages(
+            NetworkRule.matchReplies(ClusterMethods.MAINTAIN_TABLE), Duration.ofMillis(500));
+    CompletableFuture<Void> _ = script.admin.dropTable(TABLE);
+    script.simulation.runUntil(() -> flushReplies.getMatchCount() > 0, TIMEOUT);
+
+    assertThatThrownBy(() -> script.await(startDelete()))
+        .isInstanceOf(InvalidRequestException.class);
   }
 
   @Test
