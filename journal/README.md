@@ -62,6 +62,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [expiry-and-tombstones](expiry-and-tombstones.md) | Time windows, wrong timestamps, and compactions that deletes trigger |
 | [range-delete](range-delete.md) | Range tombstones in the region record, and why references are not cut |
 | [erasure](erasure.md) | Every copy of a deleted value, and the age limit that removes each |
+| [backup](backup.md) | Incremental backups of store files, and a restore that loads a snapshot |
 | [unpacking](unpacking.md) | When to rewrite a packed file |
 | [dense-machines](dense-machines.md) | Latency with 24 servers on a machine, local and delayed replicas, replays that shared one machine, and the CPU time of a start |
 | [lean-servers](lean-servers.md) | Collector pauses, compilers, the ahead-of-time cache and wake-ups of many small servers |

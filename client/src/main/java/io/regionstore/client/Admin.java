@@ -1,6 +1,7 @@
 package io.regionstore.client;
 
 import io.regionstore.protocol.SnapshotPage;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -63,6 +64,18 @@ public final class Admin {
 
   public SnapshotPage readSnapshotPage(SnapshotInfo snapshot, int startIndex) {
     return caller.awaitRead(() -> admin.readSnapshotPage(snapshot, startIndex));
+  }
+
+  public BackupInfo createBackup(String tableName, Path directory, BackupOptions options) {
+    return caller.awaitWrite(() -> admin.createBackup(tableName, directory, options));
+  }
+
+  public List<BackupInfo> verifyBackups(Path directory, BackupOptions options) {
+    return caller.awaitRead(() -> admin.verifyBackups(directory, options));
+  }
+
+  public BackupInfo restoreBackup(Path directory, String newTableName, BackupOptions options) {
+    return caller.awaitWrite(() -> admin.restoreBackup(directory, newTableName, options));
   }
 
   public List<TableDefinition> listTables() {

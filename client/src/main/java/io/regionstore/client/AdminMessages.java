@@ -86,6 +86,8 @@ final class AdminMessages {
         switch (snapshot.getCause()) {
           case REQUEST -> SnapshotInfo.Cause.REQUEST;
           case DROP -> SnapshotInfo.Cause.DROP;
+          case BACKUP -> SnapshotInfo.Cause.BACKUP;
+          case RESTORE -> SnapshotInfo.Cause.RESTORE;
           case ALTER, UNRECOGNIZED -> SnapshotInfo.Cause.ALTER;
         },
         decodeTime(snapshot.getCreationTimeMicros()),
@@ -136,7 +138,7 @@ final class AdminMessages {
         List.copyOf(report.getPendingFilesList()));
   }
 
-  private static Instant decodeTime(long timeMicros) {
+  static Instant decodeTime(long timeMicros) {
     return Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS);
   }
 

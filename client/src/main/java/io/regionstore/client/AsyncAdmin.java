@@ -1,6 +1,7 @@
 package io.regionstore.client;
 
 import io.regionstore.protocol.SnapshotPage;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -67,6 +68,27 @@ public interface AsyncAdmin {
    * with it.
    */
   CompletableFuture<SnapshotPage> readSnapshotPage(SnapshotInfo snapshot, int startIndex);
+
+  /**
+   * Adds a backup with the rows of a new snapshot to {@code directory}, on the client's machine. It
+   * copies only the files that the directory lacks, so it also resumes an interrupted backup. A
+   * directory holds the backups of one table, and admits one creation at a time.
+   */
+  CompletableFuture<BackupInfo> createBackup(
+      String tableName, Path directory, BackupOptions options);
+
+  /**
+   * Reads every file of the backups in {@code directory}, and returns the backups, oldest first.
+   * Fails with the code {@code CORRUPTED} if a file is missing, short or corrupt. Calls no server.
+   */
+  CompletableFuture<List<BackupInfo>> verifyBackups(Path directory, BackupOptions options);
+
+  /**
+   * Creates a table from the newest backup in {@code directory}, which may be from another cluster.
+   * Completes when it serves. The table appears atomically, after all files have been verified.
+   */
+  CompletableFuture<BackupInfo> restoreBackup(
+      Path directory, String newTableName, BackupOptions options);
 
   CompletableFuture<List<TableDefinition>> listTables();
 

@@ -23,6 +23,7 @@ final class ClientContext {
 
   static final String CLOSED_MESSAGE = "the client is closed";
 
+  final Environment environment;
   final EventLoop loop;
   final RandomGenerator random;
   final Transport transport;
@@ -40,6 +41,7 @@ final class ClientContext {
   private volatile boolean isClosed;
 
   ClientContext(Environment environment, Transport transport, ClientOptions options) {
+    this.environment = environment;
     this.loop = environment.getEventLoop();
     this.random = environment.getRandom();
     this.transport = transport;

@@ -23,6 +23,7 @@ import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -142,6 +143,29 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
             .setSnapshot(AdminMessages.encodeHandle(snapshot))
             .setStartIndex(startIndex);
     return submitCall(Kind.READ, AdminMethods.READ_SNAPSHOT, request::build);
+  }
+
+  @Override
+  public CompletableFuture<BackupInfo> createBackup(
+      String tableName, Path directory, BackupOptions options) {
+    return submitCall(
+        () ->
+            new BackupCreation(
+                context, new BackupSession(context, this), tableName, directory, options));
+  }
+
+  @Override
+  public CompletableFuture<List<BackupInfo>> verifyBackups(Path directory, BackupOptions options) {
+    return submitCall(() -> new BackupVerification(context, directory, options));
+  }
+
+  @Override
+  public CompletableFuture<BackupInfo> restoreBackup(
+      Path directory, String newTableName, BackupOptions options) {
+    return submitCall(
+        () ->
+            new BackupRestore(
+                context, new BackupSession(context, this), directory, newTableName, options));
   }
 
   @Override
@@ -274,7 +298,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
                                 ErrorCode.NOT_FOUND, notFoundMessage, null)));
   }
 
-  private CompletableFuture<TableDefinition> submitClone(
+  CompletableFuture<TableDefinition> submitClone(
       SnapshotHandle handle, String newTableName, boolean dropsSnapshot) {
     var request =
         CloneSnapshotRequest.newBuilder()
@@ -298,7 +322,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   }
 
   /** Calls {@code requestFactory} once, on the event loop. */
-  private <Q, R> CompletableFuture<R> submitCall(
+  <Q, R> CompletableFuture<R> submitCall(
       Kind kind, RpcMethod<Q, R> method, Supplier<Q> requestFactory) {
     return submitCall(() -> new MasterCall<>(context, kind, method, requestFactory.get()));
   }

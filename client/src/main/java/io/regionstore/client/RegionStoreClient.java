@@ -27,7 +27,8 @@ public interface RegionStoreClient extends AutoCloseable {
 
   /** Returns a client with its own thread. */
   static RegionStoreClient connect(ClientOptions options) {
-    NettyRuntime runtime = NettyRuntime.create("regionstore-client", 1, 1);
+    NettyRuntime runtime =
+        NettyRuntime.create("regionstore-client", 1, BackupOptions.MAX_PARALLELISM);
     if (options.credential() != null) {
       runtime.callWithTls(options.credential());
     }

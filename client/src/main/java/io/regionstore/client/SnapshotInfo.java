@@ -29,6 +29,10 @@ public record SnapshotInfo(
     /** The table was dropped. */
     DROP,
     /** A family was dropped, or a retention rule was shortened. */
-    ALTER
+    ALTER,
+    /** A running {@link AsyncAdmin#createBackup} reads it. */
+    BACKUP,
+    /** A running {@link AsyncAdmin#restoreBackup} loads it. */
+    RESTORE
   }
 }

@@ -59,7 +59,7 @@ public final class AdminMethods {
 
   private AdminMethods() {}
 
-  private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
+  static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
       int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
     return RpcMethod.ofProtobuf(id, name, TrafficClass.DATA, requestParser, responseParser);
   }

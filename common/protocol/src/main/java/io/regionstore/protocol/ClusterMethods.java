@@ -35,6 +35,20 @@ public final class ClusterMethods {
   public static final RpcMethod<MergeRegionsRequest, Empty> MERGE_HOSTED =
       defineMethod(230, "MergeHosted", MergeRegionsRequest.parser(), Empty.parser());
 
+  /** A region server asks the master which file a client may read for a backup. */
+  public static final RpcMethod<SnapshotFileHandle, FileReference> GET_SNAPSHOT_FILE =
+      RpcMethod.ofProtobuf(
+          240,
+          "GetSnapshotFile",
+          TrafficClass.DATA,
+          SnapshotFileHandle.parser(),
+          FileReference.parser());
+
+  /** A region server asks the master for the creator id of a restore's files. */
+  public static final RpcMethod<SnapshotHandle, FileCreator> GET_FILE_CREATOR =
+      RpcMethod.ofProtobuf(
+          241, "GetFileCreator", TrafficClass.DATA, SnapshotHandle.parser(), FileCreator.parser());
+
   private ClusterMethods() {}
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(

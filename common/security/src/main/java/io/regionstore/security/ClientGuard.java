@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.BackupMethods;
+import io.regionstore.protocol.BeginBackupRequest;
 import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.CreateSnapshotRequest;
@@ -79,6 +81,18 @@ final class ClientGuard implements CallGuard {
                 rights.checkRight(Right.ADMIN, request.getSnapshot().getTableName());
                 rights.checkRight(Right.ADMIN, request.getNewTableName());
               }),
+          requireAdmin(BackupMethods.BEGIN_BACKUP, BeginBackupRequest::getTableName),
+          requireAdmin(BackupMethods.RENEW_SNAPSHOT_LEASE, SnapshotHandle::getTableName),
+          requireAdmin(
+              BackupMethods.READ_SNAPSHOT_FILE,
+              request -> request.getFile().getSnapshot().getTableName()),
+          requireAdmin(BackupMethods.BEGIN_RESTORE, request -> request.getSchema().getName()),
+          requireAdmin(
+              BackupMethods.CREATE_RESTORE_FILE, request -> request.getSnapshot().getTableName()),
+          requireAdmin(
+              BackupMethods.APPEND_RESTORE_FILE, request -> request.getSnapshot().getTableName()),
+          requireAdmin(
+              BackupMethods.ADD_RESTORE_REGIONS, request -> request.getSnapshot().getTableName()),
           requireAdmin(AdminMethods.MOVE_REGION, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.MERGE_REGIONS, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.GET_CLUSTER_STATUS, _ -> ALL_TABLES),

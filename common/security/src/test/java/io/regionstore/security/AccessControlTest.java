@@ -8,14 +8,19 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.AddRestoreRegionsRequest;
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.AppendRestoreFileRequest;
+import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.CreateRestoreFileRequest;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.ReadSnapshotFileRequest;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.WriteRequest;
@@ -34,6 +39,7 @@ import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -79,7 +85,7 @@ class AccessControlTest {
 
   @Test
   void everyPublicMethodHasRule() throws IllegalAccessException {
-    for (Class<?> type : List.of(DataMethods.class, AdminMethods.class)) {
+    for (Class<?> type : List.of(DataMethods.class, AdminMethods.class, BackupMethods.class)) {
       for (Field field : type.getFields()) {
         if (field.get(null) instanceof RpcMethod<?, ?> method) {
           assertThat(ClientGuard.hasRule(method.id()))
@@ -88,6 +94,27 @@ class AccessControlTest {
         }
       }
     }
+  }
+
+  @Test
+  void fileTransfersRequireAdminRight() {
+    grantRight(ALL_TABLES, Right.READ);
+    grantRight(ALL_TABLES, Right.WRITE);
+
+    assertThat(
+            Arrays.asList(
+                findDenial(
+                    BackupMethods.READ_SNAPSHOT_FILE, ReadSnapshotFileRequest.getDefaultInstance()),
+                findDenial(
+                    BackupMethods.CREATE_RESTORE_FILE,
+                    CreateRestoreFileRequest.getDefaultInstance()),
+                findDenial(
+                    BackupMethods.APPEND_RESTORE_FILE,
+                    AppendRestoreFileRequest.getDefaultInstance()),
+                findDenial(
+                    BackupMethods.ADD_RESTORE_REGIONS,
+                    AddRestoreRegionsRequest.getDefaultInstance())))
+        .containsOnly(ErrorCode.PERMISSION_DENIED);
   }
 
   @Test

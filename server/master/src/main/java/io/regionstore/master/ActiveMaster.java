@@ -32,6 +32,8 @@ final class ActiveMaster {
   final Balancer balancer;
   final TableAdmin tableAdmin;
   final SnapshotAdmin snapshotAdmin;
+  final SnapshotLeases snapshotLeases;
+  final BackupAdmin backupAdmin;
   final RegionAdmin regionAdmin;
   final MergeCoordinator merges;
   final StatusReporter statusReporter;
@@ -69,6 +71,8 @@ final class ActiveMaster {
     var undoSnapshots =
         new UndoSnapshots(term, store, monitor, regionAdmin, snapshotWriter, undoExpirer);
     snapshotAdmin = new SnapshotAdmin(term, store, regionAdmin, snapshotWriter);
+    snapshotLeases = new SnapshotLeases(term, store);
+    backupAdmin = new BackupAdmin(term, store, snapshotAdmin, clock, fileService);
     tableAdmin = new TableAdmin(store, monitor, clock, regionAdmin, undoSnapshots);
     statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
     snapshotCollector =
@@ -90,6 +94,7 @@ final class ActiveMaster {
     repairer.start();
     new SnapshotCleaner(term, store).start();
     undoExpirer.start();
+    snapshotLeases.start();
     term.runInBackground(undoSnapshots.rollBackPendingDrops(), "rolling back drops");
     term.runInBackground(tableAdmin.finishDrops(), "finishing a drop");
     term.addCleanup(repairer::close);

@@ -107,7 +107,7 @@ final class ConsistencyChecker {
       SnapshotSummary summary = snapshot.getSummary();
       List<RegionRecord> regions =
           state.getSnapshots().streamRegionRecords(summary.getSnapshotId(), 0).toList();
-      if (!CommitRules.isTiling(KeyRange.ALL, regions)) {
+      if (!snapshot.getIsLoading() && !CommitRules.isTiling(KeyRange.ALL, regions)) {
         violations.add(
             "TILING: the regions of snapshot '" + summary.getName() + "' have a gap or an overlap");
       }

@@ -7,9 +7,11 @@ import com.google.protobuf.Message;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.RpcMethod;
@@ -82,7 +84,8 @@ public final class Master implements Service {
         AdminMethods.LIST_REGIONS, (master, request) -> master.statusReporter.listRegions(request));
     serveChange(
         AdminMethods.CREATE_SNAPSHOT,
-        (master, request) -> master.snapshotAdmin.createSnapshot(request));
+        (master, request) ->
+            master.snapshotAdmin.createSnapshot(request, SnapshotSummary.Cause.REQUEST));
     serveChange(
         AdminMethods.CLONE_SNAPSHOT, (master, request) -> master.tableAdmin.cloneSnapshot(request));
     serveChange(
@@ -95,8 +98,28 @@ public final class Master implements Service {
         (master, request) -> master.snapshotAdmin.readSnapshot(request));
     serveIfActive(AdminMethods.GET_CLUSTER_STATUS, (master, request) -> master.getClusterStatus());
     serveIfActive(AdminMethods.CHECK, (master, request) -> master.checker.checkCluster());
+    serveBackupMethods();
     election.start();
     return Futures.completedVoid();
+  }
+
+  private void serveBackupMethods() {
+    serveChange(
+        BackupMethods.BEGIN_BACKUP, (master, request) -> master.backupAdmin.beginBackup(request));
+    serveChange(
+        BackupMethods.BEGIN_RESTORE, (master, request) -> master.backupAdmin.beginRestore(request));
+    serveIfActive(
+        BackupMethods.ADD_RESTORE_REGIONS,
+        (master, request) -> master.backupAdmin.addRestoreRegions(request));
+    serveIfActive(
+        BackupMethods.RENEW_SNAPSHOT_LEASE,
+        (master, request) -> master.snapshotLeases.renewLease(request));
+    serveIfActive(
+        ClusterMethods.GET_SNAPSHOT_FILE,
+        (master, request) -> completedFuture(master.backupAdmin.getSnapshotFile(request)));
+    serveIfActive(
+        ClusterMethods.GET_FILE_CREATOR,
+        (master, request) -> completedFuture(master.backupAdmin.getFileCreator(request)));
   }
 
   /** Resigns. A standby learns of that with its next probe. */

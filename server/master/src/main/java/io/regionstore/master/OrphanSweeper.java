@@ -9,13 +9,16 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
- * Writes garbage rows for the files and logs that revoked incarnations created and never committed.
- * The listings only propose candidates. Each is judged inside a transaction, by the metadata alone,
- * so a stale or incomplete listing can delay a deletion but never cause a wrong one.
+ * Writes garbage rows for the files and logs that revoked incarnations or ended restores created
+ * and never committed. The listings only propose candidates. Each is judged inside a transaction,
+ * by the metadata alone, so a stale or incomplete listing can delay a deletion but never cause a
+ * wrong one.
  *
  * <p>A revoked incarnation can still create files, for example when it resumes after a long pause.
  * So the sweep after its failure is not the last: sweeps repeat as often as the catalog's size
@@ -61,7 +64,11 @@ final class OrphanSweeper {
             // The unlisted segments of a log are collected only once the log is fenced or deleted.
             if (changes.stream()
                 .map(RowChange::oldRow)
-                .anyMatch(row -> row.hasServer() || row.hasGarbageLogId())) {
+                .anyMatch(
+                    row ->
+                        row.hasServer()
+                            || row.hasGarbageLogId()
+                            || row.getSnapshot().getFileCreatorId() != 0)) {
               requestSweep();
             }
           });
@@ -128,12 +135,19 @@ final class OrphanSweeper {
   private void addGarbageRows(
       MetadataState state, MetadataEdit edit, List<Long> logIds, List<FileSummary> files) {
     logIds.forEach(logId -> state.collectLogIfUnreferenced(edit, logId));
+    // LIVE_FILES: a restore can add a reference to its files for as long as its snapshot exists.
+    Set<Long> restoreCreatorIds =
+        state.getSnapshots().getRecords().stream()
+            .map(SnapshotRecord::getFileCreatorId)
+            .collect(Collectors.toSet());
     for (FileSummary file : files) {
       if (edit.getRowsByKey().size() >= MAX_ROWS_PER_SWEEP) {
         requestSweep();
         return;
       }
-      if (file.kind() == FileKind.STORE_FILE && state.isRevoked(file.creatorId())) {
+      if (file.kind() == FileKind.STORE_FILE
+          && state.isRevoked(file.creatorId())
+          && !restoreCreatorIds.contains(file.creatorId())) {
         state.collectFileIfUnreferenced(edit, file.fileId());
       }
     }

@@ -12,6 +12,7 @@ import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.TableSchemaOrBuilder;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
@@ -105,11 +106,15 @@ final class SchemaRules {
         RetiredRules.newBuilder()
             .setRules(TableSchema.newBuilder().addAllFamilies(changedFamilies))
             .setRetiredAtMicros(clusterTimeMicros.getAsLong()));
+    checkRetiredRulesSize(next);
+  }
+
+  static void checkRetiredRulesSize(TableSchemaOrBuilder schema) {
     checkArgument(
-        next.getRetiredRulesList().stream().mapToInt(RetiredRules::getSerializedSize).sum()
+        schema.getRetiredRulesList().stream().mapToInt(RetiredRules::getSerializedSize).sum()
             <= MAX_RETIRED_RULES_BYTES,
         "the former retention rules of table '%s' would exceed %d bytes: copy it to a new table"
-            .formatted(next.getName(), MAX_RETIRED_RULES_BYTES));
+            .formatted(schema.getName(), MAX_RETIRED_RULES_BYTES));
   }
 
   /** Returns the ranges into which {@code splitKeys}, in any order, divide the key space. */

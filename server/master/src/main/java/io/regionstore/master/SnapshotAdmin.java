@@ -33,7 +33,8 @@ final class SnapshotAdmin {
     quota = new SnapshotQuota(term, snapshots);
   }
 
-  CompletableFuture<SnapshotSummary> createSnapshot(CreateSnapshotRequest request) {
+  CompletableFuture<SnapshotSummary> createSnapshot(
+      CreateSnapshotRequest request, SnapshotSummary.Cause cause) {
     SchemaRules.checkTableName(request.getTableName());
     SchemaRules.checkName("snapshot", request.getSnapshotName());
     checkArgument(
@@ -45,7 +46,7 @@ final class SnapshotAdmin {
             earlier ->
                 earlier
                     .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> flushAndWrite(request)));
+                    .orElseGet(() -> flushAndWrite(request, cause)));
   }
 
   CompletableFuture<SnapshotList> listSnapshots() {
@@ -81,7 +82,8 @@ final class SnapshotAdmin {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  private CompletableFuture<SnapshotSummary> flushAndWrite(CreateSnapshotRequest request) {
+  private CompletableFuture<SnapshotSummary> flushAndWrite(
+      CreateSnapshotRequest request, SnapshotSummary.Cause cause) {
     return store
         .read(
             () -> {
@@ -97,11 +99,15 @@ final class SnapshotAdmin {
                         _ ->
                             writer.writeSnapshot(
                                 tableId,
-                                (snapshot, edit) -> commitSnapshot(request, snapshot, edit))));
+                                (snapshot, edit) ->
+                                    commitSnapshot(request, cause, snapshot, edit))));
   }
 
   private SnapshotSummary commitSnapshot(
-      CreateSnapshotRequest request, SnapshotRecord.Builder snapshot, MetadataEdit edit) {
+      CreateSnapshotRequest request,
+      SnapshotSummary.Cause cause,
+      SnapshotRecord.Builder snapshot,
+      MetadataEdit edit) {
     Optional<SnapshotSummary> earlier = findEarlierAttempt(request);
     if (earlier.isPresent()) {
       return earlier.get();
@@ -110,6 +116,7 @@ final class SnapshotAdmin {
     snapshot
         .setCreateRequestId(request.getRequestId())
         .getSummaryBuilder()
+        .setCause(cause)
         .setName(request.getSnapshotName());
     // Commit point: the snapshot exists.
     edit.putRow(MetadataRows.of(snapshot.build()));

@@ -46,10 +46,17 @@ final class SnapshotQuota {
 
   /** Throws {@code INVALID_ARGUMENT} if a snapshot of {@code regions} would exceed the limit. */
   void checkCapacity(Collection<RegionRecord> regions) {
+    checkCapacity(
+        regions.size(), regions.stream().mapToLong(RegionRecord::getSerializedSize).sum());
+  }
+
+  /** {@code recordBytes} is the serialized size of all {@code regionCount} records. */
+  void checkCapacity(int regionCount, long recordBytes) {
     long excessBytes =
         computeExcessBytes()
             + SNAPSHOT_OVERHEAD_BYTES
-            + regions.stream().mapToLong(SnapshotQuota::estimateRegionBytes).sum();
+            + regionCount * REGION_OVERHEAD_BYTES
+            + recordBytes;
     checkArgument(
         excessBytes <= 0,
         "the snapshots' metadata would exceed its limit of %d bytes by %d: drop a snapshot, or raise %s and the master's heap"

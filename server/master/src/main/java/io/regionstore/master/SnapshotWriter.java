@@ -83,14 +83,7 @@ final class SnapshotWriter {
     var batch = new RegionBatch();
     do {
       RegionRecord record = RecordTransitions.copyForSnapshot(getRegion(tableId, nextKey));
-      edit.putRow(
-          MetadataRows.of(
-              SnapshotRegion.newBuilder()
-                  .setSnapshotId(summary.getSnapshotId())
-                  .setIndex(summary.getRegionCount())
-                  .setRecord(record.toByteString())
-                  .build()));
-      countRegion(summary, record, 1);
+      appendRegion(summary, record, edit);
       batch.addRecord(record);
       nextKey = record.getEndKey();
     } while (!nextKey.isEmpty() && !batch.isFull());
@@ -117,6 +110,19 @@ final class SnapshotWriter {
 
   private RegionRecord getRegion(long tableId, ByteString key) {
     return requireNonNull(state.findRegionByKey(tableId, key));
+  }
+
+  /** Adds {@code record} as the next region of the snapshot, and counts it in {@code summary}. */
+  static void appendRegion(
+      SnapshotSummary.Builder summary, RegionRecord record, MetadataEdit edit) {
+    edit.putRow(
+        MetadataRows.of(
+            SnapshotRegion.newBuilder()
+                .setSnapshotId(summary.getSnapshotId())
+                .setIndex(summary.getRegionCount())
+                .setRecord(record.toByteString())
+                .build()));
+    countRegion(summary, record, 1);
   }
 
   private static void countRegion(SnapshotSummary.Builder summary, RegionRecord record, int sign) {

@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import static io.regionstore.runtime.StoreException.checkArgument;
+
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.CloneSnapshotRequest;
 import io.regionstore.protocol.CreateTableRequest;
@@ -68,6 +70,10 @@ final class TableCreator {
         request.getNewTableName(), request.getRequestId(), edit -> beginClone(request, edit));
   }
 
+  static StoreException createExistingTableError(String name) {
+    return new StoreException(ErrorCode.ALREADY_EXISTS, "table '" + name + "' already exists");
+  }
+
   private CompletableFuture<TableSchema> runCreation(
       String name, long requestId, Function<MetadataEdit, Creation> firstTransaction) {
     return requestsByName.submitTask(
@@ -84,7 +90,7 @@ final class TableCreator {
   private Optional<Creation> findEarlierAttempt(String name, long requestId) {
     TableRecord existing = state.findTable(name);
     if (existing != null && (requestId == 0 || existing.getCreateRequestId() != requestId)) {
-      throw new StoreException(ErrorCode.ALREADY_EXISTS, "table '" + name + "' already exists");
+      throw createExistingTableError(name);
     }
     return Optional.ofNullable(existing)
         .map(table -> new Creation(table, Collections.emptyIterator(), _ -> {}));
@@ -97,6 +103,9 @@ final class TableCreator {
   private Creation beginClone(CloneSnapshotRequest request, MetadataEdit edit) {
     SnapshotIndex snapshots = state.getSnapshots();
     SnapshotRecord snapshot = snapshots.getByHandle(request.getSnapshot());
+    checkArgument(
+        !snapshot.getIsLoading(),
+        "snapshot '" + snapshot.getSummary().getName() + "' belongs to an unfinished restore");
     long snapshotId = snapshot.getSummary().getSnapshotId();
     Creation creation =
         beginCreation(

@@ -149,7 +149,10 @@ final class UndoExpirer {
 
   private List<SnapshotRecord> listUndoSnapshots() {
     return snapshots.getRecords().stream()
-        .filter(snapshot -> snapshot.getSummary().getCause() != SnapshotSummary.Cause.REQUEST)
+        .filter(
+            snapshot ->
+                snapshot.getSummary().getCause() == SnapshotSummary.Cause.DROP
+                    || snapshot.getSummary().getCause() == SnapshotSummary.Cause.ALTER)
         .toList();
   }
 

@@ -9,6 +9,7 @@ import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.log.LogService;
 import io.regionstore.log.ReplicatedLogService;
 import io.regionstore.log.WriteAheadLog;
+import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
@@ -140,8 +141,18 @@ public final class RegionServer implements Service {
                     request.getTableId(),
                     new KeyRange(request.getStartKey(), request.getEndKey()),
                     request.getIsCompaction())));
+    serveBackupMethods(transport);
     joinCluster();
     return Futures.completedVoid();
+  }
+
+  private void serveBackupMethods(Transport transport) {
+    var reader = new SnapshotFileReader(fileService, master);
+    var writer = new RestoreFileWriter(process.environment().getEventLoop(), fileService, master);
+    transport.serve(BackupMethods.READ_SNAPSHOT_FILE, reader::readChunk);
+    transport.serve(BackupMethods.CREATE_RESTORE_FILE, writer::createFile);
+    transport.serve(
+        BackupMethods.APPEND_RESTORE_FILE, request -> replyEmpty(writer.appendChunk(request)));
   }
 
   /** Asks the master, through the heartbeats, to move every region away, and waits for that. */

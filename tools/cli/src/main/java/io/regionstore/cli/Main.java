@@ -51,6 +51,7 @@ public final class Main {
           TransferCommands.Export.class,
           RegionCommands.class,
           SnapshotCommands.class,
+          BackupCommands.class,
           NodeCommands.class,
           CheckCommand.class,
           SecurityCommands.class,

@@ -230,7 +230,7 @@ final class TransferCommands {
   /**
    * {@link System#console} describes only standard input and output, which these commands redirect.
    */
-  private static boolean isStandardErrorTerminal() {
+  static boolean isStandardErrorTerminal() {
     try {
       return Files.readSymbolicLink(Path.of("/proc/self/fd/2"))
           .toString()

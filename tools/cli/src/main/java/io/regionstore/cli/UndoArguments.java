@@ -27,7 +27,8 @@ final class UndoArguments {
         .filter(
             snapshot ->
                 snapshot.tableName().equals(tableName)
-                    && snapshot.cause() != SnapshotInfo.Cause.REQUEST
+                    && (snapshot.cause() == SnapshotInfo.Cause.DROP
+                        || snapshot.cause() == SnapshotInfo.Cause.ALTER)
                     && !earlierIds.contains(snapshot.id()))
         .forEach(snapshot -> printUndoCommand(snapshot, output));
   }

@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.regionstore.rpc.Address;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -139,6 +141,32 @@ class ClientCommandsTest {
     return cluster
         .executeForJson("bench " + arguments + " --table scale --vehicles 32 --clients 1")
         .getFirst();
+  }
+
+  @Test
+  void createsVerifiesAndRestoresBackup(@TempDir Path directory) throws IOException {
+    run("table create archived --family f");
+    run("backup create archived " + directory);
+    run("put archived row f:q=saved");
+    assertThat(cluster.queryField("backup create archived " + directory, "number"))
+        .containsExactly("2");
+    assertThat(cluster.queryField("backup verify " + directory, "file_count"))
+        .containsExactly("0", "1");
+    run("backup restore " + directory + " restored");
+    assertThat(getValues("restored row")).containsExactly("saved");
+
+    try (var channel = FileChannel.open(directory.resolve("lock"), StandardOpenOption.WRITE);
+        var _ = channel.lock()) {
+      cluster
+          .execute("backup create archived " + directory)
+          .expectError(1, "another backup is writing");
+    }
+    cluster
+        .execute("backup verify " + directory + " --parallelism 0")
+        .expectError(2, "from 1 to 16");
+    cluster
+        .execute("backup verify " + directory + " --number 3")
+        .expectError(1, "no backup number 3");
   }
 
   @Test

@@ -161,6 +161,28 @@ class SecureClusterTest {
         CloneSnapshotRequest.newBuilder().setSnapshot(secret).setNewTableName("cloned").build());
   }
 
+  @Test
+  void backupsRequireAdminRightOnTheirTables(@TempDir Path backupDirectory) {
+    cluster.createClient("archiver", "archived admin");
+    cluster.createClient("archive-reader", "archived read");
+    String creation = "backup create archived " + backupDirectory;
+    String restore = "backup restore " + backupDirectory + " archived";
+    for (String commandLine :
+        List.of(
+            "table create archived --family f",
+            "put archived row f:q=saved",
+            creation,
+            "table drop archived --purge",
+            restore)) {
+      cluster.executeAs("archiver", commandLine).expectSuccess();
+    }
+
+    assertThat(cluster.executeAs("archive-reader", "get archived row").expectSuccess())
+        .contains("saved");
+    cluster.executeAs("archive-reader", creation).expectError(1, "lacks the admin right");
+    cluster.executeAs("archiver", restore + "-other").expectError(1, "lacks the admin right");
+  }
+
   private static <Q> void assertDeniedToCloner(RpcMethod<Q, ?> method, Q request) {
     assertThatThrownBy(
             () ->

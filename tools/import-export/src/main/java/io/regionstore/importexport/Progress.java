@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /** A progress line that is redrawn on a terminal, and the messages above it. Thread-safe. */
 public final class Progress implements AutoCloseable {
@@ -31,15 +32,20 @@ public final class Progress implements AutoCloseable {
         Locale.ROOT, "%,d rows in %.1f s, %,.0f a second", rowCount, seconds, rowCount / seconds);
   }
 
-  synchronized void update(long rowCount) {
+  void update(long rowCount) {
+    redrawLine(() -> formatRate(rowCount));
+  }
+
+  /** Draws the bar and {@code text} on a terminal, unless the last redraw was too recent. */
+  public synchronized void redrawLine(Supplier<String> text) {
     if (isTerminal && System.nanoTime() - lastDrawNanos >= REDRAW_INTERVAL_NANOS) {
       lastDrawNanos = System.nanoTime();
-      output.print(ERASE_LINE + formatBar(fraction.getAsDouble()) + formatRate(rowCount));
+      output.print(ERASE_LINE + formatBar(fraction.getAsDouble()) + text.get());
       output.flush();
     }
   }
 
-  synchronized void printMessage(String message) {
+  public synchronized void printMessage(String message) {
     output.println(isTerminal ? ERASE_LINE + message : message);
   }
 

@@ -1,0 +1,70 @@
+package io.regionstore.client;
+
+import static io.regionstore.runtime.StoreException.checkArgument;
+
+import io.regionstore.runtime.DurableFiles;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The exclusive right to add a backup to a directory. It ends with the process at the latest. */
+final class BackupLock implements Closeable {
+  /** POSIX releases a process's lock when it closes any descriptor of the file, so it opens one. */
+  private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private @Nullable FileChannel channel;
+
+  private BackupLock(Path path) {
+    this.path = path;
+  }
+
+  /** Creates {@code directory} if necessary. Throws {@code UNAVAILABLE} if it is locked. */
+  static BackupLock lockDirectory(Path directory) throws IOException {
+    checkArgument(
+        Files.isDirectory(directory) || !Files.exists(directory),
+        "'" + directory + "' is not a directory");
+    DurableFiles.createDirectories(directory);
+    var lock = new BackupLock(directory.toRealPath().resolve("lock"));
+    if (!OPEN_PATHS.add(lock.path) || !lock.tryLockFile()) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE, "another backup is writing to directory '" + directory + "'");
+    }
+    return lock;
+  }
+
+  private boolean tryLockFile() throws IOException {
+    boolean isLocked = false;
+    try {
+      channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      isLocked = channel.tryLock() != null;
+      return isLocked;
+    } catch (OverlappingFileLockException lockedInThisProcess) {
+      return false;
+    } finally {
+      if (!isLocked) {
+        close();
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      if (channel != null) {
+        channel.close();
+      }
+    } finally {
+      OPEN_PATHS.remove(path);
+    }
+  }
+}

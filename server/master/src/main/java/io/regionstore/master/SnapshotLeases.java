@@ -1,0 +1,71 @@
+package io.regionstore.master;
+
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.SnapshotHandle;
+import io.regionstore.protocol.SnapshotSummary;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drops the temporary snapshot of a backup or restore whose client has stopped renewing its lease.
+ * Leases are not stored: each term grants a full one. An early expiry only fails the operation.
+ */
+final class SnapshotLeases {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotLeases.class);
+  private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final SnapshotIndex snapshots;
+  private final Map<Long, Long> renewalNanosBySnapshotId = new HashMap<>();
+
+  SnapshotLeases(MasterTerm term, MetadataStore store) {
+    this.term = term;
+    this.store = store;
+    this.snapshots = store.getState().getSnapshots();
+  }
+
+  void start() {
+    term.runPeriodically(POLL_INTERVAL, this::dropExpiredSnapshots);
+  }
+
+  CompletableFuture<Empty> renewLease(SnapshotHandle handle) {
+    return store.read(
+        () -> {
+          renewalNanosBySnapshotId.put(
+              snapshots.getByHandle(handle).getSummary().getSnapshotId(), term.getNowNanos());
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  private void dropExpiredSnapshots() {
+    renewalNanosBySnapshotId.keySet().removeIf(id -> snapshots.findById(id).isEmpty());
+    for (SnapshotRecord snapshot :
+        snapshots.getRecords().stream().filter(SnapshotLeases::hasLease).toList()) {
+      SnapshotSummary summary = snapshot.getSummary();
+      long renewalNanos =
+          renewalNanosBySnapshotId.computeIfAbsent(
+              summary.getSnapshotId(), _ -> term.getNowNanos());
+      if (term.getNowNanos() - renewalNanos > LEASE_TIMEOUT.toNanos()) {
+        LOGGER.warn(
+            "Dropping snapshot '{}' of table '{}': its lease was not renewed for {} s",
+            summary.getName(),
+            summary.getTableName(),
+            LEASE_TIMEOUT.toSeconds());
+        term.runInBackground(
+            store.update(edit -> edit.removeRow(MetadataRows.of(snapshot))),
+            "dropping a temporary snapshot");
+      }
+    }
+  }
+
+  private static boolean hasLease(SnapshotRecord snapshot) {
+    SnapshotSummary.Cause cause = snapshot.getSummary().getCause();
+    return cause == SnapshotSummary.Cause.BACKUP || cause == SnapshotSummary.Cause.RESTORE;
+  }
+}

@@ -1,0 +1,139 @@
+package io.regionstore.regionserver;
+
+import static io.regionstore.runtime.StoreException.checkArgument;
+
+import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileWriter;
+import io.regionstore.protocol.AppendRestoreFileRequest;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.CreateRestoreFileRequest;
+import io.regionstore.protocol.CreateRestoreFileResponse;
+import io.regionstore.protocol.FileChunks;
+import io.regionstore.protocol.Limits;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Writes the files that a restoring client sends. They have the creator id of the restore, so they
+ * outlive this server, and the master collects the unused ones when the restore ends.
+ */
+final class RestoreFileWriter {
+  private static final int MAX_UPLOAD_COUNT = 16;
+  private static final int MAX_PENDING_APPENDS_PER_UPLOAD = 8;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final class Upload {
+    final CreateRestoreFileRequest creation;
+    final FileWriter writer;
+    long receivedBytes;
+    int pendingAppendCount;
+    EventLoop.ScheduledTask idleTimer = () -> {};
+
+    Upload(CreateRestoreFileRequest creation, FileWriter writer) {
+      this.creation = creation;
+      this.writer = writer;
+    }
+  }
+
+  private final EventLoop loop;
+  private final FileService fileService;
+  private final MasterConnection master;
+  private final Map<Long, Upload> uploadsByFileId = new HashMap<>();
+  private int pendingCreationCount;
+
+  RestoreFileWriter(EventLoop loop, FileService fileService, MasterConnection master) {
+    this.loop = loop;
+    this.fileService = fileService;
+    this.master = master;
+  }
+
+  CompletableFuture<CreateRestoreFileResponse> createFile(CreateRestoreFileRequest request) {
+    checkArgument(
+        request.getSizeBytes() > 0, "sizeBytes=" + request.getSizeBytes() + " is not positive");
+    if (uploadsByFileId.size() + pendingCreationCount >= MAX_UPLOAD_COUNT) {
+      return Futures.fail(ErrorCode.UNAVAILABLE, MAX_UPLOAD_COUNT + " files of restores are open");
+    }
+    pendingCreationCount++;
+    return master
+        .call(ClusterMethods.GET_FILE_CREATOR, request.getSnapshot())
+        .thenCompose(
+            creator ->
+                fileService.createFile(
+                    FileKind.STORE_FILE, creator.getCreatorId(), request.getSizeBytes()))
+        .whenComplete((_, _) -> pendingCreationCount--)
+        .thenApply(
+            writer -> {
+              var upload = new Upload(request, writer);
+              uploadsByFileId.put(writer.getFileId(), upload);
+              restartIdleTimer(upload);
+              return CreateRestoreFileResponse.newBuilder().setFileId(writer.getFileId()).build();
+            });
+  }
+
+  /** After {@code UNAVAILABLE}, the client starts again with a new file. */
+  CompletableFuture<Void> appendChunk(AppendRestoreFileRequest request) {
+    Upload upload = uploadsByFileId.get(request.getFileId());
+    if (upload == null || !upload.creation.getSnapshot().equals(request.getSnapshot())) {
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE, "fileId=" + request.getFileId() + " is not open for this restore");
+    }
+    restartIdleTimer(upload);
+    upload.pendingAppendCount++;
+    return Futures.invoke(() -> writeChunk(upload, request))
+        .whenComplete(
+            (_, failure) -> {
+              upload.pendingAppendCount--;
+              if (failure != null) {
+                abandonUpload(upload);
+              }
+            });
+  }
+
+  private CompletableFuture<Void> writeChunk(Upload upload, AppendRestoreFileRequest request) {
+    if (request.getOffset() != upload.receivedBytes
+        || upload.pendingAppendCount > MAX_PENDING_APPENDS_PER_UPLOAD) {
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE,
+          "cannot append at offset=%d to fileId=%d, which has %d bytes and %d pending appends"
+              .formatted(
+                  request.getOffset(),
+                  request.getFileId(),
+                  upload.receivedBytes,
+                  upload.pendingAppendCount));
+    }
+    long remainingBytes = upload.creation.getSizeBytes() - upload.receivedBytes;
+    Limits.checkLength(
+        "chunk",
+        request.getChunk().getContent().size(),
+        (int) Math.min(FileChunks.MAX_LENGTH, remainingBytes));
+    byte[] content = FileChunks.verifyChunk(request.getChunk()).toByteArray();
+    upload.receivedBytes += content.length;
+    CompletableFuture<Void> append = upload.writer.append(content, 0, content.length);
+    return content.length < remainingBytes
+        ? append
+        : append.thenCompose(_ -> upload.writer.seal()).thenRun(() -> removeUpload(upload));
+  }
+
+  private void restartIdleTimer(Upload upload) {
+    upload.idleTimer.cancel();
+    upload.idleTimer = loop.schedule(IDLE_TIMEOUT, () -> abandonUpload(upload));
+  }
+
+  private void abandonUpload(Upload upload) {
+    if (uploadsByFileId.containsKey(upload.writer.getFileId())) {
+      removeUpload(upload);
+      upload.writer.abandon();
+    }
+  }
+
+  private void removeUpload(Upload upload) {
+    upload.idleTimer.cancel();
+    uploadsByFileId.remove(upload.writer.getFileId());
+  }
+}

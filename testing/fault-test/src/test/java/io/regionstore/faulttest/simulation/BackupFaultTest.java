@@ -1,0 +1,145 @@
+package io.regionstore.faulttest.simulation;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.BackupInfo;
+import io.regionstore.client.BackupOptions;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.SnapshotInfo;
+import io.regionstore.client.UndoMode;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.BackupMethods;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Backups and restores whose client or servers fail. */
+class BackupFaultTest extends BackupFixture {
+  private final SimulatedProcess process = script.cluster.startClientProcess("command");
+  private final RegionStoreClient client = script.cluster.createClient(process);
+
+  @Test
+  void resumesInterruptedBackupAndDropsItsSnapshot() throws IOException {
+    CompletableFuture<BackupInfo> interrupted = startPartialBackup();
+    client.close();
+    assertFailure(interrupted, ErrorCode.UNAVAILABLE, "the client is closed");
+    assertFailure(
+        script.admin.restoreBackup(directory, RESTORED, SLOW),
+        ErrorCode.NOT_FOUND,
+        "no complete backup");
+    assertThat(script.await(script.admin.listSnapshots()))
+        .extracting(SnapshotInfo::cause)
+        .containsExactly(SnapshotInfo.Cause.BACKUP);
+    assertOnlyTables(TABLE);
+
+    BackupInfo resumed = createBackup();
+
+    assertThat((double) resumed.copiedBytes() / resumed.sizeBytes()).isBetween(0.4, 0.6);
+    assertThat(listFiles(".tmp")).isEmpty();
+    assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void killedRestoreLeavesNoTableAndNoFile() {
+    var _ = startPartialRestore();
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
+
+    process.kill();
+
+    assertOnlyTables(TABLE);
+  }
+
+  @Test
+  void restoreFailsAfterItsLeaseHasExpired() {
+    CompletableFuture<BackupInfo> restore = startPartialRestore();
+    process.pause();
+    script.simulation.runFor(Duration.ofMinutes(2));
+    process.resume();
+
+    assertFailure(restore, ErrorCode.NOT_FOUND, "has no snapshot");
+    assertOnlyTables(TABLE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Node.Role.class)
+  void backupSurvivesDropOfTableAndPowerLoss(Node.Role role) {
+    CompletableFuture<BackupInfo> backup = startPartialBackup();
+    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
+
+    restartAfterPowerLoss(role);
+
+    awaitSlowOperation(backup);
+    assertOnlyTables();
+    assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Node.Role.class)
+  void restoreSurvivesPowerLoss(Node.Role role) {
+    CompletableFuture<BackupInfo> restore = startPartialRestore();
+
+    restartAfterPowerLoss(role);
+
+    assertRestored(restore);
+  }
+
+  @Test
+  void restoreRepeatsRequestsWhoseRepliesAreLost() {
+    createBackup();
+    List<NetworkRule> rules =
+        Stream.of(
+                BackupMethods.BEGIN_RESTORE,
+                BackupMethods.CREATE_RESTORE_FILE,
+                BackupMethods.APPEND_RESTORE_FILE,
+                BackupMethods.ADD_RESTORE_REGIONS,
+                AdminMethods.CLONE_SNAPSHOT)
+            .map(
+                method ->
+                    script
+                        .simulation
+                        .getNetwork()
+                        .dropMessages(NetworkRule.matchReplies(method))
+                        .limitTo(1))
+            .toList();
+
+    CompletableFuture<BackupInfo> restore =
+        client.getAsyncAdmin().restoreBackup(directory, RESTORED, BackupOptions.DEFAULT);
+    for (NetworkRule rule : rules) {
+      script.simulation.runUntil(() -> rule.getMatchCount() > 0, Duration.ofMinutes(1));
+      script.simulation.getNetwork().breakConnections(process.getAddress());
+    }
+
+    assertRestored(restore);
+  }
+
+  private CompletableFuture<BackupInfo> startPartialBackup() {
+    return runPartially(options -> client.getAsyncAdmin().createBackup(TABLE, directory, options));
+  }
+
+  private CompletableFuture<BackupInfo> startPartialRestore() {
+    createBackup();
+    return runPartially(
+        options -> client.getAsyncAdmin().restoreBackup(directory, RESTORED, options));
+  }
+
+  private void restartAfterPowerLoss(Node.Role role) {
+    script.cluster.getNodes(role).forEach(Node::losePower);
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.cluster.healAll();
+  }
+
+  private void assertRestored(CompletableFuture<BackupInfo> restore) {
+    awaitSlowOperation(restore);
+    assertOnlyTables(TABLE, RESTORED);
+    assertThat(script.scanValues(RESTORED)).isEqualTo(expectedValues);
+  }
+}
