@@ -88,6 +88,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [separate-machines](separate-machines.md) | Testing with real power losses and partitions |
 | [machine-loss](machine-loss.md) | What slowed the recovery from the loss of a machine |
 | [concurrent-timeouts](concurrent-timeouts.md) | Overlapping the timeouts of a lost machine, the client's backlog, and restarts of dense machines |
+| [incident-feedback](incident-feedback.md) | Mechanisms that made incidents worse: the warm-up of a returning server, moves during replays, and failovers under CPU saturation |
 | [soaks](soaks.md) | Finding leaks by sampling resources in long runs |
 | [independent-checks](independent-checks.md) | Checks of version 0.1 by models that had written none of the code |
 | [write-path-check](write-path-check.md) | An independent check of the journal, shards and the upgrade under 46 power losses |

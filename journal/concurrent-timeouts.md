@@ -78,4 +78,6 @@ No timeout was shortened. `fault-test recovery --rate 40000 --scenarios cpu-satu
 - With all processes and the generator on one 8-core machine, nothing improved. The longest stall of a kill at 70% of capacity is 0.8 to 2.4 s, and that of `machine-pause` 2.9 to 4.3 s.
   A replay of 100 MB takes 0.5 to 1 s there, and the generator is saturated afterwards. `cluster-restart` did not catch up with changes 1 to 3, and was not repeated.
   In the one `machine-loss` of the final version, the return of the four processes overloaded the machine for the remaining 20 s.
-- A master that shares its machine with 24 starting servers still loses its term, and the balancer moves regions during the replays.
+- A master that shares its machine with 24 starting servers still loses its term.
+
+[incident-feedback](incident-feedback.md) has the causes of the figures on one machine.

@@ -165,7 +165,8 @@ final class ActiveMaster {
   Optional<String> findHealthCheckFailure() {
     Duration timeout =
         term.getSetting(MasterSettings.FAILURE_TIMEOUT)
-            .multipliedBy(monitor.isInReplayPeriod() ? REPLAY_STALL_FACTOR : 1);
+            .multipliedBy(monitor.getReplayPeriod().isActive() ? REPLAY_STALL_FACTOR : 1)
+            .plus(monitor.computeSharedPauseMargin());
     if (metadataRegion.getLogStallDuration().compareTo(timeout) > 0
         && 2 * monitor.listAssignableServers().size() > monitor.listJoinedServers().size()) {
       return Optional.of("its log is stalled while other logs progress");

@@ -91,8 +91,9 @@ final class Balancer {
 
   private void balanceServers() {
     slowServerDetector.updateWeights(mover.listMovingServerIds());
-    // Replays stall their whole hosts, and each fence would add another.
-    if (!monitor.isInReplayPeriod()) {
+    // Replays stall their whole hosts. Each fence would add another, and each move a flush.
+    ReplayPeriod replayPeriod = monitor.getReplayPeriod();
+    if (!replayPeriod.isActive()) {
       fenceStalledServers();
     }
     if (!planning.isDone()) {
@@ -102,9 +103,10 @@ final class Balancer {
     int moveLimit = term.getSetting(MasterSettings.BALANCER_MAX_MOVES);
     int evictionLimit = Math.clamp((long) EVICTION_LIMIT_FACTOR * moveLimit, 0, Integer.MAX_VALUE);
     int pendingCount = mover.listPendingMoves().size();
+    int maxMoveCount = replayPeriod.isBalancingSuspended() ? 0 : moveLimit - pendingCount;
     planning =
         term.computeInBackground(
-                () -> snapshot.computePlan(evictionLimit - pendingCount, moveLimit - pendingCount))
+                () -> snapshot.computePlan(evictionLimit - pendingCount, maxMoveCount))
             .thenAccept(this::executePlan);
     term.runInBackground(planning, "balancing");
   }

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Decides from missing responses and log stalls which peers have failed. A wrong verdict costs
@@ -27,6 +29,9 @@ final class FailureDetector {
 
   /** A survived pause counts for this many timeouts. */
   private static final int SURVIVED_PAUSE_LIFETIME_FACTOR = 10;
+
+  /** Pauses that most processes survive show an overload, which a failover would only increase. */
+  private static final int SHARED_PAUSE_FACTOR = 8;
 
   private final long maxStepNanos;
   private final long timeoutNanos;
@@ -93,12 +98,32 @@ final class FailureDetector {
     return peer != null && isHealthy(peer);
   }
 
-  /**
-   * Returns whether there are joined peers, and each has been unresponsive for the plain timeout.
-   */
+  /** Returns whether there are joined peers, and each has been unresponsive for the timeout. */
   boolean areAllUnresponsive() {
+    long minTimeoutNanos = computeMinTimeoutNanos();
     return countProcesses(peer -> peer.isJoined) > 0
-        && countProcesses(peer -> peer.isJoined && getUnresponsiveNanos(peer) <= timeoutNanos) == 0;
+        && countProcesses(peer -> peer.isJoined && getUnresponsiveNanos(peer) <= minTimeoutNanos)
+            == 0;
+  }
+
+  /**
+   * Returns what to add to a timeout because most processes, and at least two, have just survived a
+   * pause of over two intervals.
+   */
+  Duration computeSharedPauseMargin() {
+    Map<String, Long> pauseNanosByProcess =
+        peersById.values().stream()
+            .filter(peer -> peer.isJoined)
+            .collect(
+                Collectors.toMap(
+                    peer -> peer.processAddress, this::getSurvivedPauseNanos, Math::max));
+    long sharedPauseNanos =
+        pauseNanosByProcess.values().stream()
+            .sorted(Comparator.reverseOrder())
+            .skip(Math.max(1, pauseNanosByProcess.size() / 2))
+            .findFirst()
+            .orElse(0L);
+    return Duration.ofNanos(SHARED_PAUSE_FACTOR * Math.max(0, sharedPauseNanos - maxStepNanos));
   }
 
   /** Advances the clock, and returns the peers that have failed. Call it once per interval. */
@@ -112,6 +137,7 @@ final class FailureDetector {
     double timeoutFactor = 1 + (MAX_TIMEOUT_FACTOR - 1) * suspectShare * suspectShare;
     // A stall that most logs share is caused by the file service, and new owners would stall too.
     boolean doMostLogsProgress = 2 * countProcesses(this::isHealthy) > otherCount;
+    long minTimeoutNanos = computeMinTimeoutNanos();
     var verdicts = new ArrayList<Verdict>();
     peersById.forEach(
         (peerId, peer) -> {
@@ -120,15 +146,20 @@ final class FailureDetector {
           long unresponsiveNanos = getUnresponsiveNanos(peer);
           if (unresponsiveNanos
                   > timeoutNanos * (peer.isJoined ? timeoutFactor : MAX_TIMEOUT_FACTOR)
+              && unresponsiveNanos > minTimeoutNanos
               && unresponsiveNanos > SURVIVED_PAUSE_FACTOR * getSurvivedPauseNanos(peer)) {
             verdicts.add(
                 new Verdict(peerId, "unresponsive for " + unresponsiveNanos / 1_000_000 + " ms"));
-          } else if (peer.isolatedStallNanos > timeoutNanos) {
+          } else if (peer.isolatedStallNanos > minTimeoutNanos) {
             verdicts.add(new Verdict(peerId, "its log is stalled while other logs progress"));
           }
         });
     verdicts.forEach(verdict -> removePeer(verdict.peerId()));
     return verdicts;
+  }
+
+  private long computeMinTimeoutNanos() {
+    return timeoutNanos + computeSharedPauseMargin().toNanos();
   }
 
   private boolean isHealthy(Peer peer) {

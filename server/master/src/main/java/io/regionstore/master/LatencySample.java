@@ -36,6 +36,9 @@ record LatencySample(
   /** Above this, bursts of requests queue. */
   private static final double HIGH_BUSY_SHARE = 0.75;
 
+  /** A loop that is busy or paused for less of each second delays heartbeats by under 32 ms. */
+  private static final double IDLE_BUSY_SHARE = 0.25;
+
   private static final double LOW_BUSY_SHARE = 0.5;
   private static final double SATURATED_BUSY_SHARE = 0.9;
   private static final double MIN_BUSY_SHARE_DIFFERENCE = 0.15;
@@ -77,7 +80,11 @@ record LatencySample(
     return busyShare > Math.max(LOW_BUSY_SHARE, median.busyShare);
   }
 
+  /** While most heartbeats are very late, no server has the capacity to take another's load. */
   boolean isOutlier(LatencySample median) {
+    if (median.heartbeatDelayMillis > STALL_THRESHOLD_MILLIS) {
+      return false;
+    }
     return isHeartbeatOutlier(median) || isRequestOutlier(median) || isSaturationOutlier(median);
   }
 
@@ -102,8 +109,18 @@ record LatencySample(
   }
 
   boolean isHeartbeatOutlier(LatencySample median) {
-    return isLatencyOutlier(
-        heartbeatDelayMillis, median.heartbeatDelayMillis, HEARTBEAT_THRESHOLD_MILLIS);
+    return canLoopDelayHeartbeats(median)
+        && isLatencyOutlier(
+            heartbeatDelayMillis, median.heartbeatDelayMillis, HEARTBEAT_THRESHOLD_MILLIS);
+  }
+
+  /**
+   * Pauses add to the busy time. Without them the network is congested, and moves would add to it.
+   */
+  private boolean canLoopDelayHeartbeats(LatencySample median) {
+    double maxNormalBusyShare =
+        hasRequests() ? Math.min(HIGH_BUSY_SHARE, median.busyShare + MIN_BUSY_SHARE_DIFFERENCE) : 0;
+    return busyShare > Math.max(IDLE_BUSY_SHARE, maxNormalBusyShare);
   }
 
   /** In an overloaded cluster queue lengths differ widely, and moves would only add flushes. */

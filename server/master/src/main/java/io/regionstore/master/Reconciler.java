@@ -128,11 +128,19 @@ final class Reconciler {
     term.runInBackground(openRegions(createdRecords), "opening regions");
   }
 
+  private static boolean needsReplay(RegionRecord record) {
+    return record.getRedoPointsList().stream()
+        .anyMatch(redoPoint -> redoPoint.getLogId() != record.getOwnerId());
+  }
+
   private void processReport(ServerSession server) {
     List<RegionRecord> unservedRecords =
         state.getOwnedRegions(server.getId()).stream()
             .filter(record -> !monitor.isServed(record))
             .toList();
+    if (unservedRecords.stream().anyMatch(Reconciler::needsReplay)) {
+      monitor.getReplayPeriod().recordRunningReplay();
+    }
     long nowNanos = term.getNowNanos();
     AgeTracker ages =
         unservedAgesByServerId.computeIfAbsent(server.getId(), id -> new AgeTracker());

@@ -45,11 +45,6 @@ final class ServerMonitor {
   private static final Duration REPORT_INTERVAL_PER_REGION = Duration.ofNanos(20_000);
 
   /**
-   * The replays of a takeover, and their clients' backlog, slow servers down for about this long.
-   */
-  private static final Duration REPLAY_PERIOD = Duration.ofSeconds(10);
-
-  /**
    * In a larger cluster, only a region's old and new owner learn of its move before their next
    * periodic heartbeat. See journal/lean-servers.md.
    */
@@ -68,8 +63,8 @@ final class ServerMonitor {
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
   private LongConsumer deathListener = _ -> {};
   private final Map<Address, ServerWeight> weightsByAddress = new HashMap<>();
+  private final ReplayPeriod replayPeriod;
   private long lastJoinNanos;
-  private long replayPeriodEndNanos;
 
   ServerMonitor(
       MasterTerm term,
@@ -88,7 +83,7 @@ final class ServerMonitor {
     heartbeatTimeout = failureTimeout.multipliedBy(2);
     detector = new FailureDetector(heartbeatInterval, failureTimeout, term.getNowNanos());
     lastJoinNanos = term.getNowNanos();
-    replayPeriodEndNanos = lastJoinNanos;
+    replayPeriod = new ReplayPeriod(term::getNowNanos);
   }
 
   void start(FailoverProbes probes) {
@@ -180,7 +175,7 @@ final class ServerMonitor {
    * them.
    */
   void extendTimeoutForReplay(long serverId) {
-    replayPeriodEndNanos = term.getNowNanos() + REPLAY_PERIOD.toNanos();
+    replayPeriod.recordTakeover();
     detector.extendTimeout(serverId, heartbeatTimeout);
     requireNonNull(findSession(serverId)).latency.beginGracePeriod();
   }
@@ -190,9 +185,12 @@ final class ServerMonitor {
     declareDead(session.getId(), reason);
   }
 
-  /** Returns whether a takeover is so recent that it explains a slow server or log. */
-  boolean isInReplayPeriod() {
-    return term.getNowNanos() - replayPeriodEndNanos < 0;
+  ReplayPeriod getReplayPeriod() {
+    return replayPeriod;
+  }
+
+  Duration computeSharedPauseMargin() {
+    return detector.computeSharedPauseMargin();
   }
 
   long getLastJoinNanos() {

@@ -38,12 +38,15 @@ final class SlowServerDetector {
     double maxDecrease =
         MAX_LOST_WEIGHT_SHARE * servers.size()
             - servers.stream().mapToDouble(server -> server.weight.getLostWeight()).sum();
+    ReplayPeriod replayPeriod = monitor.getReplayPeriod();
     for (ServerSession server : servers) {
       double previousWeight = server.weight.getValue();
       LatencySample sample = server.latency.getLastSample();
+      boolean hasGrace = server.latency.isInGracePeriod() || replayPeriod.isActive();
       boolean isTransient =
           movingServerIds.contains(server.getId())
-              || (server.latency.isInGracePeriod() && sample.isOutlier(median));
+              || replayPeriod.isBalancingSuspended()
+              || (hasGrace && sample.isOutlier(median));
       server.weight.update(
           sample, median, server.isWarmingUp, isTransient, Math.max(0, maxDecrease));
       if (server.weight.getValue() < previousWeight) {

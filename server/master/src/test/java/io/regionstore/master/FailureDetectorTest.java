@@ -59,6 +59,26 @@ class FailureDetectorTest {
   }
 
   @Test
+  void waitsLongerForEveryPeerAfterMostHaveSurvivedAPause() {
+    addPeers(3);
+    runRounds(5, peerId -> peerId > 0, _ -> false);
+    runRounds(1, _ -> false, _ -> false);
+    assertThat(runRounds(33, peerId -> peerId == 0, _ -> false)).isEmpty();
+    assertThat(runRounds(1, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
+  }
+
+  @Test
+  void toleratesLogStallAndTotalOutageLongerAfterMostPeersHaveSurvivedAPause() {
+    addPeers(3);
+    runRounds(5, _ -> true, _ -> false);
+    assertThat(runRounds(20, _ -> false, peerId -> peerId == 0)).isEmpty();
+    runRounds(33, _ -> true, _ -> false);
+    assertThat(detector.areAllUnresponsive()).isFalse();
+    runRounds(1, _ -> true, _ -> false);
+    assertThat(detector.areAllUnresponsive()).isTrue();
+  }
+
+  @Test
   void discountsItsOwnPause() {
     addPeers(1);
     nowNanos += Duration.ofMinutes(1).toNanos();

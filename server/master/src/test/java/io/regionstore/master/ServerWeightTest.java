@@ -97,8 +97,24 @@ class ServerWeightTest {
     assertThat(weight.getValue()).isEqualTo(expectedWeight);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.2, 0.01, 3, 1", "0.72, 0.65, 3, 1", "0.6, 0.3, 3, 0", "1, 0.6, 80, 1"})
+  void fallsForLateHeartbeatsUnlessNetworkOrWholeClusterIsOverloaded(
+      double busyShare, double medianBusyShare, double medianDelayMillis, double expectedWeight) {
+    for (int second = 0; second < 3; second++) {
+      weight.update(
+          new LatencySample(80, 8, 8, 0.2, busyShare, 2_000),
+          new LatencySample(medianDelayMillis, 8, 8, 0.2, medianBusyShare, 1_000),
+          false,
+          false,
+          1);
+    }
+
+    assertThat(weight.getValue()).isEqualTo(expectedWeight);
+  }
+
   private static LatencySample createHeartbeatSample(double delayMillis) {
-    return new LatencySample(delayMillis, 8, 8, 0.2, 0.4, 1_000);
+    return new LatencySample(delayMillis, 8, 8, 0.2, 0.8, 1_000);
   }
 
   private static LatencySample createBusySample(double busyShare, double nanosPerRow) {

@@ -112,7 +112,7 @@ class BalancerTest {
   }
 
   @Test
-  void fencesNoServerBehindCongestedLink() {
+  void evictsNothingFromIdleServerBehindCongestedLink() {
     startLoad(REGION_COUNT);
     NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
     NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
@@ -126,7 +126,53 @@ class BalancerTest {
             Duration.ofMillis(100));
     runForSeconds(15);
 
-    assertThat(moves.getMatchCount()).isPositive();
+    assertThat(moves.getMatchCount()).isZero();
+    assertThat(registrations.getMatchCount()).isZero();
+  }
+
+  @Test
+  void balancesOnlyAfterLongReplayHasEnded() {
+    startLoad(REGION_COUNT);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+    NetworkRule openRequests = dropOpenRequests();
+    server.getProcess().kill();
+    runForSeconds(1);
+
+    server.start();
+    runForSeconds(15);
+    openRequests.remove();
+    runForSeconds(2);
+
+    assertThat(moves.getMatchCount()).isZero();
+    assertGradualGrowth();
+  }
+
+  @Test
+  void fencesNoServerDuringReplayOfEarlierTerm() {
+    startLoad(REGION_COUNT);
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
+    NetworkRule openRequests = dropOpenRequests();
+    servers.getLast().getProcess().kill();
+    runForSeconds(1);
+    script.cluster.getActiveMaster().getProcess().kill();
+    runForSeconds(2);
+    openRequests.remove();
+    server.getProcess().setBackgroundLatency(Duration.ofSeconds(2));
+
+    pauseRepeatedly(List.of(server), 8);
+
+    assertThat(registrations.getMatchCount()).isZero();
+  }
+
+  @Test
+  void replacesNoServerWhileMostHaveJustPaused() {
+    startLoad(REGION_COUNT);
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
+
+    servers.stream().skip(1).forEach(node -> pauseOnce(List.of(node), Duration.ofMillis(500)));
+    pauseOnce(List.of(server), Duration.ofSeconds(2));
+    runForSeconds(2);
+
     assertThat(registrations.getMatchCount()).isZero();
   }
 
@@ -289,6 +335,13 @@ class BalancerTest {
 
     assertThat(server.getProcess().isAlive()).isFalse();
     assertThat(moves.getMatchCount()).isEqualTo(expectedMoveCount);
+  }
+
+  /** To the master, this is a replay that lasts until the rule is removed. */
+  private NetworkRule dropOpenRequests() {
+    return simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchRequests(ClusterMethods.OPEN_REGIONS));
   }
 
   private void assertGradualGrowth() {
