@@ -53,7 +53,7 @@ The target was to need no pinning, and that is missed. zstd is still 31% of the 
 ## The full fleet
 
 **Wrong guess:** that these runs predicted 340,000 to 400,000 rows/s. With 400,000 vehicles and an idle machine, 400,000 rows/s fell behind after 150 s and never recovered, and 300,000 was
-[at the limit](../docs/performance.md#the-main-job). By the end of the first run, regions had 23 files each and the region servers held 8.6 GiB. Reads that miss the cache were the suspect.
+[at the limit](#the-main-job-at-e085593). By the end of the first run, regions had 23 files each and the region servers held 8.6 GiB. Reads that miss the cache were the suspect.
 
 **That guess was wrong too.** The same code later held 400,000 rows/s for 190 s, with 5 of 131 measured seconds over 50 ms. A server had 400 misses a second, and took no more CPU time at 170 s than at 95 s.
 What varies is the host. Compressing the log, which is fixed work, took 1.1 to 1.5 µs a row within one hour, and up to 2.9 of the 8 cores were stolen. Runs fell behind from about one stolen core.
@@ -89,7 +89,7 @@ Full runs of `f5ae1e9d`, which also has other changes to the client and the serv
 | References | 1,131; 753; 469 | 1,942; 2,207; 716 | 1,141; 721; 341 |
 | Server µs a row | 16.9 | 17.1 | 18.1 |
 
-**400,000 rows/s is missed** by its write p99, with 6.7 to 7.6 cores busy on the idle machine. So are 14 µs, and 1,000 disk bytes: a row still writes about 1,060.
+**These runs missed 400,000 rows/s** by the write p99, with 6.7 to 7.6 cores busy on the idle machine. So are 14 µs, and 1,000 disk bytes: a row still writes about 1,060.
 Of 6.4 cores at 360,000 rows/s, the event loops took 2.3, flushes and compactions 1.6, the file servers 1.1, log compression 0.5, and the coordinators and masters 0.4. zstd is 29% of the region servers' time.
 
 On the idle machine, three runs of 56 s at 400,000 rows/s alternated with `8a40548`. Both versions were saturated, so **they show no gain in CPU time a row**. In the warm-up's second 10 s the new one used
@@ -100,3 +100,53 @@ On the idle machine, three runs of 56 s at 400,000 rows/s alternated with `8a405
 At 80,000 rows/s, one run of 150 s had a write p99 of 33 ms and a stall p99 of 48, and its files per region rose from 12.4 to 15.6, toward the target. The machine was busy:
 side by side on it, the median of the one-second write p99s was 28 ms for `8a40548` and 32 for the new code. On 5 cores, four runs had a write p99 of 28 to 38 ms without the changes above,
 and 28 to 51 with them. **A small loss at low rates is not excluded.**
+
+## On a quiet host
+
+**Wrong guess:** that 360,000 rows/s was the limit. Within the hour, with no other work on the machine and no stolen time, `c161bf2` held 360,000 at a write p99 of 19 ms and 14.8 µs a row.
+It then held [400,000 in three runs of three](../docs/performance.md#the-main-job), at 13.6 to 13.9 µs. The host alone thus moves a row's cost by a quarter.
+The older code had no run in that period, so the difference from the figures below is **not** a measured gain of the changes.
+
+## The main job at e085593
+
+```sh
+make bench RATE=300000 DURATION=3m SERVER_CPUS=0-7 CLIENT_CPUS=8-23 BENCH_ARGS='--warmup 60s'
+```
+
+Each column is one run. The first three are consecutive.
+
+| Offered rows/s | **300,000** | **300,000** | **300,000** | **400,000** |
+| --- | --- | --- | --- | --- |
+| Rows/s written | 300,002 | 300,004 | 299,977 | 342,972 |
+| Failed operations | 0 | 0 | 0 | 661,357 |
+| Write p50; p99; p99.9, ms | 7.1; 27.7; 54 | 9.2; **50.2**; 97 | 7.8; 48.6; 112 | 1,222; failed |
+| Read p50; p99; p99.9, ms | 3.8; 18; 35 | 4.5; 28; 58 | 4.1; 28; 64 | 412; failed |
+| Splits by size | 246 | 246 | 248 | 218 |
+| Split stall p50; p99, ms | 12; 37 | 15; 39 | 13; 49 | 31; 2,758 |
+| Files per region: start; middle; end | 12; 15; 16 | 13; 15; 16 | 12; 15; 16 | 16; 20; 23 |
+| References | 375; 304; 310 | 461; 201; 368 | 371; 213; 272 | 866; 1,632; 1,257 |
+| Garbage files | 17; 11; 14 | 10; 27; 12 | 11; 19; 15 | 15; 1; 23 |
+| Server CPU, µs a row | 18.3 | 20.0 | 19.2 | 20.1 |
+| Disk bytes written a row | 1,091 | 1,084 | 1,084 | 1,109 |
+| Resident GiB, all servers | 9.1 | 8.5 | 9.3 | 10.6 |
+
+- **300,000 rows/s is at the limit, and does not count as sustained.** One run of three exceeded a p99 of 50 ms, and files per region were still rising. No lower rate has had three such runs.
+- **The target of 400,000 rows/s is missed.** That run kept up for about 150 s, warm-up included, and ended 29 s behind.
+- A preloaded row takes 99 bytes in one replica, which meets the target of 110. The targets of 1,000 disk bytes and 14 µs a row are **missed**.
+- One run of 100 s at 80,000 rows/s, after 40 s of warm-up, had a write p99 of 8.5 ms, a read p99 of 5.5 ms, a stall p99 of 14 ms over 161 splits, and 6.9 GiB resident.
+  That **misses** the targets of 8 ms for writes, 10 ms for stalls, and 6 GB.
+
+## e085593 against version 0.1
+
+`bench local --cpus 0-7 -- --rate 280000 --vehicles 200000 --warmup 50s --duration 60s`, by turns, on another such machine. Cells are the three runs. No operation failed.
+
+| measure | 0.1 | 0.2 | ratio of the medians |
+| --- | --- | --- | --- |
+| Write p50, ms | 17; 16; 15 | 7.6; 8.9; 8.1 | 0.50 |
+| Write p99, ms | 111; 102; 199 | 23; 35; 32 | 0.29 |
+| Read p50, ms | 5.1; 4.6; 4.6 | 3.7; 4.2; 3.9 | 0.84 |
+| Read p99, ms | 53; 57; 85 | 15; 22; 20 | 0.36 |
+| Stall p99 of about 100 splits, ms | 138; 102; 239 | 41; 57; 34 | 0.29 |
+| Server CPU, µs a row | 21.1; 20.5; 20.7 | 20.7; 22.6; 21.3 | 1.03 |
+| Disk bytes written a row | 2,121; 2,111; 2,115 | 1,064; 1,081; 1,047 | 0.50 |
+| Resident GiB | 9.7; 9.9; 10.0 | 6.7; 6.8; 6.8 | 0.68 |
