@@ -57,22 +57,22 @@ class ClientCommandsTest {
 
   @Test
   void deletesAndCompactsKeyRanges() {
-    cluster.execute("table create ranges --family f --split-key b2").expectSuccess();
+    cluster.execute("table create pruned --family f --split-key b2").expectSuccess();
     for (String key : List.of("a", "b1", "b2", "c", "d", "e")) {
-      cluster.execute("put ranges " + key + " f:q=value").expectSuccess();
+      cluster.execute("put pruned " + key + " f:q=value").expectSuccess();
     }
 
-    cluster.execute("delete-range ranges").expectError(2, "expected either --all");
-    cluster.execute("delete-range ranges --prefix=").expectError(2, "expected either --all");
-    cluster.execute("delete-range ranges --all --prefix a").expectError(2, "expected either --all");
-    cluster.execute("delete-range ranges --start d --end a").expectError(2, "no key matches");
-    cluster.execute("delete-range ranges --prefix b").expectSuccess();
-    cluster.execute("delete-range ranges --start d --end e").expectSuccess();
-    cluster.execute("table compact ranges --prefix b").expectSuccess();
-    assertThat(cluster.queryField("scan ranges", "key")).containsExactly("a", "c", "e");
+    cluster.execute("delete-range pruned").expectError(2, "expected either --all");
+    cluster.execute("delete-range pruned --prefix=").expectError(2, "expected either --all");
+    cluster.execute("delete-range pruned --all --prefix a").expectError(2, "expected either --all");
+    cluster.execute("delete-range pruned --start d --end a").expectError(2, "no key matches");
+    cluster.execute("delete-range pruned --prefix b").expectSuccess();
+    cluster.execute("delete-range pruned --start d --end e").expectSuccess();
+    cluster.execute("table compact pruned --prefix b").expectSuccess();
+    assertThat(cluster.queryField("scan pruned", "key")).containsExactly("a", "c", "e");
 
-    cluster.execute("delete-range ranges --all").expectSuccess();
-    assertThat(cluster.queryField("count ranges", "count")).containsExactly("0");
+    cluster.execute("delete-range pruned --all").expectSuccess();
+    assertThat(cluster.queryField("count pruned", "count")).containsExactly("0");
   }
 
   @Test
@@ -152,8 +152,8 @@ class ClientCommandsTest {
         .containsExactly("2");
     assertThat(cluster.queryField("backup verify " + directory, "file_count"))
         .containsExactly("0", "1");
-    run("backup restore " + directory + " restored");
-    assertThat(getValues("restored row")).containsExactly("saved");
+    run("backup restore " + directory + " unarchived");
+    assertThat(getValues("unarchived row")).containsExactly("saved");
 
     try (var channel = FileChannel.open(directory.resolve("lock"), StandardOpenOption.WRITE);
         var _ = channel.lock()) {
