@@ -39,3 +39,17 @@ serialized, within a quarter of the heap.
 That was also expected to end the master's pauses of 1 s and more, which began at the fifth snapshot of 40,000 regions and caused failovers. It did not. Both versions ran
 with the serial collector that `cluster start` gives a master, on a machine with a load average of 50 to 140. Snapshots took 3.4 to 13.1 s before and 5.6 to 16.1 s after,
 the slowest across a failover. Clones took 7 to 29 s, and in each run one had not finished when the run's time limit ended it.
+
+## 40,000 regions
+
+One run of a local cluster on 16 shared CPUs, with G1 and 4 GiB of heap in every process. Each region got a new row before each snapshot, and one client wrote single rows
+during the snapshots and clones. No master paused or failed over.
+
+| operation | file references | time | longest put |
+| --- | --- | --- | --- |
+| Six snapshots | 40,000 to 236,000 | 1.8, 1.9, 3.0, 3.0, 3.9 and 3.9 s | 65 to 163 ms |
+| Two clones | 236,000 | 2.1 and 2.4 s | 163 ms |
+| `table drop`, twice, after a restart | about the same | 1.8 and 2.5 s | |
+| `table undrop`, twice | about the same | 6.4 and 4.1 s | |
+
+The 1.5 million references of a full-size table were not measured.
