@@ -64,6 +64,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [erasure](erasure.md) | Every copy of a deleted value, and the age limit that removes each |
 | [backup](backup.md) | Incremental backups of store files, and a restore that loads a snapshot |
 | [unpacking](unpacking.md) | When to rewrite a packed file |
+| [scaling-0.1](scaling-0.1.md) | Version 0.1 on 600 servers, and its moves, stampedes, reference debt, 10 GiB split and 400,000 regions |
 | [dense-machines](dense-machines.md) | Latency with 24 servers on a machine, local and delayed replicas, replays that shared one machine, and the CPU time of a start |
 | [lean-servers](lean-servers.md) | Collector pauses, compilers, the ahead-of-time cache and wake-ups of many small servers |
 | [network-limits](network-limits.md) | Why cores stay idle at high rates on many machines |

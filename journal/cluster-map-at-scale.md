@@ -2,7 +2,7 @@
 
 Every region server holds all locations, so the master sends servers times regions of them: 24 million
 for 600 servers and 40,000 regions. Everything worked with 60 servers. The set-up is in
-[docs/scaling.md](../docs/scaling.md); each figure here is one run, and the master's network was a
+[scaling-0.1](scaling-0.1.md); each figure here is one run, and the master's network was a
 user-space tunnel.
 
 ## Creating a table deposed the master

@@ -62,7 +62,13 @@ These were not measured alone.
 - Every move and requested split sent a heartbeat to every server. Above 32 servers, only the two owners get one.
 - Streams, a protobuf parser for empty responses, and generated `hashCode` methods were about a tenth of a commit's profile.
 
-An idle server with 67 regions woke 80 times a second, and now 53 times, for 1.2% of a core. **The flush, split and compaction checks still visit every region.** They are 4% of a server's time at 133 rows/s.
+With those, an idle server with 67 regions woke 53 times a second instead of 80, for 1.2% of a core. The flush, split and compaction checks still visited every region 35 times a second, which was 4% of a server's time at 133 rows/s.
+
+`CheckTimer` now runs each of them after a metadata commit, after the log has grown by 1/256 of the check's limit, and while work is in progress. Otherwise **each still runs once a second**:
+expiry and an altered schema cause no event, and a missed event must not prevent a flush. That leaves 3 of the 35 scans.
+
+An idle server's event loop then woke 48 times a second, for 0.8 to 1.0% of a core, on other machines. The gain is small because the checks shared half of their wake-ups with other timers.
+Among those that remain are the master's heartbeat and the readiness check, with 10 a second each, the pause probe with 5, and the log's barriers and probes of spare segments.
 
 **The target of 250 µs is missed.** A commit is four wake-ups and eight socket calls. The kernel's share alone is 130 to 190 µs, and even optimized code took 350.
 Only fewer commits a row would reach it: fewer and larger servers, or batches of neighbouring keys.

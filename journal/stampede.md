@@ -1,7 +1,7 @@
 # Stampedes
 
 `bench stampede` releases 50,000 clients at once after 2,000 splits and 2,000 moves. The results are in
-[docs/scaling.md](../docs/scaling.md).
+[scaling-0.1](scaling-0.1.md#stampede).
 
 ## Hedged lookups reached the master
 
