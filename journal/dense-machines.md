@@ -82,3 +82,15 @@ Waiting for idle cores before the warm-up was not built: a restarted server on a
 The local cluster now makes its servers lean above two per CPU. The prediction was a restart of 16 s at the density above. **That was wrong:** the harness took 42 s with 50 servers on 8 cores, and 59 s with 100.
 Those were other machines, on which the old options were not run. The two figures suggest 0.3 s per server and 26 s that do not depend on their number. That part has not been profiled, but the machine was over 75% busy in the middle of both runs. On separate machines,
 the file servers started last, behind the region servers that waited for them, so the order of the launches is the next thing to try.
+
+## Version 0.2 at full size
+
+[The results](../docs/scaling.md) are of commit `c161bf2`. Six machines had predicted a write p99 of 38 ms and a cold start of 17 s. **Both were too low**: they had shown neither the master's load nor the logs of a long run.
+The runs of [0.1](scaling-0.1.md) had logs of at most 20 MB, so their cold start of 38 s is not comparable.
+
+- A generator first scans its partition to check that it is empty, one region after another. With 8,000 regions that took 45 s.
+- The second table was created too early, in the last 30 s of the measurement.
+- The first stampede needed over four minutes for its 4,700 splits and moves under load, so its release came after the faults. Its table was dropped before its audit ended, which lost its report. The published one has fewer regions.
+- `deploy/start-host` does not make 12 servers on 8 cores lean. For half the density, a copy with a lower threshold did.
+
+The next things to try are to build and encode region lists off the master's event loop, and to limit a machine's concurrent replays or the sum of its logs.
