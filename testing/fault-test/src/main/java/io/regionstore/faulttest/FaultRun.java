@@ -131,6 +131,7 @@ final class FaultRun {
         runRound();
         afterRound.run();
       } while (history.getNanos() < endNanos);
+      workload.awaitMergeAndRangeDelete();
       workload.stop();
       beforeAudit.run();
       workload.auditTable();

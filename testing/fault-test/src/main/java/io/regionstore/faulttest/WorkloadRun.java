@@ -2,6 +2,7 @@ package io.regionstore.faulttest;
 
 import io.regionstore.client.CheckResult;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.faulttest.history.Event;
 import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.Workload;
 import io.regionstore.launcher.Polling;
@@ -10,6 +11,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** A recording workload on a new table of a real cluster. Methods block. */
 final class WorkloadRun {
@@ -19,17 +21,19 @@ final class WorkloadRun {
   private static final Duration OPERATION_INTERVAL = Duration.ofMillis(15);
   private static final Duration SPLIT_INTERVAL = Duration.ofMillis(100);
   private static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLLING_TIMEOUT = Duration.ofMinutes(2);
 
   /** One client has this timeout, so that faults produce rejections and unknown outcomes. */
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(700);
 
   private final ClientRuntime runtime;
+  private final History history;
   private final Workload workload;
   private final RegionStoreClient observer;
 
   WorkloadRun(ClientRuntime runtime, History history, String tableName) {
     this.runtime = runtime;
+    this.history = history;
     this.observer = runtime.createClient();
     this.workload =
         new Workload(
@@ -60,13 +64,34 @@ final class WorkloadRun {
     return runtime.callOnLoop(() -> workload.awaitSettled(runtime.getEnvironment(), observer));
   }
 
+  /**
+   * Waits until the running workload has recorded an acknowledged merge and range delete, or
+   * throws. The faults of a short run can fail or delay all earlier attempts.
+   */
+  void awaitMergeAndRangeDelete() {
+    awaitAcknowledged(Event.MergeRequest.class, Event.MergeRequest::isAcknowledged);
+    awaitAcknowledged(
+        Event.RangeDelete.class, delete -> delete.outcome() == Event.Outcome.ACKNOWLEDGED);
+  }
+
+  private <T extends Event> void awaitAcknowledged(Class<T> type, Predicate<T> isAcknowledged) {
+    if (!Polling.waitUntil(
+        POLLING_TIMEOUT,
+        () -> History.selectEvents(history.getEvents(), type).stream().anyMatch(isAcknowledged))) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "no %s was acknowledged within %d s of the last round of faults"
+              .formatted(type.getSimpleName(), POLLING_TIMEOUT.toSeconds()));
+    }
+  }
+
   void stop() {
     runtime.callOnLoop(workload::stop).join();
   }
 
   /** Waits until repair and garbage collection have no work left, or throws. */
   void awaitCleanup() {
-    if (!Polling.waitUntil(CLEANUP_TIMEOUT, () -> isClean(runtime.getAdmin().checkCluster()))) {
+    if (!Polling.waitUntil(POLLING_TIMEOUT, () -> isClean(runtime.getAdmin().checkCluster()))) {
       CheckResult result = runtime.getAdmin().checkCluster();
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
@@ -74,7 +99,7 @@ final class WorkloadRun {
               .formatted(
                   result.underReplicatedFiles(),
                   result.garbageFiles(),
-                  CLEANUP_TIMEOUT.toSeconds(),
+                  POLLING_TIMEOUT.toSeconds(),
                   String.join("; ", result.pendingFiles())));
     }
   }
