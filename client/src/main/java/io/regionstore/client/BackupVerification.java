@@ -70,7 +70,11 @@ final class BackupVerification extends BackupJob<List<BackupInfo>> {
               if (StoreException.getCode(failure) != ErrorCode.CORRUPTED) {
                 return failedFuture(failure);
               }
-              defects.add(Failures.getMessage(failure) + " (backup " + listedFile.number() + ")");
+              defects.add(
+                  Failures.getMessage(failure)
+                      + " (backup "
+                      + listedFile.number()
+                      + "). Other backups may share this file");
               return Futures.completedVoid();
             });
   }

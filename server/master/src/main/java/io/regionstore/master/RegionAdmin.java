@@ -219,7 +219,7 @@ final class RegionAdmin {
   RegionRecord getRegion(long regionId) {
     if (regionId == MetadataRegion.REGION_ID) {
       throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT, "the metadata region stays on the active master");
+          ErrorCode.INVALID_ARGUMENT, "the metadata region cannot be split, merged or moved");
     }
     RegionRecord record = state.findRegion(regionId);
     if (record == null) {
