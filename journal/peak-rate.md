@@ -107,6 +107,9 @@ and 28 to 51 with them. **A small loss at low rates is not excluded.**
 It then held [400,000 in three runs of three](../docs/performance.md#the-main-job), at 13.6 to 13.9 µs. The host alone thus moves a row's cost by a quarter.
 The older code had no run in that period, so the difference from the figures below is **not** a measured gain of the changes.
 
+`7367631` adds range deletes, the erasure deadline and backups. One full run held 400,000 rows/s at a write p99 of 24.2 ms and 14.05 µs a row, with 15.9, 16.5 and 16.7 files a region.
+By turns at 80,000 rows/s, it took 46.8, 44.6 and 48.5 µs a row against 46.1, 41.8 and 45.6. The ranges overlap, but it lost each pair: **a cost of a few percent is not excluded.**
+
 ## The main job at e085593
 
 ```sh
