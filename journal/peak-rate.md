@@ -153,3 +153,8 @@ Each column is one run. The first three are consecutive.
 | Server CPU, µs a row | 21.1; 20.5; 20.7 | 20.7; 22.6; 21.3 | 1.03 |
 | Disk bytes written a row | 2,121; 2,111; 2,115 | 1,064; 1,081; 1,047 | 0.50 |
 | Resident GiB | 9.7; 9.9; 10.0 | 6.7; 6.8; 6.8 | 0.68 |
+
+## Single rows beside the generator
+
+- **200,000 single-row writes a second are not shown to be sustained.** With the servers and the generator on the same 8 cores, three runs of 3 minutes at `1fa68d6`
+  (`bench fleet --batch-size 1 --vehicles 100000`) reached 194,800 to 199,600 rows/s. Two had a write p99 of 1.6 and 3.2 s, and in the third 1.5% of the writes failed or were never sent.
