@@ -59,7 +59,7 @@ Its clients had no send window yet, and nearly all their writes timed out meanwh
 
 ## One generation
 
-In one start, a region server ended with a `SIGSEGV` in generational Shenandoah's `update_references_in_remembered_set`, on JDK 25.0.3. Adoptium's issue 1386 reports rare crashes of that mode too.
+In one start, a region server ended with a `SIGSEGV` in generational Shenandoah's `update_references_in_remembered_set`, on JDK 25.0.3. Adoptium's bug tracker reports rare crashes of that mode too.
 The heap was also too tight: under overload, 1,170 MiB of 1,456 stayed in use, and collections ran back to back.
 
 Memtables and cache slabs are now arrays that are never copied, and a server has about 300,000 objects. So one generation, which had cost four times the CPU, was tried again.

@@ -165,3 +165,7 @@ for the clients' sockets, at the price of two hand-offs for each batch of reques
 
 A cold get costs 83 µs on all servers together. A third or more of that is on a file server's disk threads, each of which
 is woken for one read.
+
+## Cold reads against version 0.1
+
+Version 0.2 is no slower. Alternately on 5 server cores, with 2 million rows and caches of 32 MiB, `8a40548` served 51,644 and 48,822 gets a second, and `4490e16` 45,105 and 49,348.
