@@ -25,12 +25,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens what each release stored. An image is never rewritten once its release is out; {@code
- * -Dimage.output=FILE} saves the image of the present code for the next one.
+ * -Dimage.output=FILE} and {@code -Dsnapshot-image.output=FILE} save the images of the present code
+ * for the next one.
  */
 class StoredDataTest {
   private static final int FILE_SERVER_COUNT = 3;
@@ -40,7 +42,7 @@ class StoredDataTest {
   private static final String LARGE_VALUE = "large".repeat(60_000);
 
   @ParameterizedTest
-  @ValueSource(strings = "/stored-data/format-1.zip")
+  @ValueSource(strings = {"/stored-data/format-1.zip", "/stored-data/format-2.zip"})
   void opensTheDataOfARelease(String resourceName) throws IOException {
     checkImage(readImage(resourceName));
   }
@@ -61,6 +63,23 @@ class StoredDataTest {
     ClusterImage image = createImage();
     checkImage(image);
     String outputPath = System.getProperty("image.output");
+    if (outputPath != null) {
+      image.write(Path.of(outputPath));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "/stored-data/format-2-snapshots-and-backup.zip")
+  void opensTheSnapshotsAndBackupsOfARelease(String resourceName, @TempDir Path directory)
+      throws IOException {
+    SnapshotImages.checkImage(readImage(resourceName), directory);
+  }
+
+  @Test
+  void opensTheSnapshotsAndBackupsOfThePresentCode(@TempDir Path directory) throws IOException {
+    ClusterImage image = SnapshotImages.createImage(directory.resolve("created"));
+    SnapshotImages.checkImage(image, directory.resolve("extracted"));
+    String outputPath = System.getProperty("snapshot-image.output");
     if (outputPath != null) {
       image.write(Path.of(outputPath));
     }
