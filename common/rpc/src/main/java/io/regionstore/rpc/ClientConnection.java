@@ -59,8 +59,13 @@ final class ClientConnection extends Connection {
   private final @Nullable ClientTls tls;
   private final Map<Long, PendingCall<?>> callsById = new LinkedHashMap<>();
   private final long connectDeadlineNanos;
+  private final PeerClock peerClock = new PeerClock();
   private State state = State.CONNECTING;
   private long callCount;
+  private long sentClusterId = CallOptions.NO_CLUSTER_ID;
+
+  /** Holds a call with a strict timeout, and those after it, until the clock offset is known. */
+  private @Nullable FrameWriter deferredWriter;
 
   /** At or before every deadline of this connection. */
   private long earliestDeadlineNanos;
@@ -118,15 +123,21 @@ final class ClientConnection extends Connection {
 
   <Q, R> CompletableFuture<R> sendCall(
       RpcMethod<Q, R> method, Q request, Duration timeout, long nowNanos) {
-    if (writer.isFull() || callsById.size() >= MAX_PENDING_CALLS) {
+    if (writer.isFull() || getCallWriter().isFull() || callsById.size() >= MAX_PENDING_CALLS) {
       return failedFuture(
           new RpcException(
               ErrorCode.UNAVAILABLE, "the request queue to " + route.address() + " is full"));
     }
     long callId = WireFormat.encodeCallId(++callCount, timeout);
     try {
-      writer.writeFrame(WireFormat.REQUEST, method.id(), callId, method.requestCodec(), request);
+      writeOptions(method.options());
+      getCallWriter()
+          .writeFrame(WireFormat.REQUEST, method.id(), callId, method.requestCodec(), request);
     } catch (RuntimeException exception) {
+      if (method.options().hasStrictTimeout()) {
+        // Any control frame ends the call time, which would otherwise apply to the next request.
+        writeControlFrame(getCallWriter(), WireFormat.SET_CLUSTER_ID, sentClusterId);
+      }
       return failedFuture(exception);
     }
     long deadlineNanos = nowNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), NEVER / 2);
@@ -203,10 +214,18 @@ final class ClientConnection extends Connection {
     if (type != WireFormat.RESPONSE && type != WireFormat.ERROR) {
       throw new ProtocolException("expected a response or error frame, got type=" + type);
     }
+    if (callId == WireFormat.CONTROL_CALL_ID) {
+      finishClockProbe(type, body);
+      return;
+    }
     PendingCall<?> call = callsById.remove(callId);
     if (type == WireFormat.ERROR) {
       ErrorCode code = ErrorCode.fromNumber(errorNumber);
       String message = WireFormat.TEXT_CODEC.decode(body);
+      if (code == ErrorCode.UNAVAILABLE) {
+        // An offset that is too low makes the server reject requests as expired.
+        peerClock.invalidateOffset();
+      }
       if (call != null) {
         call.result().completeExceptionally(new RpcException(code, message));
       } else if (callId == WireFormat.CONNECTION_CALL_ID) {
@@ -239,6 +258,49 @@ final class ClientConnection extends Connection {
       LOGGER.error("The connection to {} failed", route.address(), failure);
     }
     close("the connection was lost: " + failure.getMessage());
+  }
+
+  private FrameWriter getCallWriter() {
+    return deferredWriter == null ? writer : deferredWriter;
+  }
+
+  private void writeOptions(CallOptions options) {
+    if (options.clusterId() != sentClusterId) {
+      writeControlFrame(getCallWriter(), WireFormat.SET_CLUSTER_ID, options.clusterId());
+      sentClusterId = options.clusterId();
+    }
+    if (options.hasStrictTimeout()) {
+      long callNanos = System.nanoTime();
+      if (peerClock.tryStartProbe(callNanos)) {
+        writeControlFrame(writer, WireFormat.READ_CLOCK, 0);
+      }
+      if (deferredWriter == null && !peerClock.hasOffset(callNanos)) {
+        deferredWriter = writer.createDeferredWriter();
+      }
+      writeControlFrame(getCallWriter(), WireFormat.SET_CALL_TIME, callNanos);
+    }
+  }
+
+  private static void writeControlFrame(FrameWriter output, int methodId, long value) {
+    output.writeFrame(
+        WireFormat.REQUEST, methodId, WireFormat.CONTROL_CALL_ID, WireFormat.LONG_CODEC, value);
+  }
+
+  /** A server that responds with an error counts every timeout from when it reads the request. */
+  private void finishClockProbe(int frameType, ByteBuf body) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (frameType == WireFormat.RESPONSE) {
+      long offsetNanos =
+          peerClock.updateOffset(WireFormat.LONG_CODEC.decode(body), System.nanoTime());
+      writeControlFrame(writer, WireFormat.SET_CLOCK_OFFSET, offsetNanos);
+    }
+    peerClock.finishProbe();
+    if (deferredWriter != null) {
+      writer.takeFrames(deferredWriter);
+      deferredWriter = null;
+    }
   }
 
   private void finishConnect(@Nullable Throwable failure, boolean isSelfConnected) {
@@ -312,6 +374,10 @@ final class ClientConnection extends Connection {
     state = State.CLOSED;
     client.removeConnection(this);
     closeChannel();
+    if (deferredWriter != null) {
+      deferredWriter.release();
+      deferredWriter = null;
+    }
     List<PendingCall<?>> calls = List.copyOf(callsById.values());
     callsById.clear();
     calls.forEach(call -> failCall(call, code, reason));

@@ -3,6 +3,8 @@ package io.regionstore.rpc;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.regionstore.runtime.ArrayScope;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Objects;
@@ -13,13 +15,17 @@ import org.jspecify.annotations.Nullable;
  * The peer whose request the current thread is passing to a handler.
  *
  * @param description {@code [NAME@]HOST:PORT}, which identifies the connection
+ * @param clusterId see {@link CallOptions#clusterId}
+ * @param startNanos the monotonic time of this process from which the timeout counts
  * @param timeoutNanos how long the peer waits for the response, or {@link #NO_TIMEOUT}
  * @param arrays holds the arrays that the response may refer to, until the transport has encoded it
  */
-public record CurrentCaller(String description, long timeoutNanos, ArrayScope arrays) {
+public record CurrentCaller(
+    String description, long clusterId, long startNanos, long timeoutNanos, ArrayScope arrays) {
   public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
-  private static final CurrentCaller NONE = new CurrentCaller("", NO_TIMEOUT, ArrayScope.UNPOOLED);
+  private static final CurrentCaller NONE =
+      new CurrentCaller("", CallOptions.NO_CLUSTER_ID, 0, NO_TIMEOUT, ArrayScope.UNPOOLED);
   private static final FastThreadLocal<CurrentCaller> CURRENT = new FastThreadLocal<>();
 
   /**
@@ -39,14 +45,31 @@ public record CurrentCaller(String description, long timeoutNanos, ArrayScope ar
   /** Returns {@code action}, made to see the present caller on whichever thread runs it. */
   public static Runnable propagateCaller(Runnable action) {
     // Several threads may work for the call at once, so they cannot share its arrays.
+    CurrentCaller source = getCaller();
     var caller =
-        new CurrentCaller(getCaller().description, getCaller().timeoutNanos, ArrayScope.UNPOOLED);
+        new CurrentCaller(
+            source.description,
+            source.clusterId,
+            source.startNanos,
+            source.timeoutNanos,
+            ArrayScope.UNPOOLED);
     return () ->
         caller.invokeHandler(
             () -> {
               action.run();
               return caller;
             });
+  }
+
+  /** Returns the failure of a request that is not started because it {@link #isExpired}. */
+  public static StoreException createExpiryError() {
+    return new RpcException(
+        ErrorCode.UNAVAILABLE, "the request's timeout passed before the server could start it");
+  }
+
+  /** Returns whether the peer has stopped waiting at the monotonic time {@code nowNanos}. */
+  public boolean isExpired(long nowNanos) {
+    return timeoutNanos != NO_TIMEOUT && nowNanos - startNanos >= timeoutNanos;
   }
 
   /** Invokes {@code handler} with this as the current caller. */

@@ -51,6 +51,25 @@ final class FrameWriter {
     this.loop = loop;
   }
 
+  /** Returns a writer whose frames wait until they are passed to {@link #takeFrames}. */
+  FrameWriter createDeferredWriter() {
+    var deferred = new FrameWriter(channel, loop);
+    deferred.hasPreamble = true;
+    deferred.isSuspended = true;
+    return deferred;
+  }
+
+  /**
+   * Queues the frames of {@code deferred}, which must not be used again, after an earlier frame.
+   */
+  void takeFrames(FrameWriter deferred) {
+    buffers.addAll(deferred.buffers);
+    deferred.buffers.clear();
+    queuedBytes.addAndGet(deferred.queuedBytes.get());
+    openBuffer = null;
+    scheduleFlush();
+  }
+
   /** Returns whether the bytes that the socket has not accepted have reached their bound. */
   boolean isFull() {
     return queuedBytes.get() >= MAX_QUEUED_BYTES;

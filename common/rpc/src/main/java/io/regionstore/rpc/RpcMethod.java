@@ -7,10 +7,25 @@ import com.google.protobuf.Parser;
  * A remote procedure with request type {@code Q} and response type {@code R}.
  *
  * @param id part of the wire protocol: 1-99 data, 100-199 administration, 200-299 between master
- *     and region servers, 300-399 file service, 400-499 coordinators, 500-599 test tools
+ *     and region servers, 300-399 file service, 400-499 coordinators, 500-599 test tools, 900-999
+ *     the transport itself
  */
 public record RpcMethod<Q, R>(
-    int id, String name, TrafficClass trafficClass, Codec<Q> requestCodec, Codec<R> responseCodec) {
+    int id,
+    String name,
+    TrafficClass trafficClass,
+    Codec<Q> requestCodec,
+    Codec<R> responseCodec,
+    CallOptions options) {
+
+  public RpcMethod(
+      int id,
+      String name,
+      TrafficClass trafficClass,
+      Codec<Q> requestCodec,
+      Codec<R> responseCodec) {
+    this(id, name, trafficClass, requestCodec, responseCodec, CallOptions.DEFAULT);
+  }
 
   /** Returns a method whose request and response are protobuf messages. */
   public static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> ofProtobuf(
@@ -25,5 +40,18 @@ public record RpcMethod<Q, R>(
         trafficClass,
         Codec.forProtobuf(requestParser),
         Codec.forProtobuf(responseParser));
+  }
+
+  public RpcMethod<Q, R> withOptions(CallOptions newOptions) {
+    return new RpcMethod<>(id, name, trafficClass, requestCodec, responseCodec, newOptions);
+  }
+
+  /** See {@link CallOptions#hasStrictTimeout}. */
+  public RpcMethod<Q, R> withStrictTimeout() {
+    return withOptions(new CallOptions(options.clusterId(), /* hasStrictTimeout= */ true));
+  }
+
+  RpcMethod<Q, R> withClusterId(long clusterId) {
+    return withOptions(new CallOptions(clusterId, options.hasStrictTimeout()));
   }
 }

@@ -12,6 +12,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.OptionalLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,14 @@ final class ServerConnection extends Connection {
   private final RpcServer server;
   private final @Nullable ServerTls tls;
   private int runningCallCount;
+  private long callerClusterId = CallOptions.NO_CLUSTER_ID;
+  private long clockOffsetNanos;
+
+  /**
+   * When the call in the next frame was made, by this process's clock, if its timeout is strict.
+   */
+  private OptionalLong nextCallNanos = OptionalLong.empty();
+
   private @Nullable String callerDescription;
 
   /** Null on a TLS port until the peer has been authenticated. */
@@ -74,6 +83,12 @@ final class ServerConnection extends Connection {
       throw new ProtocolException(
           "expected a request frame, got type=%d callId=%d".formatted(type, callId));
     }
+    OptionalLong callNanos = nextCallNanos;
+    nextCallNanos = OptionalLong.empty();
+    if (callId == WireFormat.CONTROL_CALL_ID) {
+      handleControlFrame(methodId, body);
+      return;
+    }
     try {
       requireNonNull(guard).checkMethod(methodId);
     } catch (StoreException denial) {
@@ -86,7 +101,28 @@ final class ServerConnection extends Connection {
     } else if (writer.isFull()) {
       sendError(callId, ErrorCode.UNAVAILABLE, "the connection's response queue is full");
     } else {
-      runHandler(endpoint, callId, body);
+      runHandler(endpoint, callId, callNanos, body);
+    }
+  }
+
+  private void handleControlFrame(int methodId, ByteBuf body) throws ProtocolException {
+    if (body.readableBytes() != Long.BYTES) {
+      throw new ProtocolException(
+          "expected a control frame of 8 bytes, got " + body.readableBytes());
+    }
+    long value = WireFormat.LONG_CODEC.decode(body);
+    switch (methodId) {
+      case WireFormat.SET_CLUSTER_ID -> callerClusterId = value;
+      case WireFormat.READ_CLOCK ->
+          writer.writeFrame(
+              WireFormat.RESPONSE,
+              0,
+              WireFormat.CONTROL_CALL_ID,
+              WireFormat.LONG_CODEC,
+              System.nanoTime());
+      case WireFormat.SET_CLOCK_OFFSET -> clockOffsetNanos = value;
+      case WireFormat.SET_CALL_TIME -> nextCallNanos = OptionalLong.of(value + clockOffsetNanos);
+      default -> throw new ProtocolException("unknown control frame with methodId=" + methodId);
     }
   }
 
@@ -142,8 +178,22 @@ final class ServerConnection extends Connection {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The caller receives the failure.
-  private <Q, R> void runHandler(RpcServer.Endpoint<Q, R> endpoint, long callId, ByteBuf body) {
+  private <Q, R> void runHandler(
+      RpcServer.Endpoint<Q, R> endpoint, long callId, OptionalLong callNanos, ByteBuf body) {
     RpcMethod<Q, R> method = endpoint.method();
+    long nowNanos = System.nanoTime();
+    var arrays = new ArrayScope();
+    var caller =
+        new CurrentCaller(
+            describeCaller(),
+            callerClusterId,
+            callNanos.orElse(nowNanos),
+            WireFormat.decodeTimeoutNanos(callId),
+            arrays);
+    if (caller.isExpired(nowNanos)) {
+      sendFailure(method, callId, CurrentCaller.createExpiryError());
+      return;
+    }
     Q request;
     try {
       request = method.requestCodec().decode(body);
@@ -155,9 +205,8 @@ final class ServerConnection extends Connection {
       return;
     }
     runningCallCount++;
-    var arrays = new ArrayScope();
     try {
-      new CurrentCaller(describeCaller(), WireFormat.decodeTimeoutNanos(callId), arrays)
+      caller
           .invokeHandler(
               () -> requireNonNull(guard).invokeHandler(method, request, endpoint.handler()))
           .whenComplete(

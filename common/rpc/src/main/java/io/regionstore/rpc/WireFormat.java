@@ -27,6 +27,17 @@ import java.util.concurrent.TimeUnit;
  * id 0 is the last frame of a connection, and its code is {@code UNAVAILABLE} only if the server
  * handled none of the connection's requests.
  *
+ * <p>Requests with {@link #CONTROL_CALL_ID} configure the connection. Each has one int64 as its
+ * body. Versions 0.1 and 0.2 send none, and respond to each with an error.
+ *
+ * <pre>
+ * method id             body                                              response
+ * 900 SET_CLUSTER_ID    the cluster id of all later requests, or 0        none
+ * 901 READ_CLOCK        0                                                 monotonic nanoseconds
+ * 902 SET_CLOCK_OFFSET  at most the server's clock minus the client's     none
+ * 903 SET_CALL_TIME     the client's clock at the call in the next frame     none
+ * </pre>
+ *
  * <p>Inside TLS, the server sends its preamble when it has accepted the client's certificate, and
  * the client sends nothing before that. So a failed handshake leaves no call with an unknown
  * outcome. A TLS port responds to a plaintext client with an {@code UNAUTHENTICATED} connection
@@ -45,6 +56,27 @@ final class WireFormat {
   static final int RESPONSE = 2;
   static final int ERROR = 3;
   static final long CONNECTION_CALL_ID = 0;
+
+  /** No call has its sequence number of 0. */
+  static final long CONTROL_CALL_ID = Long.MIN_VALUE;
+
+  static final int SET_CLUSTER_ID = 900;
+  static final int READ_CLOCK = 901;
+  static final int SET_CLOCK_OFFSET = 902;
+  static final int SET_CALL_TIME = 903;
+
+  static final Codec<Long> LONG_CODEC =
+      new Codec<>() {
+        @Override
+        public void encode(Long value, ByteBuf output) {
+          output.writeLong(value);
+        }
+
+        @Override
+        public Long decode(ByteBuf input) {
+          return input.readLong();
+        }
+      };
 
   static final Codec<String> TEXT_CODEC =
       new Codec<>() {

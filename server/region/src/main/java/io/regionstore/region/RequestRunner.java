@@ -199,7 +199,7 @@ final class RequestRunner {
 
     @Override
     public boolean isExpired(long nowNanos) {
-      return nowNanos - trace.getStartNanos() >= trace.getCaller().timeoutNanos();
+      return trace.getCaller().isExpired(nowNanos);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.CallOptions;
 import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.rpc.RpcMethod;
@@ -84,7 +85,7 @@ final class Connection {
     pendingCalls.add(call);
     simulation
         .getNetwork()
-        .applyRules(new Message(client.getAddress(), destination, method, false))
+        .applyRules(new Message(client.getAddress(), destination, call.method, false))
         .ifPresentOrElse(delay -> call.sendRequest(request, delay), call::scheduleReset);
   }
 
@@ -114,19 +115,18 @@ final class Connection {
   private final class Call<Q, R> {
     private final RpcMethod<Q, R> method;
     private final CompletableFuture<R> result;
-    private final CurrentCaller caller;
+    private final CallOptions options;
+    private final long timeoutNanos;
+    private final long callNanos = simulation.getNowNanos();
     private final EventLoop.ScheduledTask timer;
     private boolean isRequestInFlight;
     private boolean isDelayedByRule;
 
     Call(RpcMethod<Q, R> method, Duration timeout, CompletableFuture<R> result) {
-      this.method = method;
+      this.method = method.withOptions(CallOptions.DEFAULT);
+      this.options = method.options();
       this.result = result;
-      this.caller =
-          new CurrentCaller(
-              client.getAddress().toString(),
-              TimeUnit.NANOSECONDS.convert(timeout),
-              new ArrayScope());
+      this.timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
       this.timer = simulation.schedule(timeout, () -> client.deliverTask(() -> expire(timeout)));
     }
 
@@ -184,12 +184,30 @@ final class Connection {
       if (receiver == null) {
         sendReply(() -> fail(ErrorCode.CONNECTION_REFUSED, "connection refused by " + destination));
       } else {
-        receiver.deliverTask(() -> handleRequest(receiver, request));
+        // Released clients have no strict timeouts, so the network still delivers late duplicates.
+        boolean isStrict = options.hasStrictTimeout() && getAgeNanos() < timeoutNanos;
+        receiver.deliverTask(() -> handleRequest(receiver, request, isStrict));
       }
     }
 
+    private long getAgeNanos() {
+      return simulation.getNowNanos() - callNanos;
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored") // The caller receives the failure.
-    private void handleRequest(SimulatedProcess receiver, byte[] request) {
+    private void handleRequest(SimulatedProcess receiver, byte[] request, boolean isStrict) {
+      long nowNanos = receiver.getContext().environment().getEventLoop().getMonotonicNanos();
+      var caller =
+          new CurrentCaller(
+              client.getAddress().toString(),
+              options.clusterId(),
+              isStrict ? nowNanos - getAgeNanos() : nowNanos,
+              timeoutNanos,
+              new ArrayScope());
+      if (isStrict && caller.isExpired(nowNanos)) {
+        receiver.emitEffect(() -> sendFailure(CurrentCaller.createExpiryError()));
+        return;
+      }
       Futures.invoke(
               () ->
                   readBuffer(

@@ -74,7 +74,8 @@ public final class FaultyNetwork {
                 method.name(),
                 method.trafficClass(),
                 BYTES_CODEC,
-                method.responseCodec());
+                method.responseCodec(),
+                method.options());
         return callPeer(peer, timeout, () -> transport.call(address, bytesMethod, bytes, timeout));
       }
 
