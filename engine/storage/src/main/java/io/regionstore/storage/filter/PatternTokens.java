@@ -9,12 +9,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tokens of an RE2 pattern, for what RE2/J lacks: {@code \C}, a fast path for literals, and a
- * bound on the expansion of nested counted repetitions, which would otherwise exhaust the heap.
+ * The tokens of an RE2 pattern, for what RE2/J lacks: a fast path for literals, and a bound on the
+ * expansion of nested counted repetitions, which would otherwise exhaust the heap.
  */
 final class PatternTokens {
   private static final int MAX_EXPANDED_TERM_COUNT = 25_000;
@@ -39,10 +38,11 @@ final class PatternTokens {
               "\\\\Q.*?(?:\\\\E|\\z)", // Quoted text.
               "\\\\[xpP]\\{[^}]*+\\}?",
               "\\\\x(?<hex>\\p{XDigit}{2})",
-              "\\\\.",
+              "\\\\(?:[pP].|[0-7]{1,3}+|.)",
               "\\[\\^?\\]?(?:\\[:\\^?[a-z]++:\\]|\\\\.|[^\\]])*+\\]?", // A character class.
               "\\{(?<minimum>\\d{1,4})(?:,(?<maximum>\\d{1,4})?)?\\}",
-              "\\(\\?[a-zA-Z-]*+\\)", // Flags.
+              "\\{\\d", // An excessive repetition, or a literal.
+              "\\(\\?(?:[a-zA-Z-]*+[:)]|P?<\\w*+>)", // Flags, or the start of a group.
               "."),
           Pattern.DOTALL);
 
@@ -83,9 +83,7 @@ final class PatternTokens {
   }
 
   String translateToRe2j() {
-    return tokens.stream()
-        .map(token -> token.group().equals("\\C") ? "(?s:.)" : token.group())
-        .collect(Collectors.joining());
+    return PatternTranslator.translateTokens(tokens.stream().map(MatchResult::group).toList());
   }
 
   /**
@@ -109,7 +107,7 @@ final class PatternTokens {
             Integer.parseInt(
                 Objects.requireNonNullElse(token.group("maximum"), token.group("minimum")));
         termCount += (termCount - operandStartCount) * Math.max(0, repeatCount - 1);
-      } else if (text.equals("(")) {
+      } else if (text.startsWith("(") && !text.endsWith(")")) {
         groupStartCounts.push(termCount);
       } else if (text.equals(")") && !groupStartCounts.isEmpty()) {
         operandStartCount = groupStartCounts.pop();

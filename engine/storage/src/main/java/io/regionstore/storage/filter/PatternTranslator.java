@@ -1,0 +1,139 @@
+package io.regionstore.storage.filter;
+
+import com.google.re2j.Pattern;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Rewrites an RE2 pattern into one that RE2/J matches as RE2 does in its Latin-1 mode. RE2/J 1.8
+ * differs in four ways:
+ *
+ * <ul>
+ *   <li>It factors a common first character out of alternatives, and there takes {@code E} and the
+ *       case-insensitive {@code E}, to which it also reduces {@code [Ee]}, for equal. So beside an
+ *       alternation, a case-sensitive upper-case letter becomes a class.
+ *   <li>It folds the case of bytes above 0x7f, which in UTF-8 belong to unrelated characters.
+ *   <li>It lacks {@code \C}.
+ *   <li>It rejects the repetition of a literal opening brace.
+ * </ul>
+ */
+final class PatternTranslator {
+  private static final int ASCII_END = 0x80;
+  private static final int BYTE_END = 0x100;
+
+  /** Matches no byte and has no case. RE2/J reduces no class that holds it to a letter. */
+  private static final char PRIVATE_USE_CHARACTER = 0xe000;
+
+  private record Atom(String text, boolean ignoresCase) {}
+
+  private final boolean hasAlternation;
+  private final Map<Atom, String> translationsByAtom = new HashMap<>();
+
+  /** The value of {@code ignoresCase} before each open group. */
+  private final Deque<Boolean> outerCaseFlags = new ArrayDeque<>();
+
+  private boolean ignoresCase;
+
+  private PatternTranslator(boolean hasAlternation) {
+    this.hasAlternation = hasAlternation;
+  }
+
+  /** Throws RE2/J's {@code PatternSyntaxException} for some malformed tokens. */
+  static String translateTokens(List<String> tokens) {
+    var translator = new PatternTranslator(tokens.contains("|"));
+    var output = new StringBuilder();
+    tokens.forEach(token -> output.append(translator.translateToken(token)));
+    return output.toString();
+  }
+
+  private String translateToken(String token) {
+    if (token.startsWith("(") || token.equals(")")) {
+      updateCaseFlag(token);
+      return token;
+    }
+    if (token.startsWith("\\Q")) {
+      return translateQuotedText(token);
+    }
+    return switch (token) {
+      case "\\C" -> "(?s:.)";
+      case "{" -> "\\{";
+      case "|", "*", "+", "?" -> token;
+      default -> token.startsWith("{") ? token : translateAtom(token);
+    };
+  }
+
+  private void updateCaseFlag(String token) {
+    if (token.equals(")")) {
+      ignoresCase = !outerCaseFlags.isEmpty() && outerCaseFlags.pop();
+      return;
+    }
+    if (!token.endsWith(")")) {
+      outerCaseFlags.push(ignoresCase);
+    }
+    int flagIndex = token.lastIndexOf('i');
+    if (flagIndex >= 0 && !token.endsWith(">")) {
+      ignoresCase = token.lastIndexOf('-', flagIndex) < 0;
+    }
+  }
+
+  private String translateQuotedText(String token) {
+    String text = token.substring(2, token.length() - (token.endsWith("\\E") ? 2 : 0));
+    var output = new StringBuilder("\\Q");
+    for (int index = 0; index < text.length(); index++) {
+      String character = text.substring(index, index + 1);
+      String atom = Character.isLetter(text.charAt(index)) ? translateAtom(character) : character;
+      output.append(atom.equals(character) ? character : "\\E" + atom + "\\Q");
+    }
+    return output.append("\\E").toString();
+  }
+
+  /** {@code text} matches one byte, or is an assertion. */
+  private String translateAtom(String text) {
+    return ignoresCase || hasAlternation
+        ? translationsByAtom.computeIfAbsent(new Atom(text, ignoresCase), this::rewriteAtom)
+        : text;
+  }
+
+  private String rewriteAtom(Atom atom) {
+    BitSet caseSensitiveBytes = findMatchingBytes(Pattern.compile(atom.text()));
+    BitSet matchedBytes =
+        atom.ignoresCase()
+            ? findMatchingBytes(Pattern.compile(atom.text(), Pattern.CASE_INSENSITIVE))
+            : caseSensitiveBytes;
+    var expectedBytes = new BitSet();
+    for (int value = 0; value < BYTE_END; value++) {
+      expectedBytes.set(value, (value < ASCII_END ? matchedBytes : caseSensitiveBytes).get(value));
+    }
+    boolean isUpperCaseLetter =
+        expectedBytes.cardinality() == 1 && Character.isUpperCase(expectedBytes.nextSetBit(0));
+    if (expectedBytes.equals(matchedBytes) && !isUpperCaseLetter) {
+      return atom.text();
+    }
+    return "(?-i:%s|%c)"
+        .formatted(
+            expectedBytes.equals(caseSensitiveBytes) ? atom.text() : formatClass(expectedBytes),
+            PRIVATE_USE_CHARACTER);
+  }
+
+  private static BitSet findMatchingBytes(Pattern atom) {
+    var bytes = new BitSet();
+    for (int value = 0; value < BYTE_END; value++) {
+      bytes.set(value, atom.matches(Character.toString(value)));
+    }
+    return bytes;
+  }
+
+  private static String formatClass(BitSet bytes) {
+    var output = new StringBuilder("[").append(PRIVATE_USE_CHARACTER);
+    for (int start = bytes.nextSetBit(0); start >= 0; ) {
+      int end = bytes.nextClearBit(start);
+      output.append("\\x%02x-\\x%02x".formatted(start, end - 1));
+      start = bytes.nextSetBit(end);
+    }
+    return output.append(']').toString();
+  }
+}
