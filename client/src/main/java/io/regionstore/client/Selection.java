@@ -11,7 +11,8 @@ public final class Selection {
 
   /**
    * The keys of all rows, including those whose cells have all expired but are still stored. A scan
-   * that deletes its rows uses it, so that no correction of the clocks can bring one back.
+   * that deletes its rows uses it, so that no correction of the clocks can bring one back. Columns,
+   * a time range or a filter restrict it, and see the expired cells too.
    */
   public static final Selection STORED_KEYS =
       new Selection(List.of(), 0, 0, 1, Content.STORED_KEYS, null);
@@ -100,6 +101,8 @@ public final class Selection {
 
   /** Returns the selected rows without their cells. */
   public Selection withKeysOnly() {
-    return new Selection(columns, startMicros, endMicros, maxVersions, Content.KEYS, filter);
+    return content == Content.STORED_KEYS
+        ? this
+        : new Selection(columns, startMicros, endMicros, maxVersions, Content.KEYS, filter);
   }
 }

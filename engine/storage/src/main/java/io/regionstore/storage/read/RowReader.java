@@ -64,8 +64,17 @@ public final class RowReader {
       TableSchema schema, long nowMicros, CellSelection selection, RequestContext context) {
     Limits.checkElementCount("columns in a selection", selection.getColumnsCount());
     if (selection.getIncludesExpiredRows() && selection.getIsKeysOnly()) {
-      return CellFilter.forKeysOfStoredRows();
+      // At a time of 0, no cell has reached an age limit.
+      CellFilter filter = createReadFilter(schema, /* nowMicros= */ 0, selection, context);
+      return filter.selectsEveryColumn() && !selection.hasFilter()
+          ? CellFilter.forKeysOfStoredRows()
+          : filter;
     }
+    return createReadFilter(schema, nowMicros, selection, context);
+  }
+
+  private CellFilter createReadFilter(
+      TableSchema schema, long nowMicros, CellSelection selection, RequestContext context) {
     if (!selection.hasFilter()) {
       return CellFilter.forRead(schema, nowMicros, selection);
     }

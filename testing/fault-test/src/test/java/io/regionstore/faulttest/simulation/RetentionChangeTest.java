@@ -2,10 +2,12 @@ package io.regionstore.faulttest.simulation;
 
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.Retention;
+import io.regionstore.client.RowFilter;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
@@ -79,6 +81,30 @@ class RetentionChangeTest {
     assertThat(script.scanKeys(Scan.ALL)).isEmpty();
     assertThat(script.scanKeys(Scan.ALL.withSelection(Selection.STORED_KEYS)))
         .containsExactly("expired");
+  }
+
+  @Test
+  void scanOfStoredKeysAppliesTheRestOfItsSelection() {
+    createTable(Retention.keepFor(MAX_AGE));
+    script.put("expired-match", "obsolete");
+    script.put("expired-other", "current");
+    script.simulation.runFor(MAX_AGE.multipliedBy(2));
+    script.put("live-match", "obsolete");
+    script.put("overwritten", "obsolete");
+    script.put("overwritten", "current");
+    script.await(script.table.put("other-column", FAMILY, "other", "current"));
+
+    Selection filtered = Selection.STORED_KEYS.withFilter(RowFilter.matchValue("obsolete"));
+    assertThat(script.scanKeys(Scan.ALL.withSelection(filtered)))
+        .containsExactly("expired-match", "live-match")
+        .isEqualTo(script.scanKeys(Scan.ALL.withSelection(filtered.withKeysOnly())));
+    assertThat(script.await(script.table.get("overwritten".getBytes(UTF_8), filtered))).isEmpty();
+    assertThat(
+            script.scanKeys(
+                Scan.ALL.withSelection(Selection.STORED_KEYS.withColumn(FAMILY, "other"))))
+        .containsExactly("other-column");
+    assertThat(script.scanKeys(Scan.ALL.withSelection(Selection.STORED_KEYS.withTimeRange(1, 2))))
+        .isEmpty();
   }
 
   @Test
