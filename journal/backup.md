@@ -27,7 +27,7 @@ A store file's index holds offsets in its physical file. So a restore puts each 
 at most the space of the physical files that the original referenced, until compactions rewrite them. Rewriting the indexes would have put the storage engine into the client.
 
 An incremental backup trusts a stored file only if the newest manifest lists it, its size is right, and it was modified before that manifest. It reads any other again, and
-replaces it if the checksum is wrong. Corruption that leaves the modification time unchanged is found only by `backup verify`.
+replaces it if the checksum is wrong. Corruption that leaves the modification time unchanged is found only by `backup verify`. That was [a mistake](incremental-backup-reuses-corrupt-file.md).
 
 ## Rates
 

@@ -23,7 +23,6 @@ import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.Futures;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -145,24 +144,16 @@ final class BackupCreation extends BackupJob<BackupInfo> {
     manifest.addRegions(region);
   }
 
+  /** Reads every reused file, since corruption changes neither its size nor its time. */
   private CompletableFuture<Void> storeFiles(BackupInventory inventory) {
-    var pendingFiles = new ArrayList<BackupFile>();
-    for (BackupFile file : handlesByFile.keySet()) {
-      BackupInventory.StoredCopy copy = inventory.copiesByFile().get(file);
-      if (copy == null || copy.needsVerification()) {
-        pendingFiles.add(file);
-      } else {
-        manifest.addFiles(copy.file());
-      }
-    }
-    startProgress(pendingFiles);
+    startProgress(handlesByFile.keySet());
     return runInParallel(
-        pendingFiles,
+        handlesByFile.keySet(),
         file -> {
-          BackupInventory.StoredCopy copy = inventory.copiesByFile().get(file);
+          BackupFile copy = inventory.copiesByFile().get(file);
           return copy == null
               ? downloadFile(file)
-              : verifyAndReuseCopy(copy.file()).exceptionallyCompose(failure -> downloadFile(file));
+              : verifyAndReuseCopy(copy).exceptionallyCompose(failure -> downloadFile(file));
         });
   }
 
@@ -244,6 +235,7 @@ final class BackupCreation extends BackupJob<BackupInfo> {
           .thenCompose(
               unused ->
                   session.runTransfer(
+                      new TransferRetryBudget(context),
                       server ->
                           session
                               .callServer(server, BackupMethods.READ_SNAPSHOT_FILE, request)

@@ -8,12 +8,9 @@ import io.regionstore.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 
 /**
  * What a locked backup directory holds before a new backup.
@@ -21,21 +18,12 @@ import java.util.Set;
  * @param lastNumber the number of the newest backup, or 0
  * @param copiesByFile the stored files of one cluster. A key has no checksum
  */
-record BackupInventory(int lastNumber, Map<BackupFile, StoredCopy> copiesByFile) {
-  /**
-   * A stored file with its checksum.
-   *
-   * @param needsVerification false if the newest manifest lists it, and was written after it
-   */
-  record StoredCopy(BackupFile file, boolean needsVerification) {}
-
+record BackupInventory(int lastNumber, Map<BackupFile, BackupFile> copiesByFile) {
   /** Blocks. Also deletes the temporary files of interrupted backups. */
   static BackupInventory prepareDirectory(
       BackupDirectory directory, long clusterId, String tableName) throws IOException {
     NavigableSet<Integer> numbers = directory.listNumbers();
     int lastNumber = numbers.isEmpty() ? 0 : numbers.last();
-    Set<BackupFile> listedFiles = Set.of();
-    FileTime manifestTime = FileTime.fromMillis(0);
     if (!numbers.isEmpty()) {
       BackupManifest manifest = directory.readManifest(lastNumber);
       // A restore takes the newest backup, which would otherwise be that of either table.
@@ -43,20 +31,14 @@ record BackupInventory(int lastNumber, Map<BackupFile, StoredCopy> copiesByFile)
           manifest.getSchema().getName().equals(tableName),
           "directory '%s' holds backups of table '%s': use another for table '%s'"
               .formatted(directory.root(), manifest.getSchema().getName(), tableName));
-      listedFiles = new HashSet<>(manifest.getFilesList());
-      manifestTime = Files.getLastModifiedTime(directory.getManifestPath(lastNumber));
     }
-    var copiesByFile = new HashMap<BackupFile, StoredCopy>();
+    var copiesByFile = new HashMap<BackupFile, BackupFile>();
     DurableFiles.createDirectories(directory.getFileDirectory(clusterId));
     try (var paths = Files.newDirectoryStream(directory.getFileDirectory(clusterId))) {
       for (Path path : paths) {
         BackupFile file = BackupDirectory.describeFile(path).orElse(null);
         if (file != null) {
-          boolean needsVerification =
-              !listedFiles.contains(file)
-                  || Files.getLastModifiedTime(path).compareTo(manifestTime) >= 0;
-          copiesByFile.put(
-              file.toBuilder().clearChecksum().build(), new StoredCopy(file, needsVerification));
+          copiesByFile.put(file.toBuilder().clearChecksum().build(), file);
         } else if (path.toString().endsWith(BackupFileWriter.TEMPORARY_SUFFIX)) {
           Files.delete(path);
         }

@@ -106,9 +106,11 @@ final class BackupRestore extends BackupJob<BackupInfo> {
             .toList();
     return runInParallel(
             physicalFiles,
-            files ->
-                session.runTransfer(
-                    server -> new Upload(server, snapshot, files).sendPhysicalFile()))
+            files -> {
+              var budget = new TransferRetryBudget(context);
+              return session.runTransfer(
+                  budget, server -> new Upload(server, snapshot, files, budget).sendPhysicalFile());
+            })
         .thenCompose(
             unused ->
                 AsyncLoops.repeatWhile(
@@ -153,15 +155,24 @@ final class BackupRestore extends BackupJob<BackupInfo> {
     private final Address server;
     private final SnapshotHandle snapshot;
     private final List<BackupFile> files;
-    private final Queue<CompletableFuture<?>> pendingAppends = new ArrayDeque<>();
+    private final TransferRetryBudget budget;
+
+    /** Each completes with the end offset of its chunk. */
+    private final Queue<CompletableFuture<Long>> pendingAppends = new ArrayDeque<>();
+
     private long newFileId;
     private long sentBytes;
     private long reportedBytes;
 
-    Upload(Address server, SnapshotHandle snapshot, List<BackupFile> files) {
+    Upload(
+        Address server,
+        SnapshotHandle snapshot,
+        List<BackupFile> files,
+        TransferRetryBudget budget) {
       this.server = server;
       this.snapshot = snapshot;
       this.files = files;
+      this.budget = budget;
     }
 
     CompletableFuture<Void> sendPhysicalFile() {
@@ -217,10 +228,12 @@ final class BackupRestore extends BackupJob<BackupInfo> {
           .thenCompose(
               unused -> {
                 pendingAppends.add(
-                    session.callServer(server, BackupMethods.APPEND_RESTORE_FILE, request));
+                    session
+                        .callServer(server, BackupMethods.APPEND_RESTORE_FILE, request)
+                        .thenApply(response -> request.getOffset() + content.length));
                 return pendingAppends.size() < WINDOW_CHUNK_COUNT
                     ? Futures.completedVoid()
-                    : pendingAppends.remove().thenAccept(response -> {});
+                    : pendingAppends.remove().thenAccept(budget::recordProgress);
               });
     }
   }

@@ -75,13 +75,14 @@ final class BackupSession {
   }
 
   /**
-   * Runs {@code transfer} on the next region server. It is repeated on others until the operation
-   * timeout has passed since its first failure.
+   * Runs {@code transfer} on the next region server, and repeats it on others within {@code
+   * budget}.
    */
-  <T> CompletableFuture<T> runTransfer(Function<Address, CompletableFuture<T>> transfer) {
+  <T> CompletableFuture<T> runTransfer(
+      TransferRetryBudget budget, Function<Address, CompletableFuture<T>> transfer) {
     return Futures.retry(
         context.environment,
-        new RetryBudget()::allowsRetry,
+        budget::allowsRetry,
         () ->
             chooseServer()
                 .thenCompose(
@@ -121,21 +122,5 @@ final class BackupSession {
                   .filter(server -> !servers.contains(server))
                   .forEach(servers::add);
             });
-  }
-
-  private final class RetryBudget {
-    private int failureCount;
-    private long firstFailureNanos;
-
-    boolean allowsRetry(Throwable failure) {
-      if (failureCount++ == 0) {
-        firstFailureNanos = context.loop.getMonotonicNanos();
-      }
-      return Failures.isRetryable(failure)
-          && !context.isClosed()
-          && (failureCount < MIN_ATTEMPT_COUNT
-              || context.timing.getElapsedNanos(firstFailureNanos)
-                  < context.options.operationTimeout().toNanos());
-    }
   }
 }

@@ -7,7 +7,6 @@ import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
-import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableSchema;
 import java.util.HashSet;
@@ -31,13 +30,15 @@ final class RestoreRules {
     }
   }
 
-  /** TILING: {@code regions} must be adjacent, from {@code startKey} on. */
+  /**
+   * TILING: {@code regions} must be adjacent, from {@code startKey} on. A boundary may be longer
+   * than any key: an automatic split can choose the successor of a key, or the bound of a scan.
+   */
   static void checkRanges(ByteString startKey, List<RegionRecord> regions) {
     checkArgument(
         CommitRules.isTiling(new KeyRange(startKey, regions.getLast().getEndKey()), regions),
         "the regions of the restore have a gap or an overlap");
     for (RegionRecord region : regions) {
-      Limits.checkLength("split key", region.getEndKey().size(), Limits.MAX_KEY_BYTES);
       for (FileReference file : region.getFilesList()) {
         checkArgument(
             KeyRange.of(region).encloses(KeyRange.of(file)),

@@ -22,7 +22,9 @@ final class SnapshotLeases {
   private final MasterTerm term;
   private final MetadataStore store;
   private final SnapshotIndex snapshots;
-  private final Map<Long, Long> renewalNanosBySnapshotId = new HashMap<>();
+
+  /** The polls since each renewal. Unlike elapsed time, they exclude a pause of this process. */
+  private final Map<Long, Integer> pollCountsBySnapshotId = new HashMap<>();
 
   SnapshotLeases(MasterTerm term, MetadataStore store) {
     this.term = term;
@@ -37,21 +39,18 @@ final class SnapshotLeases {
   CompletableFuture<Empty> renewLease(SnapshotHandle handle) {
     return store.read(
         () -> {
-          renewalNanosBySnapshotId.put(
-              snapshots.getByHandle(handle).getSummary().getSnapshotId(), term.getNowNanos());
+          pollCountsBySnapshotId.remove(snapshots.getByHandle(handle).getSummary().getSnapshotId());
           return Empty.getDefaultInstance();
         });
   }
 
   private void dropExpiredSnapshots() {
-    renewalNanosBySnapshotId.keySet().removeIf(id -> snapshots.findById(id).isEmpty());
+    pollCountsBySnapshotId.keySet().removeIf(id -> snapshots.findById(id).isEmpty());
     for (SnapshotRecord snapshot :
         snapshots.getRecords().stream().filter(SnapshotLeases::hasLease).toList()) {
       SnapshotSummary summary = snapshot.getSummary();
-      long renewalNanos =
-          renewalNanosBySnapshotId.computeIfAbsent(
-              summary.getSnapshotId(), _ -> term.getNowNanos());
-      if (term.getNowNanos() - renewalNanos > LEASE_TIMEOUT.toNanos()) {
+      int pollCount = pollCountsBySnapshotId.merge(summary.getSnapshotId(), 1, Integer::sum);
+      if (pollCount > LEASE_TIMEOUT.dividedBy(POLL_INTERVAL)) {
         LOGGER.warn(
             "Dropping snapshot '{}' of table '{}': its lease was not renewed for {} s",
             summary.getName(),

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +89,42 @@ class BackupFaultTest extends BackupFixture {
     CompletableFuture<BackupInfo> restore = startPartialRestore();
 
     restartAfterPowerLoss(role);
+
+    assertRestored(restore);
+  }
+
+  @Test
+  void restoreSurvivesTwoShortOutagesDuringOneFile() {
+    createBackup();
+    var completedBytes = new AtomicLong();
+    CompletableFuture<BackupInfo> restore =
+        client
+            .getAsyncAdmin()
+            .restoreBackup(
+                directory,
+                RESTORED,
+                SLOW.withProgressListener((completed, _) -> completedBytes.set(completed)));
+
+    for (int outageIndex = 0; outageIndex < 2; outageIndex++) {
+      // The first file has over 40,000 bytes, and these take longer than the operation timeout.
+      script.simulation.runUntil(() -> completedBytes.get() > 35_000, Duration.ofMinutes(2));
+      restartAfterPowerLoss(Node.Role.REGION_SERVER);
+      script.simulation.runUntil(() -> completedBytes.get() < 10_000, Duration.ofMinutes(2));
+    }
+
+    assertRestored(restore);
+  }
+
+  @Test
+  void pauseOfTheMastersDoesNotCountAgainstALease() {
+    CompletableFuture<BackupInfo> restore = startPartialRestore();
+
+    process.pause();
+    script.cluster.getNodes(Node.Role.MASTER).forEach(node -> node.getProcess().pause());
+    script.simulation.runFor(Duration.ofSeconds(62));
+    script.cluster.getNodes(Node.Role.MASTER).forEach(node -> node.getProcess().resume());
+    script.simulation.runFor(Duration.ofSeconds(2));
+    process.resume();
 
     assertRestored(restore);
   }

@@ -12,13 +12,16 @@ import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
 import io.regionstore.protocol.BackupMethods;
+import io.regionstore.protocol.Limits;
 import io.regionstore.runtime.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -171,6 +174,40 @@ class BackupTest extends BackupFixture {
 
     assertThat(createBackup().copiedBytes()).isEqualTo(sizeBytes);
     assertThat(script.await(verifyBackups())).hasSize(2);
+  }
+
+  @Test
+  void nextBackupReplacesCorruptFileWithUnchangedModificationTime() throws IOException {
+    createBackup();
+    Path file = listFiles(".store").getLast();
+    damageFile(file, "corrupt");
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+
+    assertThat(createBackup().copiedBytes()).isEqualTo(Files.size(file));
+
+    assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void restoresBoundariesThatAreLongerThanAnyKey() {
+    var source =
+        new ScriptedCluster(
+            2,
+            ScriptedCluster.defineTable(),
+            Map.of("region.flush-size", "16MiB", "storage.max-file-size", "64KiB"));
+    for (int index = 0; index < 32; index++) {
+      source.put(
+          "%02d".formatted(index).repeat(Limits.MAX_KEY_BYTES / 2), expectedValues.get(index % 4));
+    }
+    source.await(source.admin.compactTable(TABLE));
+    source.await(
+        source.admin.alterTable(TABLE, List.of(new TableChange.SetMaxRegionSize(600 << 10))));
+    source.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(source.listRegions())
+        .anyMatch(region -> region.startKey().length > Limits.MAX_KEY_BYTES);
+    source.await(source.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+
+    assertThat(restoreAndScan(script)).isEqualTo(source.scanValues(TABLE)).hasSize(32);
   }
 
   @ParameterizedTest
