@@ -2,6 +2,7 @@ package io.regionstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.Cell;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
@@ -16,6 +17,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,6 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransferCommandsTest {
+  private static final String EXPORT_HEADER = "key,family,qualifier,timestamp,value\n";
+
   private static TestCluster cluster;
 
   @TempDir Path directory;
@@ -170,6 +175,60 @@ class TransferCommandsTest {
     cluster
         .execute("import named --key-columns k --family g " + writeFile("k,v\n1,2\n"))
         .expectError(1, "no family 'g'");
+  }
+
+  @Test
+  void everyRecordOfAKeyIsAVersionInAMillisecondTable() throws IOException {
+    cluster
+        .execute("table create coarse --family f:max-versions=all --millisecond-timestamps")
+        .expectSuccess();
+    List<String> values = IntStream.range(0, 1_000).mapToObj(Integer::toString).toList();
+    Path file = writeFile("k,v\nkey," + String.join("\nkey,", values) + "\n");
+
+    cluster.execute("import coarse --key-columns k " + file).expectSuccess();
+
+    try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
+      Scan scan = Scan.ALL.withSelection(Selection.NEWEST.withAllVersions());
+      assertThat(client.getTable("coarse").scanToList(scan))
+          .flatMap(Row::getCells)
+          .map(Cell::getValueAsString)
+          .isEqualTo(values.reversed());
+    }
+  }
+
+  @Test
+  void writesNoPartOfARowThatIsReportedAsNotWritten() throws IOException {
+    cluster.execute("table create whole --family f --millisecond-timestamps").expectSuccess();
+    String value = "x".repeat(9 << 20);
+
+    CommandResult oversized =
+        cluster.execute(
+            "import whole --key-columns k "
+                + writeFile("k,a,b,c,d\nkey" + ("," + value).repeat(4) + "\n"));
+    CommandResult invalidTimestamp =
+        cluster.execute(
+            "import whole "
+                + writeFile(EXPORT_HEADER + "key,f,a,1000," + value + "\nkey,f,b,1001,x\n"));
+
+    assertThat(cluster.execute("count whole").expectSuccess().strip()).isEqualTo("0");
+    assertThat(List.of(oversized.errors(), invalidTimestamp.errors()))
+        .allSatisfy(errors -> assertThat(errors).contains("line 2: ", "Imported 0 rows"));
+  }
+
+  @Test
+  void reportsTheWrittenPartOfAnExportedRowAboveTheLimitOfOneMutation() throws IOException {
+    cluster.execute("table create divided --family f").expectSuccess();
+    String records =
+        IntStream.range(0, 4)
+            .mapToObj(index -> "key,f,%d,1,%s\n".formatted(index, "x".repeat(9 << 20)))
+            .collect(Collectors.joining());
+
+    CommandResult result =
+        cluster.execute("import divided " + writeFile(EXPORT_HEADER + records + "next,f,q,1,x\n"));
+
+    assertThat(result.errors())
+        .contains(
+            "line 2: after its first 3 cells, the row 'key' is not written", "Imported 1 rows");
   }
 
   private Path writeFile(String content) throws IOException {

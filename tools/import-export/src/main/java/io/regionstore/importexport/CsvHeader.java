@@ -2,13 +2,17 @@ package io.regionstore.importexport;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The line that names a CSV file's columns, and the delimiter with which it does.
  *
+ * @param lineNumber the last line, if a quoted name has a line break
  * @param isPadded whether spaces surround the names. If so, they are no part of the fields either
  */
 record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean isPadded) {
@@ -25,6 +29,41 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
         .map(header -> header.matchNameCase(requiredNames))
         .filter(header -> header.names.containsAll(requiredNames))
         .max(Comparator.comparingInt(header -> header.names.size()));
+  }
+
+  /**
+   * Returns how many lines of {@code followingText} belong to the record that starts with {@code
+   * line}. The delimiter is the one that names {@code requiredNames}, or else any.
+   */
+  static int countQuotedLineBreaks(String line, String followingText, List<String> requiredNames) {
+    return parseLine(/* lineNumber= */ 0, line, requiredNames)
+        .map(header -> IntStream.of(header.delimiter))
+        .orElseGet(DELIMITERS::chars)
+        .filter(delimiter -> endsInsideQuotes(line, (char) delimiter))
+        .map(
+            delimiter ->
+                countLineBreaksOfFirstRecord(line + "\n" + followingText, (char) delimiter))
+        .max()
+        .orElse(0);
+  }
+
+  static boolean endsInsideQuotes(String text, char delimiter) {
+    return countLineBreaksOfFirstRecord(text + "\n\"\n", delimiter) == text.lines().count();
+  }
+
+  /** Returns 0 for a malformed record. */
+  private static int countLineBreaksOfFirstRecord(String text, char delimiter) {
+    try {
+      Iterator<CsvRecord> records =
+          createReaderBuilder(delimiter).allowUnclosedQuote(false).ofCsvRecord(text).iterator();
+      return (int) (String.join(",", records.next().getFields()) + ",").lines().count() - 1;
+    } catch (CsvParseException wrongDelimiter) {
+      return 0;
+    }
+  }
+
+  private static CsvReader.CsvReaderBuilder createReaderBuilder(char delimiter) {
+    return CsvReader.builder().fieldSeparator(delimiter).trimWhitespacesAroundQuotes(true);
   }
 
   /** Returns whether {@code line} is what a spreadsheet saves for an empty row. */
@@ -54,12 +93,7 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
 
   private static Optional<CsvHeader> splitLine(long lineNumber, String line, char delimiter) {
     try {
-      List<String> fields =
-          CsvReader.builder()
-              .fieldSeparator(delimiter)
-              .trimWhitespacesAroundQuotes(true)
-              .ofSingleCsvRecord(line)
-              .getFields();
+      List<String> fields = createReaderBuilder(delimiter).ofSingleCsvRecord(line).getFields();
       List<String> names =
           fields.stream().map(name -> name.replace('\u00A0', ' ').strip()).toList();
       boolean isPadded =

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class CsvInput {
   private static final int MAX_TITLE_LINE_COUNT = 50;
 
+  /** The characters of a header or title after its first quoted line break. */
+  private static final int MAX_HEADER_CONTINUATION_LENGTH = 1 << 16;
+
   /** The largest cell with every byte escaped. This bounds what an unclosed quote can buffer. */
   private static final int MAX_RECORD_LENGTH = 4 * (Limits.MAX_VALUE_BYTES + (1 << 20));
 
@@ -72,22 +75,37 @@ final class CsvInput {
     long lineNumber = 0;
     for (String line;
         titlesByLineNumber.size() <= MAX_TITLE_LINE_COUNT && (line = input.readLine()) != null; ) {
-      lineNumber++;
-      if (CsvHeader.isEmptyRow(line)) {
+      long firstLineNumber = ++lineNumber;
+      int lineBreakCount =
+          line.contains("\"")
+              ? CsvHeader.countQuotedLineBreaks(
+                  line, Importer.peekPrefix(input, MAX_HEADER_CONTINUATION_LENGTH), requiredNames)
+              : 0;
+      var record = new StringBuilder(line);
+      for (; lineNumber < firstLineNumber + lineBreakCount; lineNumber++) {
+        record.append('\n').append(input.readLine());
+      }
+      String text = record.toString();
+      if (CsvHeader.isEmptyRow(text)) {
         continue;
       }
       Optional<CsvHeader> header =
-          CsvHeader.parseLine(lineNumber, line, requiredNames)
+          CsvHeader.parseLine(lineNumber, text, requiredNames)
               .filter(
                   found ->
                       found.names().stream().filter(name -> !name.isEmpty()).count()
                           > requiredColumns.size());
       if (header.isPresent()) {
-        FieldText.checkEncoding(line);
+        FieldText.checkEncoding(text);
+        if (CsvHeader.endsInsideQuotes(text, header.get().delimiter())) {
+          throw new IllegalArgumentException(
+              "the header in line %d has an unclosed or misplaced quote"
+                  .formatted(firstLineNumber));
+        }
         titlesByLineNumber.forEach(consumer::reportSkippedLine);
         return header.get();
       }
-      titlesByLineNumber.put(lineNumber, line);
+      titlesByLineNumber.put(firstLineNumber, text);
     }
     String expectation =
         requiredColumns.isEmpty()

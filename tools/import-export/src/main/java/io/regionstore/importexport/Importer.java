@@ -2,6 +2,7 @@ package io.regionstore.importexport;
 
 import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.TableDefinition;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.BufferedReader;
@@ -54,11 +55,9 @@ public final class Importer {
       ImportOptions options,
       Progress progress)
       throws IOException {
-    List<String> families =
-        client.getAdmin().describeTable(tableName).families().stream()
-            .map(FamilyDefinition::name)
-            .toList();
-    var loader = new RowLoader(client.getTable(tableName), options, progress);
+    TableDefinition definition = client.getAdmin().describeTable(tableName);
+    List<String> families = definition.families().stream().map(FamilyDefinition::name).toList();
+    var loader = new RowLoader(client.getTable(tableName), definition, options, progress);
     try (loader) {
       readRecords(input, options, families, loader);
     } catch (IllegalArgumentException exception) {
@@ -76,7 +75,7 @@ public final class Importer {
     }
     var lineEnd = new LineEndTracker(decodeInput(bytes, options.encoding()));
     var input = new BufferedReader(lineEnd, 1 << 16);
-    String prefix = peekPrefix(input);
+    String prefix = peekPrefix(input, PEEK_LENGTH);
     if (BINARY_START.matcher(prefix).lookingAt()) {
       throw new IllegalArgumentException(
           "the input is not text in the encoding %s. Decompress it, save it as CSV, or name its --encoding, such as UTF-16LE"
@@ -114,9 +113,9 @@ public final class Importer {
             .replaceWith(FieldText.DECODING_ERROR_MARK));
   }
 
-  private static String peekPrefix(BufferedReader input) throws IOException {
-    var prefix = new char[PEEK_LENGTH];
-    input.mark(PEEK_LENGTH + 1);
+  static String peekPrefix(BufferedReader input, int maxLength) throws IOException {
+    var prefix = new char[maxLength];
+    input.mark(maxLength + 1);
     int length = IOUtils.read(input, prefix);
     input.reset();
     return new String(prefix, 0, length);

@@ -2,14 +2,19 @@ package io.regionstore.importexport;
 
 import io.regionstore.client.BulkWriter;
 import io.regionstore.client.Cell;
+import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.OutcomeUnknownException;
+import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.RowFailure;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Table;
+import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.PackedMutations;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -20,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * in an export form one mutation, because mutations of one row wait for each other.
  */
 final class RowLoader implements RowConsumer, AutoCloseable {
-  /** A larger row is written in several mutations, since it may exceed the limit of one. */
-  private static final int MUTATION_TARGET_BYTES = 8 << 20;
+  /** One unit of a millisecond timestamp, and as much again for a correction of cluster time. */
+  private static final Duration VERSION_INTERVAL = Duration.ofMillis(2);
 
   private static final int CELL_OVERHEAD_BYTES = 32;
 
@@ -30,6 +35,13 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   private final boolean isExport;
   private final BulkWriter writer;
   private final LineIndex lines = new LineIndex();
+  private final Table table;
+
+  /** Whether two writes of a key in one millisecond would get the same timestamp. */
+  private final boolean hasRoundedServerTimestamps;
+
+  private final RepeatedKeyQueue repeatedKeys =
+      new RepeatedKeyQueue(BulkWriter.DEFAULT_MAX_BUFFERED_BYTES, this::awaitNextTimestamp);
 
   // The client's event loop adds to these. All other fields belong to the reading thread.
   private final AtomicLong failedWriteCount = new AtomicLong();
@@ -42,16 +54,37 @@ final class RowLoader implements RowConsumer, AutoCloseable {
 
   private static final class PendingMutation {
     final long lineNumber;
-    final RowMutation mutation;
+    RowMutation mutation;
     long sizeBytes;
+    int cellCount;
+
+    // These are set only for an exported row that exceeds the limit of one mutation.
+    int writtenCellCount;
+    boolean hasFailed;
 
     PendingMutation(InputRow row) {
       lineNumber = row.lineNumber();
       mutation = RowMutation.create(row.key());
     }
+
+    /** Throws {@link InvalidRequestException} if the mutation would exceed its limit. */
+    void addCell(Cell cell) {
+      if (cell.timestampMicros() == InputRow.NO_TIMESTAMP) {
+        mutation.setCell(cell.family(), cell.qualifier(), cell.value());
+      } else {
+        mutation.setCell(cell.family(), cell.qualifier(), cell.timestampMicros(), cell.value());
+      }
+      sizeBytes += CELL_OVERHEAD_BYTES + cell.qualifier().length + cell.value().length;
+      cellCount++;
+    }
   }
 
-  RowLoader(Table table, ImportOptions options, Progress progress) {
+  RowLoader(Table table, TableDefinition definition, ImportOptions options, Progress progress) {
+    this.table = table;
+    hasRoundedServerTimestamps =
+        definition.hasMillisecondTimestamps()
+            && !options.isExport()
+            && options.timestampColumn() == null;
     this.progress = progress;
     this.maxErrorCount = options.maxErrorCount();
     this.isExport = options.isExport();
@@ -91,6 +124,7 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   @Override
   public void close() {
     submitPending();
+    repeatedKeys.drainWrites();
     writer.close();
   }
 
@@ -116,24 +150,34 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   }
 
   private void addRow(InputRow row) {
-    if (!isExport || !Arrays.equals(row.key(), lastKey)) {
+    if (isExport) {
+      addExportedRecord(row);
+      return;
+    }
+    var record = new PendingMutation(row);
+    row.cells().forEach(record::addCell);
+    rowCount++;
+    if (hasRoundedServerTimestamps) {
+      repeatedKeys.addWrite(row.key(), record.sizeBytes, () -> addToWriter(record));
+    } else {
+      addToWriter(record);
+    }
+  }
+
+  private void addExportedRecord(InputRow row) {
+    if (pending == null || !Arrays.equals(row.key(), lastKey)) {
       submitPending();
+      pending = new PendingMutation(row);
       lastKey = row.key();
       rowCount++;
     }
+    PendingMutation current = pending;
     for (Cell cell : row.cells()) {
-      if (pending == null) {
-        pending = new PendingMutation(row);
-      }
-      if (cell.timestampMicros() == InputRow.NO_TIMESTAMP) {
-        pending.mutation.setCell(cell.family(), cell.qualifier(), cell.value());
-      } else {
-        pending.mutation.setCell(
-            cell.family(), cell.qualifier(), cell.timestampMicros(), cell.value());
-      }
-      pending.sizeBytes += CELL_OVERHEAD_BYTES + cell.qualifier().length + cell.value().length;
-      if (pending.sizeBytes >= MUTATION_TARGET_BYTES) {
-        submitPending();
+      try {
+        current.addCell(cell);
+      } catch (InvalidRequestException mutationIsFull) {
+        writePart(current);
+        current.addCell(cell);
       }
     }
   }
@@ -142,22 +186,65 @@ final class RowLoader implements RowConsumer, AutoCloseable {
     PendingMutation submitted = pending;
     if (submitted != null) {
       pending = null;
-      lines.addLine(submitted.lineNumber, writer::flushAsync);
-      writer.add(submitted.mutation);
+      if (submitted.writtenCellCount > 0 || submitted.hasFailed) {
+        writePart(submitted);
+      } else {
+        addToWriter(submitted);
+      }
+    }
+  }
+
+  private void addToWriter(PendingMutation submitted) {
+    lines.addLine(submitted.lineNumber, writer::flushAsync);
+    writer.add(submitted.mutation);
+  }
+
+  /** Awaits the outcome of one part of a divided row. After a failure, skips the later parts. */
+  private void writePart(PendingMutation part) {
+    byte[] key = part.mutation.getKey();
+    if (!part.hasFailed) {
+      writer.flush();
+      try {
+        table.mutate(part.mutation);
+        part.writtenCellCount = part.cellCount;
+      } catch (RegionStoreException failure) {
+        part.hasFailed = true;
+        String scope =
+            part.writtenCellCount == 0
+                ? ""
+                : "after its first %d cells, ".formatted(part.writtenCellCount);
+        reportError(part.lineNumber, scope + describeWriteFailure(key, failure));
+        failedWriteCount.incrementAndGet();
+      }
+    }
+    part.mutation = RowMutation.create(key);
+  }
+
+  /** Returns once a new write gets a later millisecond timestamp than every earlier one. */
+  private void awaitNextTimestamp() {
+    writer.flush();
+    try {
+      Thread.sleep(VERSION_INTERVAL);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new StoreException(ErrorCode.OUTCOME_UNKNOWN, "the import was interrupted");
     }
   }
 
   private void reportWriteFailure(RowFailure failure) {
     reportError(
-        lines.getLineNumber(failure.index()),
-        "the row '%s' %s: %s"
-            .formatted(
-                ByteText.format(failure.key()),
-                failure.cause() instanceof OutcomeUnknownException
-                    ? "may or may not be written"
-                    : "is not written",
-                failure.cause().getMessage()));
+        lines.getLineNumber(failure.index()), describeWriteFailure(failure.key(), failure.cause()));
     failedWriteCount.incrementAndGet();
+  }
+
+  private static String describeWriteFailure(byte[] key, RegionStoreException cause) {
+    return "the row '%s' %s: %s"
+        .formatted(
+            ByteText.format(key),
+            cause instanceof OutcomeUnknownException
+                ? "may or may not be written"
+                : "is not written",
+            cause.getMessage());
   }
 
   private void reportError(long lineNumber, String reason) {

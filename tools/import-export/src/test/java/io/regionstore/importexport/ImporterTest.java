@@ -30,6 +30,8 @@ class ImporterTest {
         "van;time;depot\nv1;5;Süd\n",
         "VAN,Time,depot\nv1,5,Süd\n",
         "depot\tvan\ttime\nSüd\tv1\t5\n",
+        "\"Report\nvan,time,depot\",,\nvan,time,depot\nv1,5,Süd\n",
+        "\"Report\n\"van\",\"time\",\"depot\"\nv1,5,Süd\n",
         "sep=;\nvan;time;depot\nv1;5;Süd\n",
         "Fleet report, May,,\n,,\n\nvan,time,depot\n\nv1,5,Süd\n,,\n \n",
         "\"van\",\"time\",\"depot\",,\n\"v1\",\"5\",\"Süd\",,\n",
@@ -52,6 +54,28 @@ class ImporterTest {
 
     assertThat(rows).containsExactly("v1#5 depot=Süd", "v1#5 depot=Süd");
     assertThat(messages).singleElement().asString().startsWith("2: ").contains("--encoding");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "van,time,\"Speed\n\n(km/h)\"\nv1,5,50\nv2\n",
+        "van,time,\"Speed\r\n\r\n(km/h)\"\r\nv1,5,50\r\nv2\r\n",
+        "\"Speed\n\n(km/h)\";van;time\r\n50;v1;5\r\nv2\r\n",
+        "van, \"Speed\n\n(km/h)\", time\nv1, 50, 5\nv2\n"
+      })
+  void readsHeaderWithQuotedLineBreaks(String text) throws IOException {
+    readText(text);
+
+    assertThat(rows).containsExactly("v1#5 Speed\\x0a\\x0a(km/h)=50");
+    assertThat(messages).singleElement().asString().startsWith("5: ");
+  }
+
+  @Test
+  void rejectsHeaderWithUnclosedQuote() {
+    assertThatThrownBy(() -> readText("van,time,\"speed\nv1,5,50\n"))
+        .hasMessageContaining("line 1 has an unclosed");
+    assertThat(rows).isEmpty();
   }
 
   @Test
