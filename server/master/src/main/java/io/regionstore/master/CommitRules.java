@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.CommitResponse;
 import io.regionstore.protocol.FileReference;
@@ -61,6 +62,9 @@ final class CommitRules {
               && current.getVersion() == expected.getVersion()
               && (current.getOwnerId() == request.getCommitterId() || isMoveToCommitter);
     }
+    if (isMatch && currentRecords.stream().anyMatch(this::isRetentionOutdated)) {
+      return CommitResponse.newBuilder().setIsRetentionOutdated(true).build();
+    }
     if (isMatch && currentRecords.size() == 2 && request.getReplacementsCount() == 1) {
       mergeRecords(currentRecords.getFirst(), currentRecords.getLast(), edit);
     } else if (isMatch) {
@@ -81,6 +85,17 @@ final class CommitRules {
   private boolean isMoveToCommitter() {
     return request.getReplacementsList().stream()
         .allMatch(replacement -> replacement.getOwnerId() == request.getCommitterId());
+  }
+
+  /** Returns whether a compaction may have removed cells that outlived a retired age limit. */
+  private boolean isRetentionOutdated(RegionRecord record) {
+    if (!request.hasAppliedRetention() || !state.hasTable(record.getTableId())) {
+      return false;
+    }
+    AppliedRetention applied = request.getAppliedRetention();
+    return state.getTableById(record.getTableId()).getSchema().getRetiredRulesList().stream()
+        .skip(applied.getRetentionVersion())
+        .anyMatch(retired -> retired.getRetiredAtMicros() < applied.getTimeMicros());
   }
 
   /** The master's own transitions keep a record's commit id, so they do not hide an attempt. */

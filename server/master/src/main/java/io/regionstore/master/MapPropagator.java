@@ -1,14 +1,10 @@
 package io.regionstore.master;
 
 import io.regionstore.protocol.HeartbeatRequest;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 
 /**
- * Decides which heartbeats carry an update of the cluster map, bounds the updates in flight, and
- * tracks the callers that wait for a map version. {@link ServerMonitor} sends the heartbeats.
+ * Decides which heartbeats carry an update of the cluster map, and bounds the updates in flight.
+ * {@link ServerMonitor} sends the heartbeats.
  */
 final class MapPropagator {
   /** Bounds the map updates in flight, so that heartbeats do not queue behind them. */
@@ -18,7 +14,6 @@ final class MapPropagator {
   private static final int LARGE_UPDATE_BYTES = 128 << 10;
 
   private final MapPublisher publisher;
-  private final Deque<MapWaiter> waiters = new ArrayDeque<>();
 
   /** A server whose map is below this version gets an update without waiting for the interval. */
   private long urgentMapVersion = 1;
@@ -69,24 +64,9 @@ final class MapPropagator {
         >= MAX_BYTES_IN_FLIGHT;
   }
 
-  /** Returns a future that {@link #completeWaiters} completes for the current map version. */
-  CompletableFuture<Void> addWaiter() {
-    var waiter = new MapWaiter(publisher.getMap().getVersion(), new CompletableFuture<>());
-    waiters.add(waiter);
-    return waiter.propagated();
-  }
-
-  void completeWaiters(LongPredicate isVersionPropagated) {
-    while (!waiters.isEmpty() && isVersionPropagated.test(waiters.getFirst().version())) {
-      waiters.removeFirst().propagated().complete(null);
-    }
-  }
-
   private boolean canSendUpdate(ServerSession session) {
     return !session.isMapUpdateInFlight
         && session.mapVersion < publisher.getMap().getVersion()
         && bytesInFlight < MAX_BYTES_IN_FLIGHT;
   }
-
-  private record MapWaiter(long version, CompletableFuture<Void> propagated) {}
 }

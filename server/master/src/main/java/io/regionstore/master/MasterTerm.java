@@ -123,6 +123,14 @@ final class MasterTerm {
             context.environment(), timeout, this::isRetryable, () -> invokeIfActive(attempt)));
   }
 
+  /** Returns {@code future}, which fails with {@code timeoutError} unless it completes in time. */
+  <T> CompletableFuture<T> applyTimeout(
+      CompletableFuture<T> future, Duration timeout, Supplier<StoreException> timeoutError) {
+    EventLoop.ScheduledTask timer =
+        getLoop().schedule(timeout, () -> future.completeExceptionally(timeoutError.get()));
+    return bind(future).whenComplete((_, _) -> timer.cancel());
+  }
+
   /** Runs {@code computation} on a background thread, and binds its result to this term. */
   <T> CompletableFuture<T> computeInBackground(Supplier<T> computation) {
     return bind(Futures.computeInBackground(context.environment(), computation));

@@ -255,6 +255,10 @@ final class MetadataState {
     return regionsByOwnerId.getOrDefault(ownerId, Map.of()).values();
   }
 
+  Set<Long> getGarbageLogIds() {
+    return garbageLogIds;
+  }
+
   /** Returns the number of garbage rows, of files and of logs. */
   int getGarbageCount() {
     return garbageFileIds.size() + garbageLogIds.size();

@@ -77,6 +77,11 @@ final class Reconciler {
         .filter(record -> state.hasTable(record.getTableId()))
         .forEach(request::addRecords);
     batch.stream()
+        .map(RegionRecord::getTableId)
+        .distinct()
+        .forEach(
+            tableId -> request.putMinSchemaVersions(tableId, monitor.getSchemaVersion(tableId)));
+    batch.stream()
         .flatMap(record -> record.getRedoPointsList().stream())
         .map(RedoPoint::getLogId)
         .distinct()

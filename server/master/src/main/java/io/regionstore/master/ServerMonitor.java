@@ -10,6 +10,7 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.RegisterResponse;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
@@ -50,6 +51,9 @@ final class ServerMonitor {
    */
   private static final int MAX_BROADCAST_SERVER_COUNT = 32;
 
+  /** Above the longest failure timeout with default settings. */
+  private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(20);
+
   private final MasterTerm term;
   private final MetadataStore store;
   private final MapPublisher publisher;
@@ -65,6 +69,13 @@ final class ServerMonitor {
   private final Map<Address, ServerWeight> weightsByAddress = new HashMap<>();
   private final ReplayPeriod replayPeriod;
   private long lastJoinNanos;
+
+  /** The dead servers that can still acknowledge requests, each with its last known map version. */
+  private final Map<Long, Long> mapVersionsByUnfencedId = new TreeMap<>();
+
+  private final MapWaiters locationWaiters = new MapWaiters(this::isPropagated);
+  private final MapWaiters schemaWaiters =
+      new MapWaiters(mapVersion -> streamOutdatedServerIds(mapVersion).findAny().isEmpty());
 
   ServerMonitor(
       MasterTerm term,
@@ -88,7 +99,7 @@ final class ServerMonitor {
 
   void start(FailoverProbes probes) {
     for (ServerRecord server : store.getState().getServers()) {
-      addSession(server);
+      addSession(server).isFromEarlierTerm = true;
       detector.addUnresponsiveTime(
           server.getServerId(), probes.getUnresponsiveDuration(server.getServerId()));
     }
@@ -201,25 +212,52 @@ final class ServerMonitor {
     return detector.areAllUnresponsive();
   }
 
-  /** Completes once every server that may be serving has the present map, or is dead. */
+  /**
+   * Completes once no server can acknowledge a request under an earlier schema: each has the
+   * present map, or its log is fenced. Fails with {@code OUTCOME_UNKNOWN} after a timeout.
+   */
   CompletableFuture<Void> awaitMapPropagated() {
     pushMap();
-    return addMapWaiter();
+    long mapVersion = publisher.getMap().getVersion();
+    return term.applyTimeout(
+        schemaWaiters.addWaiter(mapVersion),
+        PROPAGATION_TIMEOUT,
+        () ->
+            new StoreException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the schema change is committed, but serverIds=%s lack it and are not fenced yet"
+                    .formatted(streamOutdatedServerIds(mapVersion).limit(10).toList())));
   }
 
-  /** As {@link #awaitMapPropagated}, but a large cluster waits for its periodic heartbeats. */
+  /**
+   * Completes once every server that may be serving has the present map, or is dead. A large
+   * cluster waits for its periodic heartbeats.
+   */
   CompletableFuture<Void> awaitLocationsPropagated() {
-    return isTooLargeForBroadcasts() ? addMapWaiter() : awaitMapPropagated();
+    if (!isTooLargeForBroadcasts()) {
+      pushMap();
+    }
+    return term.bind(locationWaiters.addWaiter(publisher.getMap().getVersion()));
+  }
+
+  /** Makes schema changes wait for the fence of a server that an earlier term has revoked. */
+  void recordUnfencedServer(long serverId) {
+    mapVersionsByUnfencedId.put(serverId, 0L);
+  }
+
+  void recordFence(long serverId) {
+    mapVersionsByUnfencedId.remove(serverId);
+    schemaWaiters.completeWaiters();
+  }
+
+  /** Returns the durable version of a table's schema, or 0 if it has none. */
+  int getSchemaVersion(long tableId) {
+    TableSchema schema = publisher.getMap().findSchema(tableId);
+    return schema == null ? 0 : schema.getVersion();
   }
 
   private boolean isTooLargeForBroadcasts() {
     return sessionsById.size() > MAX_BROADCAST_SERVER_COUNT;
-  }
-
-  private CompletableFuture<Void> addMapWaiter() {
-    CompletableFuture<Void> propagated = propagator.addWaiter();
-    propagator.completeWaiters(this::isPropagated);
-    return term.bind(propagated);
   }
 
   /** Completes once every live server has sent a new report or has failed to. */
@@ -273,7 +311,7 @@ final class ServerMonitor {
                 });
   }
 
-  private void addSession(ServerRecord server) {
+  private ServerSession addSession(ServerRecord server) {
     var session = new ServerSession(server, term.getNowNanos());
     session.weight =
         weightsByAddress.merge(
@@ -282,6 +320,7 @@ final class ServerMonitor {
             (previous, initial) -> previous.getLostWeight() > 0 ? previous : initial);
     sessionsById.put(session.getId(), session);
     detector.addPeer(session.getId(), server.getAddress(), mayBeServing(session));
+    return session;
   }
 
   private boolean mayBeServing(ServerSession session) {
@@ -398,6 +437,7 @@ final class ServerMonitor {
       session.latency.recordRoundTrip(nowNanos - sendNanos);
     }
     session.mapDigest = response.getMapDigest();
+    boolean hasNewerMap = response.getMapVersion() > session.mapVersion;
     // Responses can overtake each other, and a map's version never falls within a term.
     session.mapVersion = Math.max(session.mapVersion, response.getMapVersion());
     if (propagator.wasAtBound(request) || isFirstResponse) {
@@ -416,8 +456,9 @@ final class ServerMonitor {
       session.latency.recordReport(session.requests);
       reportListeners.forEach(listener -> listener.accept(session));
     }
-    if (request.hasMapUpdate()) {
-      propagator.completeWaiters(this::isPropagated);
+    if (hasNewerMap) {
+      locationWaiters.completeWaiters();
+      schemaWaiters.completeWaiters();
     }
   }
 
@@ -440,10 +481,31 @@ final class ServerMonitor {
     if (session.weight.getLostWeight() == 0) {
       weightsByAddress.remove(session.address, session.weight);
     }
+    if (mayUseSchemas(session)) {
+      mapVersionsByUnfencedId.put(serverId, session.mapVersion);
+    }
     deathListener.accept(serverId);
     session.pendingCalls.failAll(
         new StoreException(ErrorCode.OUTCOME_UNKNOWN, session.record.getName() + " is dead"));
-    propagator.completeWaiters(this::isPropagated);
+    locationWaiters.completeWaiters();
+  }
+
+  /**
+   * A server without region records can still serve lookups, and the regions of a dropped table.
+   */
+  private boolean mayUseSchemas(ServerSession session) {
+    return session.isFromEarlierTerm || mayBeServing(session);
+  }
+
+  /** Returns the servers that can acknowledge requests with a map below {@code mapVersion}. */
+  private Stream<Long> streamOutdatedServerIds(long mapVersion) {
+    return Stream.concat(
+        mapVersionsByUnfencedId.entrySet().stream()
+            .filter(entry -> entry.getValue() < mapVersion)
+            .map(Map.Entry::getKey),
+        sessionsById.values().stream()
+            .filter(session -> session.mapVersion < mapVersion && mayUseSchemas(session))
+            .map(ServerSession::getId));
   }
 
   private boolean isPropagated(long mapVersion) {

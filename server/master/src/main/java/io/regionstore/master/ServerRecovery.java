@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * of its five steps, and one method per step follows them.
  *
  * <p>Only the metadata records its progress, and every step can be repeated. A new master starts
- * again for each owner of a region that has no server row. {@link Reconciler} repeats step 5.
+ * again for each owner of a region that has no server row, and for each garbage log. {@link
+ * Reconciler} repeats step 5.
  */
 final class ServerRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerRecovery.class);
@@ -56,6 +58,11 @@ final class ServerRecovery {
   void start() {
     monitor.setDeathListener(this::recoverServer);
     scheduler.start();
+    // An earlier term may have revoked these servers, and ended before it fenced them.
+    var revokedIds = new TreeSet<>(state.listDeadOwnerIds());
+    revokedIds.addAll(state.getGarbageLogIds());
+    revokedIds.forEach(monitor::recordUnfencedServer);
+    revokedIds.forEach(this::recoverServer);
     // The creation of a large table can also give regions to a server that has died meanwhile.
     term.runPeriodically(
         term.getSetting(MasterSettings.HEARTBEAT_INTERVAL),
@@ -110,6 +117,7 @@ final class ServerRecovery {
    */
   private CompletableFuture<Void> fenceLog(long logId) {
     return term.retryFor(FENCE_WARNING_INTERVAL, () -> logService.fenceLog(logId))
+        .thenRun(() -> monitor.recordFence(logId))
         .exceptionallyCompose(
             failure -> {
               if (!term.isActive()) {

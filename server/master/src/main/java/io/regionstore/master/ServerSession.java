@@ -26,6 +26,9 @@ final class ServerSession {
   /** Whether the server has responded to a heartbeat of this term. */
   boolean hasResponded;
 
+  /** Whether the server registered in an earlier term, and so may serve by that term's map. */
+  boolean isFromEarlierTerm;
+
   boolean isDraining;
   boolean isNewProcess;
   boolean isWarmingUp;

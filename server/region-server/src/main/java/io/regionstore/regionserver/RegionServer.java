@@ -324,7 +324,7 @@ public final class RegionServer implements Service {
         request.getRecordsList().stream()
             .collect(
                 Collectors.partitioningBy(
-                    record -> cluster.findSchema(record.getTableId()) != null));
+                    record -> hasRequiredSchema(record.getTableId(), request)));
     CompletableFuture<Void> opening =
         host.openRegions(recordsBySchemaPresence.getOrDefault(true, List.of()));
     return recordsBySchemaPresence.getOrDefault(false, List.of()).isEmpty()
@@ -333,6 +333,12 @@ public final class RegionServer implements Service {
             _ ->
                 Futures.fail(
                     ErrorCode.UNAVAILABLE, "no heartbeat has brought the table's schema yet"));
+  }
+
+  private boolean hasRequiredSchema(long tableId, OpenRegionsRequest request) {
+    TableSchema schema = cluster.findSchema(tableId);
+    return schema != null
+        && schema.getVersion() >= request.getMinSchemaVersionsOrDefault(tableId, 0);
   }
 
   /** Only the master can say that a table does not exist. */

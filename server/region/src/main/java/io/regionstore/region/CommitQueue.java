@@ -1,9 +1,12 @@
 package io.regionstore.region;
 
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.TaskLimiter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,22 +71,33 @@ final class CommitQueue {
    * itself. The future never fails.
    */
   CompletableFuture<Outcome> commit(List<Region> regions, List<RegionRecord> replacements) {
+    return commitJobOutput(regions, replacements, Optional.empty());
+  }
+
+  /**
+   * As {@link #commit}, but fails with {@code UNAVAILABLE}, and changes nothing, if the rules of
+   * {@code retention} were retired before its time.
+   */
+  CompletableFuture<Outcome> commitJobOutput(
+      List<Region> regions, List<RegionRecord> replacements, Optional<AppliedRetention> retention) {
+    CommitRequest.Builder builder = startRequest();
+    retention.ifPresent(builder::setAppliedRetention);
     return commit(
-        regions, replacements, current -> resolveConflict(regions, replacements, current));
+        builder, regions, replacements, current -> resolveConflict(regions, replacements, current));
   }
 
   /**
    * As {@link #commit}, but any conflict is {@link Superseded} and leaves the regions as they are.
    */
   CompletableFuture<Outcome> tryCommit(List<Region> regions, List<RegionRecord> replacements) {
-    return commit(regions, replacements, _ -> new Superseded());
+    return commit(startRequest(), regions, replacements, _ -> new Superseded());
   }
 
   private CompletableFuture<Outcome> commit(
+      CommitRequest.Builder builder,
       List<Region> regions,
       List<RegionRecord> replacements,
       Function<List<RegionRecord>, Outcome> conflictResolver) {
-    CommitRequest.Builder builder = startRequest();
     for (Region region : regions) {
       builder
           .addExpectedBuilder()
@@ -105,6 +119,11 @@ final class CommitQueue {
               }
               if (regions.stream().noneMatch(Region::isOwned)) {
                 return loseRegions(regions, "they were closed during the commit");
+              }
+              if (response.getIsRetentionOutdated()) {
+                throw new StoreException(
+                    ErrorCode.UNAVAILABLE,
+                    "the compaction of " + regions + " applied a retired retention rule");
               }
               return response.getIsCommitted()
                   ? new Committed(request.getReplacementsList())

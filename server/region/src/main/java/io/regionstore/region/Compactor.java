@@ -5,16 +5,20 @@ import static io.regionstore.protocol.FileReferences.sumSizes;
 
 import io.regionstore.metadata.RangeTombstones;
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.CompactionPlan;
+import io.regionstore.storage.row.RetentionVersions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -146,13 +150,17 @@ final class Compactor {
     runningInputBytes += plan.getInputBytes();
     host.environment().reachFailpoint(Failpoint.COMPACTION_STARTED);
     CompletableFuture<Void> permit = awaitReferencePermit(plan);
+    CompletableFuture<JobOutput> writing =
+        Futures.invoke(() -> writeFiles(region, plan, isRequested));
+    AppliedRetention retention = describeRetention(region);
     return job.endWith(
-        Futures.invoke(() -> writeFiles(region, plan, isRequested))
+        writing
             .thenCompose(
                 output ->
                     commitFiles(
                         new CompactionResult(
-                            job, region, plan, output, host.getMinOperationTimeNanos())))
+                            job, region, plan, output, host.getMinOperationTimeNanos()),
+                        retention))
             .thenCompose(_ -> permit)
             .whenComplete(
                 (_, _) -> {
@@ -196,10 +204,19 @@ final class Compactor {
                     output.discardedOperationTimeNanos()));
   }
 
-  private CompletableFuture<Void> commitFiles(CompactionResult result) {
+  /** Describes the rules of a job that was planned and started in this turn of the event loop. */
+  private AppliedRetention describeRetention(Region region) {
+    TableSchema schema = host.cluster().findSchema(region.getTableId());
+    return AppliedRetention.newBuilder()
+        .setRetentionVersion(schema == null ? 0 : RetentionVersions.getCurrent(schema))
+        .setTimeMicros(host.cluster().getClusterTimeMicros())
+        .build();
+  }
+
+  private CompletableFuture<Void> commitFiles(CompactionResult result, AppliedRetention retention) {
     host.environment().reachFailpoint(Failpoint.COMPACTION_WRITTEN);
     return jobCommitter
-        .commitResults(List.of(result))
+        .commitResults(List.of(result), Optional.of(retention))
         .thenRun(() -> host.regions().getSharedFileUsage().recordRewrite(result.plan.inputs()))
         .thenRun(() -> host.environment().reachFailpoint(Failpoint.COMPACTION_COMMITTED));
   }

@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.RegionRecord;
@@ -9,6 +10,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -45,9 +47,15 @@ final class JobCommitter {
   }
 
   CompletableFuture<Void> commitResults(List<? extends JobResult> results) {
+    return commitResults(results, Optional.empty());
+  }
+
+  /** {@code retention} is present for a job that applies age limits. */
+  CompletableFuture<Void> commitResults(
+      List<? extends JobResult> results, Optional<AppliedRetention> retention) {
     Set<Long> uncommittedFileIds = collectFileIds(results);
     return commitQueue
-        .runExclusively(() -> commitToHeirs(results))
+        .runExclusively(() -> commitToHeirs(results, retention))
         .thenAccept(
             records ->
                 records.stream()
@@ -68,14 +76,17 @@ final class JobCommitter {
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  private CompletableFuture<List<RegionRecord>> commitToHeirs(List<? extends JobResult> results) {
+  private CompletableFuture<List<RegionRecord>> commitToHeirs(
+      List<? extends JobResult> results, Optional<AppliedRetention> retention) {
     List<Heir> heirs = results.stream().flatMap(this::findHeirs).toList();
     if (heirs.isEmpty()) {
       return completedFuture(List.of());
     }
     return Futures.collectAll(heirs.stream().map(this::createReplacement).toList())
         .thenCompose(
-            records -> commitQueue.commit(heirs.stream().map(Heir::region).toList(), records))
+            records ->
+                commitQueue.commitJobOutput(
+                    heirs.stream().map(Heir::region).toList(), records, retention))
         .thenCompose(
             outcome ->
                 switch (outcome) {
@@ -88,7 +99,7 @@ final class JobCommitter {
                     }
                     yield completedFuture(records);
                   }
-                  case CommitQueue.Superseded _ -> commitToHeirs(results);
+                  case CommitQueue.Superseded _ -> commitToHeirs(results, retention);
                   case CommitQueue.Lost _ ->
                       Futures.fail(ErrorCode.UNAVAILABLE, "the job's regions were lost");
                 });
