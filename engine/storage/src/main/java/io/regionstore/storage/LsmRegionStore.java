@@ -3,6 +3,7 @@ package io.regionstore.storage;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
@@ -18,7 +19,6 @@ import io.regionstore.storage.read.RowReader;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.SourceQuery;
 import io.regionstore.storage.read.SourceSet;
-import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.RowSizeLimit;
 import io.regionstore.storage.row.Slice;
@@ -99,7 +99,11 @@ final class LsmRegionStore implements RegionStore {
 
   @Override
   public @Nullable ByteWriter limitRowSize(
-      RowEntryCursor entry, TableSchema schema, long nowMicros, ReadContext context) {
+      RowEntryCursor entry,
+      boolean setsCell,
+      TableSchema schema,
+      ClusterTimes times,
+      ReadContext context) {
     // A duplicate changes nothing, and must succeed as its original did.
     if (entry.getMutationsLength() == 0
         || (entry.getClientId() != RowEntryCursor.NO_CLIENT_ID
@@ -107,7 +111,7 @@ final class LsmRegionStore implements RegionStore {
       return null;
     }
     return rowSizeLimit.limitRowSize(
-        entry, sources, CellFilter.forRewrite(schema, nowMicros), (RequestContext) context);
+        entry, setsCell, sources, schema, times, (RequestContext) context);
   }
 
   @Override

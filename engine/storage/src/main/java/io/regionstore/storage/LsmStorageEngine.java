@@ -4,6 +4,7 @@ import static io.regionstore.protocol.FileReferences.sumSizes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
@@ -155,7 +156,7 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public CompletableFuture<List<JobOutput>> flush(
-      List<FlushInput> inputs, long nowMicros, Throttle throttle) {
+      List<FlushInput> inputs, ClusterTimes times, Throttle throttle) {
     var rowBytesByTableId = new HashMap<Long, Long>();
     double expectedFileBytes = 0;
     for (FlushInput input : inputs) {
@@ -175,8 +176,8 @@ public final class LsmStorageEngine implements StorageEngine {
                 jobResources.blockBytes(),
                 (long) expectedFileBytes),
             inputs,
-            nowMicros,
-            getMinOperationTimeNanos(nowMicros));
+            times.nowMicros(),
+            getMinOperationTimeNanos(times.getEarlierTimeMicros()));
     compactionPacer.recordFlushStart();
     return Futures.invoke(job::runJob)
         .whenComplete(
@@ -231,8 +232,13 @@ public final class LsmStorageEngine implements StorageEngine {
       List<FileReference> files,
       Predicate<FileReference> isMostlyLive,
       TableSchema schema,
-      long nowMicros) {
-    return createPolicy(schema, nowMicros).planCompaction(files, isMostlyLive, isBusy());
+      ClusterTimes times) {
+    return new CompactionPolicy(
+            new Retention(schema, times.nowMicros()),
+            times.erasureMicros(),
+            getMinOperationTimeNanos(times.getEarlierTimeMicros()),
+            jobResources.maxFileBytes())
+        .planCompaction(files, isMostlyLive, isBusy());
   }
 
   @Override
@@ -258,15 +264,15 @@ public final class LsmStorageEngine implements StorageEngine {
       CompactionPlan plan,
       Supplier<Stream<FileReference>> hostedFiles,
       TableSchema schema,
-      long nowMicros) {
+      ClusterTimes times) {
     // A retention version is resolved only by a merge that sees all of it.
     boolean keepsDeletes =
         !plan.includesOldestFile()
             || ((LsmRegionStore) store).getMinRetentionVersionAbove(plan.inputs())
                 < RetentionVersions.getCurrent(schema);
-    long minOperationTimeNanos = getMinOperationTimeNanos(nowMicros);
+    long minOperationTimeNanos = selectMinOperationTimeNanos(plan.inputs(), times);
     Retention retention =
-        new ReclaimPolicy(new Retention(schema, nowMicros), minOperationTimeNanos)
+        new ReclaimPolicy(new Retention(schema, times.erasureMicros()), minOperationTimeNanos)
             .selectRetention(plan.olderFiles());
     var policy = new ReclaimPolicy(retention, minOperationTimeNanos);
     var files = new ArrayList<FileReference>();
@@ -310,7 +316,7 @@ public final class LsmStorageEngine implements StorageEngine {
                   CellFilter.forRewrite(schema, retention.nowMicros()),
                   keepsDeletes,
                   minOperationTimeNanos,
-                  FileHistory.ofMerge(files, nowMicros));
+                  FileHistory.ofMerge(files, times.nowMicros()));
           var job = new MergeJob(selectResources(plan, schema), input, discardedOperationTimeNanos);
           return ((LsmRegionStore) store)
               .findGuards(SplitGuards.selectFileCount(sumSizes(files), schema))
@@ -391,6 +397,18 @@ public final class LsmStorageEngine implements StorageEngine {
         new Retention(schema, nowMicros),
         getMinOperationTimeNanos(nowMicros),
         jobResources.maxFileBytes());
+  }
+
+  /**
+   * A region rejects the ids up to the newest one that it has discarded, so a pending forward step
+   * discards none, except those whose results hold cells that must be erased.
+   */
+  private long selectMinOperationTimeNanos(List<FileReference> files, ClusterTimes times) {
+    long maxTimeNanos = getMinOperationTimeNanos(times.nowMicros());
+    return files.stream()
+        .filter(FileReference::hasErasableOperationTimeNanos)
+        .mapToLong(file -> Math.min(file.getErasableOperationTimeNanos() + 1, maxTimeNanos))
+        .reduce(getMinOperationTimeNanos(times.getEarlierTimeMicros()), Math::max);
   }
 
   private long getMinOperationTimeNanos(long nowMicros) {

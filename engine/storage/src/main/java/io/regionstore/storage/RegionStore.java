@@ -2,6 +2,7 @@ package io.regionstore.storage;
 
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
@@ -40,10 +41,16 @@ public interface RegionStore {
    * applied. Throws {@code INVALID_ARGUMENT} if the entry would grow its row past that size, and
    * {@code UNAVAILABLE} if the check must be repeated later.
    *
+   * @param setsCell false if the request only deletes, even if {@code entry} rewrites the remaining
+   *     cells
    * @return the mutations to apply instead, or null to apply the entry as it is
    */
   @Nullable ByteWriter limitRowSize(
-      RowEntryCursor entry, TableSchema schema, long nowMicros, ReadContext context);
+      RowEntryCursor entry,
+      boolean setsCell,
+      TableSchema schema,
+      ClusterTimes times,
+      ReadContext context);
 
   /**
    * Returns the selected packed cells of a row. The result is empty if there are none. The

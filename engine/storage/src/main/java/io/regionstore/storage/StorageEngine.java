@@ -1,6 +1,7 @@
 package io.regionstore.storage;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
@@ -56,7 +57,7 @@ public interface StorageEngine {
    * table are disjoint and in key order.
    */
   CompletableFuture<List<JobOutput>> flush(
-      List<FlushInput> inputs, long nowMicros, Throttle throttle);
+      List<FlushInput> inputs, ClusterTimes times, Throttle throttle);
 
   /**
    * Returns the most useful compaction of {@code files}, if any is due. It does no I/O.
@@ -68,7 +69,7 @@ public interface StorageEngine {
       List<FileReference> files,
       Predicate<FileReference> isMostlyLive,
       TableSchema schema,
-      long nowMicros);
+      ClusterTimes times);
 
   /** Returns a rewrite of the first of {@code overdueFiles}, and of others that are adjacent. */
   CompactionPlan planOverdueRewrite(
@@ -105,7 +106,7 @@ public interface StorageEngine {
       CompactionPlan plan,
       Supplier<Stream<FileReference>> hostedFiles,
       TableSchema schema,
-      long nowMicros);
+      ClusterTimes times);
 
   /**
    * Returns references to the parts of {@code files} in {@code range}, in the same order, with new

@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
@@ -61,7 +62,7 @@ public final class EngineFixture {
   }
 
   CompletableFuture<List<JobOutput>> startFlush(List<FlushInput> inputs) {
-    return engine.flush(inputs, nowMicros, Throttle.createUnlimited(environment.getEventLoop()));
+    return engine.flush(inputs, getTimes(), Throttle.createUnlimited(environment.getEventLoop()));
   }
 
   /** Waits out the pause that follows a write to a row near its size limit. */
@@ -83,5 +84,9 @@ public final class EngineFixture {
         await(blocked.awaitReady());
       }
     }
+  }
+
+  ClusterTimes getTimes() {
+    return ClusterTimes.createWithoutSteps(nowMicros);
   }
 }

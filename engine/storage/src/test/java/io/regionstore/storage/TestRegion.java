@@ -10,6 +10,8 @@ import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
@@ -51,7 +53,8 @@ public final class TestRegion {
     RegionStore store = openStore();
     ByteWriter wholeRow =
         store.mayExceedRowLimit(entry.getLength())
-            ? store.limitRowSize(entry, fixture.schema, fixture.nowMicros, context)
+            ? store.limitRowSize(
+                entry, setsCell(entry), fixture.schema, fixture.getTimes(), context)
             : null;
     return wholeRow == null
         ? entry
@@ -197,7 +200,7 @@ public final class TestRegion {
   public void drainCompactions() {
     for (int count = 0; ; count++) {
       Optional<CompactionPlan> plan =
-          fixture.engine.planCompaction(files, _ -> false, fixture.schema, fixture.nowMicros);
+          fixture.engine.planCompaction(files, _ -> false, fixture.schema, fixture.getTimes());
       if (plan.isEmpty()) {
         return;
       }
@@ -247,7 +250,7 @@ public final class TestRegion {
             plan,
             () -> fixture.hostedRegions.stream().flatMap(region -> region.files.stream()),
             fixture.schema,
-            fixture.nowMicros));
+            fixture.getTimes()));
   }
 
   private void replaceFiles(int startIndex, int endIndex, CompletableFuture<JobOutput> job) {
@@ -261,5 +264,16 @@ public final class TestRegion {
     files.addAll(startIndex, output.files());
     discardedOperationTimeNanos =
         Math.max(discardedOperationTimeNanos, output.discardedOperationTimeNanos());
+  }
+
+  private static boolean setsCell(RowEntryCursor entry) {
+    var mutation = new MutationCursor();
+    mutation.reset(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
+    while (mutation.advance()) {
+      if (mutation.getType() == MutationType.SET_CELL) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -12,6 +12,7 @@ import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,15 +57,18 @@ final class ClockVoters {
    * down: the catalog is the only record of hosts whose region servers have been declared dead.
    */
   CompletableFuture<Void> initializeVoters() {
+    // A server that is declared dead during the discovery leaves the state.
+    List<ServerRecord> regionServers = List.copyOf(state.getServers());
     return state.getClockVoters().isEmpty()
         ? term.retry(fileService::discoverFileServers)
-            .thenRun(() -> addVoters(fileService.listFileServers()))
+            .thenRun(() -> addVoters(regionServers, fileService.listFileServers()))
         : Futures.completedVoid();
   }
 
   /** Adds the new processes, and reads the clocks that are due. The future never fails. */
   CompletableFuture<Void> pollClocks() {
     addVoters(
+        state.getServers(),
         fileService.listFileServers().stream()
             .filter(server -> server.state() != FileServerSummary.State.UNREACHABLE)
             .toList());
@@ -134,13 +138,14 @@ final class ClockVoters {
         });
   }
 
-  /** Adds {@code fileServers}, the registered region servers and this master. */
-  private void addVoters(List<FileServerSummary> fileServers) {
+  /** Adds {@code regionServers}, {@code fileServers} and this master. */
+  private void addVoters(
+      Collection<ServerRecord> regionServers, List<FileServerSummary> fileServers) {
     var newVotersByName = new TreeMap<String, ClockVoter>();
     Stream.of(
             fileServers.stream()
                 .map(server -> createVoter(NodeRole.FILE_SERVER, server.name(), server.address())),
-            state.getServers().stream()
+            regionServers.stream()
                 .map(
                     server ->
                         createVoter(NodeRole.REGION_SERVER, server.getName(), server.getAddress())),

@@ -1,19 +1,24 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Cluster time in one master term: the monotonic clock plus an offset.
  *
- * <p>A time that is ahead expires cells permanently. So the offset starts from the stored time,
- * which can only be behind, and changes only as far as needed to stay within the bounds on the
- * median clock of all {@link ClockVoters}. It rises only if a majority of the known hosts is ahead,
- * and falls only if at least half of them are behind.
+ * <p>A time that is ahead hides live cells. So the offset starts from the stored time, which can
+ * only be behind, and changes only as far as needed to stay within the bounds on the median clock
+ * of all {@link ClockVoters}. It rises only if a majority of the known hosts is ahead, and falls
+ * only if at least half of them are behind. A majority can be wrong too, so nothing is erased by
+ * one of the {@link PendingClockSteps}.
  */
 final class ClusterClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
@@ -27,7 +32,7 @@ final class ClusterClock {
 
   /** The states of a term, which only advance in this order. */
   private enum State {
-    /** No time is stored, and no majority has responded. */
+    /** No time is stored, and the hosts have confirmed none. */
     UNKNOWN,
     /** The time may be behind, and is not used yet. */
     AWAITING_CONFIRMATION,
@@ -41,17 +46,30 @@ final class ClusterClock {
   private final MetadataStore store;
   private final ClockVoters voters;
   private final CompletableFuture<Void> availability = new CompletableFuture<>();
+  private final PendingClockSteps pendingSteps;
   private State state = State.UNKNOWN;
   private long offsetMicros;
   private long maxLagMicros = Long.MAX_VALUE;
+
+  /** The lowest {@link #maxLagMicros} of this term: how far an earlier term's time can be ahead. */
+  private long uncertaintyMicros = Long.MAX_VALUE;
+
+  /** The offset after the last recorded step. Small changes add up against it. */
+  private long recordedOffsetMicros;
+
+  private long lastVoteMicros;
+  private long lastSequence;
+  private boolean hadTablesAtStart;
 
   ClusterClock(MasterTerm term, MetadataStore store, ClockVoters voters) {
     this.term = term;
     this.store = store;
     this.voters = voters;
+    pendingSteps = new PendingClockSteps(store.getState().getClockSteps());
   }
 
   void start() {
+    hadTablesAtStart = !store.getState().getTables().isEmpty();
     long storedTimeMicros = store.getState().getClusterTimeMicros();
     if (storedTimeMicros != 0) {
       initializeOffset(storedTimeMicros - getMonotonicMicros());
@@ -91,17 +109,41 @@ final class ClusterClock {
     return getMonotonicMicros() + offsetMicros;
   }
 
-  /** Returns the cluster time, or throws {@code UNAVAILABLE} unless {@link #isConfirmed}. */
-  long getConfirmedTimeMicros() {
+  /** Returns the times, or throws {@code UNAVAILABLE} unless {@link #isConfirmed}. */
+  ClusterTimes getConfirmedTimes() {
     if (!isConfirmed()) {
       throw new StoreException(ErrorCode.UNAVAILABLE, describeMissingMajority());
     }
-    return getTimeMicros();
+    return computeTimes(getTimeMicros());
   }
 
   /** Returns the cluster time, or the stored one unless {@link #isAvailable}. It is for display. */
   long estimateTimeMicros() {
     return isAvailable() ? getTimeMicros() : store.getState().getClusterTimeMicros();
+  }
+
+  /**
+   * Adds the times to {@code heartbeat}. It requires {@link #isAvailable}.
+   *
+   * @param maxMonotonicLeadMicros bounds this process's monotonic clock minus the receiver's
+   */
+  void attachTimes(HeartbeatRequest.Builder heartbeat, long maxMonotonicLeadMicros) {
+    ClusterTimes times = computeTimes(getTimeMicros());
+    heartbeat
+        .setClockSequence(++lastSequence)
+        .setClusterTimeMicros(times.nowMicros())
+        .setStableTimeMicros(times.stableMicros())
+        .setErasureTimeMicros(times.erasureMicros());
+    if (isConfirmed()) {
+      heartbeat.setMaxClockOffsetMicros(offsetMicros + uncertaintyMicros + maxMonotonicLeadMicros);
+    }
+  }
+
+  private ClusterTimes computeTimes(long timeMicros) {
+    return new ClusterTimes(
+        timeMicros,
+        pendingSteps.computeStableTimeMicros(timeMicros),
+        pendingSteps.computeErasureTimeMicros(timeMicros));
   }
 
   private void startVoting() {
@@ -118,6 +160,8 @@ final class ClusterClock {
 
   private void initializeOffset(long minOffsetMicros) {
     offsetMicros = minOffsetMicros;
+    recordedOffsetMicros = minOffsetMicros;
+    lastVoteMicros = getMonotonicMicros();
     state = State.AWAITING_CONFIRMATION;
     term.schedule(
         CONFIRMATION_TIMEOUT,
@@ -132,27 +176,79 @@ final class ClusterClock {
   private void updateOffset() {
     ClockBounds median = voters.computeMedianBounds();
     if (state == State.UNKNOWN) {
-      if (!median.hasMinimum()) {
+      // The minimum of wide bounds can be the clock of one wrong host.
+      if (!median.hasMinimum()
+          || median.computeMaxLagMicros(median.minOffsetMicros()) > MAX_CONFIRMED_LAG_MICROS) {
         return;
       }
       initializeOffset(median.minOffsetMicros());
+      if (hadTablesAtStart) {
+        pendingSteps.suspendErasure(getMonotonicMicros() + offsetMicros);
+      }
     }
     offsetMicros = median.clampOffset(offsetMicros);
-    storeTimeIfDue();
+    storeTimeIfDue(updatePendingSteps(median));
     maxLagMicros = median.computeMaxLagMicros(offsetMicros);
+    uncertaintyMicros = Math.min(uncertaintyMicros, maxLagMicros);
     if (maxLagMicros <= MAX_CONFIRMED_LAG_MICROS) {
       state = State.CONFIRMED;
       availability.complete(null);
     }
   }
 
-  private void storeTimeIfDue() {
-    long timeMicros = getMonotonicMicros() + offsetMicros;
-    if (Math.abs(timeMicros - store.getState().getClusterTimeMicros()) >= STORE_INTERVAL_MICROS) {
-      term.runInBackground(
-          store.update(edit -> edit.putRow(MetadataRows.ofClusterTime(timeMicros))),
-          "storing the cluster time");
+  /** Returns the step that the offset has made, or 0. */
+  private long updatePendingSteps(ClockBounds median) {
+    long elapsedMicros = getMonotonicMicros() - lastVoteMicros;
+    lastVoteMicros += elapsedMicros;
+    long stepMicros = offsetMicros - recordedOffsetMicros;
+    if (ClusterTimes.isStep(stepMicros)) {
+      recordedOffsetMicros = offsetMicros;
+      pendingSteps.recordStep(stepMicros, /* includesDowntime= */ !isConfirmed());
+      ClusterTimes times = computeTimes(lastVoteMicros + offsetMicros);
+      LOGGER
+          .atLevel(isConfirmed() ? Level.WARN : Level.INFO)
+          .log(
+              "Cluster time has stepped by {} ms. Erasure by age lags by {} ms, until {} has passed",
+              stepMicros / 1_000,
+              (times.nowMicros() - times.erasureMicros()) / 1_000,
+              MasterSettings.CLOCK_STEP_DELAY.key());
+      return stepMicros;
     }
+    // Without a majority at this time, the clocks may already have been corrected.
+    if (median.minOffsetMicros() >= offsetMicros - MAX_CONFIRMED_LAG_MICROS) {
+      pendingSteps.advanceAges(elapsedMicros, getStepDelayMicros());
+    }
+    return 0;
+  }
+
+  /** One edit stores a step and its effects, so that a failover neither repeats nor omits them. */
+  private void storeTimeIfDue(long stepMicros) {
+    long timeMicros = getMonotonicMicros() + offsetMicros;
+    MetadataState metadata = store.getState();
+    if (stepMicros == 0
+        && Math.abs(timeMicros - metadata.getClusterTimeMicros()) < STORE_INTERVAL_MICROS) {
+      return;
+    }
+    ClockSteps steps = pendingSteps.toMessage();
+    var retirementTimes =
+        new RetirementTimes(
+            timeMicros,
+            stepMicros,
+            pendingSteps.computeErasureTimeMicros(timeMicros) - getStepDelayMicros());
+    term.runInBackground(
+        store.update(
+            edit -> {
+              edit.putRow(MetadataRows.ofClusterTime(timeMicros));
+              if (!steps.equals(metadata.getClockSteps())) {
+                edit.putRow(MetadataRows.of(steps));
+              }
+              retirementTimes.reviseSchemas(metadata, edit);
+            }),
+        "storing the cluster time");
+  }
+
+  private long getStepDelayMicros() {
+    return TimeUnit.MICROSECONDS.convert(term.getSetting(MasterSettings.CLOCK_STEP_DELAY));
   }
 
   private void logMissingMajority() {
@@ -165,7 +261,7 @@ final class ClusterClock {
   }
 
   private String describeMissingMajority() {
-    return "no majority of the known hosts confirms the time; start the unresponsive processes %s or declare them lost"
+    return "no majority of the known hosts confirms the time; correct the clocks, and start the unresponsive processes %s or declare them lost"
         .formatted(voters.listUnresponsiveNames());
   }
 

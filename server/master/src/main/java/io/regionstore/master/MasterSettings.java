@@ -60,6 +60,12 @@ public final class MasterSettings {
           "7d",
           "How long automatic merges keep the split keys of a new table, and requested splits.");
 
+  public static final Setting<Duration> CLOCK_STEP_DELAY =
+      definePositiveDuration(
+          "master.clock-step-delay",
+          "24h",
+          "How long a step of cluster time, or a downtime, must stay uncorrected before the cells and undo snapshots that it expires are erased.");
+
   public static final Setting<Duration> UNDO_PERIOD =
       definePositiveDuration(
           "master.undo-period",
@@ -78,6 +84,7 @@ public final class MasterSettings {
           FAILURE_TIMEOUT,
           GARBAGE_DELAY,
           SWEEP_INTERVAL,
+          CLOCK_STEP_DELAY,
           UNDO_PERIOD,
           SNAPSHOT_MEMORY,
           MERGE_ENABLED,

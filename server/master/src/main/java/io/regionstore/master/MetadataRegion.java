@@ -11,6 +11,7 @@ import io.regionstore.log.WriteAheadLog;
 import io.regionstore.metadata.ClusterView;
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.GetRequest;
@@ -276,6 +277,11 @@ final class MetadataRegion implements MetadataStorage {
     @Override
     public long getClusterTimeMicros() {
       return 0;
+    }
+
+    @Override
+    public ClusterTimes getClusterTimes() {
+      return ClusterTimes.createWithoutSteps(0);
     }
   }
 }

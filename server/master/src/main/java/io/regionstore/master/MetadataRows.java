@@ -46,6 +46,10 @@ final class MetadataRows {
     return MetadataRow.newBuilder().setSnapshotRegion(region).build();
   }
 
+  static MetadataRow of(ClockSteps steps) {
+    return MetadataRow.newBuilder().setClockSteps(steps).build();
+  }
+
   static MetadataRow ofClusterTime(long timeMicros) {
     return MetadataRow.newBuilder().setClusterTimeMicros(timeMicros).build();
   }
@@ -76,6 +80,7 @@ final class MetadataRows {
     return switch (row.getContentCase()) {
       case COUNTERS -> "counters";
       case CLUSTER_TIME_MICROS -> "cluster-time";
+      case CLOCK_STEPS -> "clock-steps";
       case CLOCK_VOTER -> "clock-voter/" + row.getClockVoter().getName();
       case TABLE -> formatKey("table", row.getTable().getSchema().getTableId());
       case REGION -> formatKey("region", row.getRegion().getRegionId());

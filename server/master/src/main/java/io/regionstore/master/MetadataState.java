@@ -51,6 +51,7 @@ final class MetadataState {
   private final Map<String, ClockVoter> clockVotersByName = new TreeMap<>();
   private final SnapshotIndex snapshots = new SnapshotIndex(referenceCounts);
   private long clusterTimeMicros;
+  private ClockSteps clockSteps = ClockSteps.getDefaultInstance();
   private IdCounters counters = IdCounters.getDefaultInstance();
 
   /** Creates an empty state that is responsible for the incarnations from {@code minServerId}. */
@@ -222,6 +223,10 @@ final class MetadataState {
     return clusterTimeMicros;
   }
 
+  ClockSteps getClockSteps() {
+    return clockSteps;
+  }
+
   int getRegionCount() {
     return regionsById.size();
   }
@@ -313,6 +318,7 @@ final class MetadataState {
       case SNAPSHOT -> snapshots.addSnapshot(row.getSnapshot());
       case SNAPSHOT_REGION -> snapshots.addRegion(row.getSnapshotRegion());
       case CLUSTER_TIME_MICROS -> clusterTimeMicros = row.getClusterTimeMicros();
+      case CLOCK_STEPS -> clockSteps = row.getClockSteps();
       case CLOCK_VOTER -> clockVotersByName.put(row.getClockVoter().getName(), row.getClockVoter());
       case SERVER -> serversById.put(row.getServer().getServerId(), row.getServer());
       case GARBAGE_FILE_ID -> garbageFileIds.add(row.getGarbageFileId());
@@ -363,7 +369,7 @@ final class MetadataState {
           removeFromGroup(parentRowsByFileId, file.getFileId(), MetadataRows.getKey(row));
         }
       }
-      case COUNTERS, CLUSTER_TIME_MICROS, CONTENT_NOT_SET -> {}
+      case COUNTERS, CLUSTER_TIME_MICROS, CLOCK_STEPS, CONTENT_NOT_SET -> {}
     }
   }
 

@@ -5,6 +5,7 @@ import static io.regionstore.runtime.StoreException.checkArgument;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FamilyChange;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.KeyRange;
@@ -15,9 +16,10 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.TableSchemaOrBuilder;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.row.Retention;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Builds and changes table schemas, and throws {@code INVALID_ARGUMENT} for an invalid request. */
@@ -60,9 +62,9 @@ final class SchemaRules {
     return schema.build();
   }
 
-  /** Returns the next version of a table. {@code clusterTimeMicros} dates a change to a rule. */
+  /** Returns the next version of a table. {@code clock} dates a change to a rule. */
   static TableSchema alterSchema(
-      TableSchema current, AlterTableRequest request, LongSupplier clusterTimeMicros) {
+      TableSchema current, AlterTableRequest request, Supplier<ClusterTimes> clock) {
     TableSchema.Builder schema =
         current.toBuilder().setVersion(current.getVersion() + 1).clearPendingDrop();
     for (FamilyChange change : request.getFamilyChangesList()) {
@@ -82,12 +84,12 @@ final class SchemaRules {
     if (request.hasSeriesPrefixLength()) {
       setSeriesPrefixLength(schema, request.getSeriesPrefixLength());
     }
-    retireChangedRules(current, schema, clusterTimeMicros);
+    retireChangedRules(current, schema, clock);
     return schema.build();
   }
 
   private static void retireChangedRules(
-      TableSchema current, TableSchema.Builder next, LongSupplier clusterTimeMicros) {
+      TableSchema current, TableSchema.Builder next, Supplier<ClusterTimes> clock) {
     List<FamilySchema> changedFamilies =
         current.getFamiliesList().stream()
             .filter(
@@ -102,10 +104,15 @@ final class SchemaRules {
     if (changedFamilies.isEmpty()) {
       return;
     }
-    next.addRetiredRules(
+    ClusterTimes times = clock.get();
+    RetiredRules.Builder retired =
         RetiredRules.newBuilder()
             .setRules(TableSchema.newBuilder().addAllFamilies(changedFamilies))
-            .setRetiredAtMicros(clusterTimeMicros.getAsLong()));
+            .setRetiredAtMicros(times.nowMicros());
+    if (times.erasureMicros() < times.nowMicros() && Retention.hasAgeLimit(retired.getRules())) {
+      retired.setMinRetiredAtMicros(times.erasureMicros());
+    }
+    next.addRetiredRules(retired);
     checkRetiredRulesSize(next);
   }
 

@@ -381,12 +381,12 @@ final class ServerMonitor {
         HeartbeatRequest.newBuilder()
             .setServerId(session.getId())
             .setMasterTerm(term.getNumber())
-            .setClusterTimeMicros(canSendTime(session) ? clock.getTimeMicros() : 0)
             .setIsClusterTimeLowerBound(!clock.isConfirmed())
             .setMaxClusterTimeLagMicros(clock.getMaxLagMicros())
             .setIsReportRequested(isReportRequested);
     // A server that has a map serves requests, so the first map goes with the cluster time.
     if (canSendTime(session)) {
+      clock.attachTimes(builder, session.maxMonotonicLeadMicros);
       propagator.attachUpdate(session, builder);
     }
     HeartbeatRequest request = builder.build();
@@ -425,6 +425,7 @@ final class ServerMonitor {
     session.logStall = Duration.ofMillis(response.getLogStallMillis());
     detector.recordResponse(session.getId(), session.logStall);
     clockVoters.recordHeartbeat(session.record, response, sendNanos);
+    session.maxMonotonicLeadMicros = nowNanos / 1_000 - response.getMonotonicClockMicros();
     if (response.getTimeoutExtensionMillis() > 0) {
       session.latency.beginGracePeriod();
       detector.extendTimeout(

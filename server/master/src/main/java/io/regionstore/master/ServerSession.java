@@ -37,6 +37,9 @@ final class ServerSession {
   /** The last version that changed this server's regions, in a cluster too large for broadcasts. */
   long urgentMapVersion;
 
+  /** An upper bound on the master's monotonic clock minus the server's. */
+  long maxMonotonicLeadMicros;
+
   long mapDigest;
   boolean isMapUpdateInFlight;
   ServerLoad load;

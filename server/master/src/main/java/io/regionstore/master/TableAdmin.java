@@ -125,7 +125,7 @@ final class TableAdmin {
         && table.getAlterRequestIdsList().contains(request.getRequestId())) {
       return completedFuture(current);
     }
-    TableSchema next = SchemaRules.alterSchema(current, request, clock::getConfirmedTimeMicros);
+    TableSchema next = SchemaRules.alterSchema(current, request, clock::getConfirmedTimes);
     Function<MetadataEdit, TableSchema> change = edit -> changeTable(request, edit);
     if (request.getIsPurge() || !DestructiveChanges.canDestroyCells(current, next)) {
       return store.transact(change);
@@ -141,7 +141,7 @@ final class TableAdmin {
     TableRecord table = state.getTable(request.getTableName());
     List<Long> requestIds = table.getAlterRequestIdsList();
     TableSchema schema =
-        SchemaRules.alterSchema(table.getSchema(), request, clock::getConfirmedTimeMicros);
+        SchemaRules.alterSchema(table.getSchema(), request, clock::getConfirmedTimes);
     edit.putRow(
         MetadataRows.of(
             table.toBuilder()

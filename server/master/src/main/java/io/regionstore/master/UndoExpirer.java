@@ -54,7 +54,7 @@ final class UndoExpirer {
   /** Returns the end of an undo period that starts now, or 0 while cluster time may be behind. */
   long computeExpiryTimeMicros() {
     return clock.isConfirmed()
-        ? clock.getTimeMicros()
+        ? clock.getConfirmedTimes().getLaterTimeMicros()
             + TimeUnit.MICROSECONDS.convert(term.getSetting(MasterSettings.UNDO_PERIOD))
         : 0;
   }
@@ -94,7 +94,8 @@ final class UndoExpirer {
         term.runInBackground(
             store.update(edit -> edit.putRow(MetadataRows.of(updated.build()))),
             "setting the expiry of an undo snapshot");
-      } else if (expiryTimeMicros <= clock.getTimeMicros() || hasOutlivedUndoPeriod(snapshot)) {
+      } else if (expiryTimeMicros <= clock.getConfirmedTimes().erasureMicros()
+          || hasOutlivedUndoPeriod(snapshot)) {
         dropSnapshot(snapshot, Level.INFO, "it has expired");
       }
     }

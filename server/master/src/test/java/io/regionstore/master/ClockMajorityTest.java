@@ -77,7 +77,7 @@ class ClockMajorityTest {
     startMaster(CLOCK_ERROR);
 
     assertThat(getTimeError()).isBetween(Duration.ofSeconds(-70), Duration.ofSeconds(-60));
-    assertThatThrownBy(clock::getConfirmedTimeMicros).hasMessageContaining("[c, d, e]");
+    assertThatThrownBy(clock::getConfirmedTimes).hasMessageContaining("[c, d, e]");
     resumeHosts();
     assertTimeError(Duration.ZERO);
     assertThat(clock.isConfirmed()).isTrue();
@@ -92,6 +92,19 @@ class ClockMajorityTest {
     simulation.runFor(Duration.ofMinutes(10));
 
     assertThatThrownBy(clock::getTimeMicros).hasMessageContaining("[c, d, e]");
+    resumeHosts();
+    assertTimeError(Duration.ZERO);
+  }
+
+  @Test
+  void adoptsNoMinorityClockIfNoTimeIsStored() {
+    pauseHosts("d", "e");
+    stepClocks(CLOCK_ERROR.negated(), "c");
+
+    startMaster(Duration.ZERO);
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(clock.isAvailable()).isFalse();
+
     resumeHosts();
     assertTimeError(Duration.ZERO);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FamilyChange;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.KeyRange;
@@ -31,7 +32,7 @@ class SchemaRulesTest {
                 .addFamilyChanges(FamilyChange.newBuilder().setDrop("f"))
                 .addFamilyChanges(FamilyChange.newBuilder().setAdd(FAMILY))
                 .build(),
-            () -> 1);
+            () -> ClusterTimes.createWithoutSteps(1));
     assertThat(altered.getRetiredRulesList()).isEmpty();
     assertThat(altered.getVersion()).isEqualTo(2);
     assertThat(altered.getFamiliesList()).extracting(FamilySchema::getFamilyId).containsExactly(2);
@@ -47,8 +48,12 @@ class SchemaRulesTest {
             .build();
 
     TableSchema changed =
-        SchemaRules.alterSchema(SchemaRules.createSchema(REQUESTED, 4), request, () -> 10);
-    TableSchema unchanged = SchemaRules.alterSchema(changed, request, () -> 20);
+        SchemaRules.alterSchema(
+            SchemaRules.createSchema(REQUESTED, 4),
+            request,
+            () -> ClusterTimes.createWithoutSteps(10));
+    TableSchema unchanged =
+        SchemaRules.alterSchema(changed, request, () -> ClusterTimes.createWithoutSteps(20));
 
     assertThat(unchanged.getRetiredRulesList())
         .extracting(RetiredRules::getRetiredAtMicros)

@@ -1,6 +1,7 @@
 package io.regionstore.metadata;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.TableSchema;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,15 @@ public interface ClusterView {
 
   long getClusterTimeMicros();
 
+  ClusterTimes getClusterTimes();
+
   /** Returns how far {@link #getClusterTimeMicros} can be behind, or 0 if it is confirmed. */
   default long getMaxTimeLagMicros() {
+    return 0;
+  }
+
+  /** Returns the cluster time from which it has advanced without a step. */
+  default long getLastStepTimeMicros() {
     return 0;
   }
 }

@@ -1,22 +1,27 @@
 package io.regionstore.regionserver;
 
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
 import java.util.function.LongSupplier;
 
 /**
  * A region server's copy of cluster time: the monotonic clock plus an offset from the heartbeats.
  *
- * <p>A delayed heartbeat carries a time that is behind, and would reveal expired cells. So the
- * offset rises at once, but falls only to the maximum over a whole window of heartbeats.
+ * <p>A delayed heartbeat carries a time that is behind, and would reveal expired cells. So that
+ * time is only a lower bound. The offset falls only to an upper bound, which the master derives
+ * from an earlier response. A delay in either direction widens these bounds, and never shifts them.
  */
 final class ClockReplica {
-  private static final long WINDOW_MICROS = 500_000;
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
   private final LongSupplier monotonicNanos;
   private long offsetMicros = NO_OFFSET;
-  private long windowMaxOffsetMicros = NO_OFFSET;
-  private long windowStartMicros;
+  private long stableOffsetMicros;
+  private long erasureOffsetMicros;
+  private long lastStepOffsetMicros;
+  private long lastStepTimeMicros;
+  private long lastMasterTerm;
+  private long lastSequence;
   private long maxLagMicros = Long.MAX_VALUE;
 
   ClockReplica(LongSupplier monotonicNanos) {
@@ -33,24 +38,43 @@ final class ClockReplica {
     return maxLagMicros;
   }
 
+  ClusterTimes getTimes() {
+    if (offsetMicros == NO_OFFSET) {
+      return ClusterTimes.createWithoutSteps(0);
+    }
+    long nowMicros = getMonotonicMicros();
+    return new ClusterTimes(
+        nowMicros + offsetMicros, nowMicros + stableOffsetMicros, nowMicros + erasureOffsetMicros);
+  }
+
+  /** Returns the cluster time after its last step, or else the first one that was received. */
+  long getLastStepTimeMicros() {
+    return lastStepTimeMicros;
+  }
+
   void applyHeartbeat(HeartbeatRequest heartbeat) {
-    if (heartbeat.getClusterTimeMicros() == 0) {
+    if (heartbeat.getClusterTimeMicros() == 0
+        || (heartbeat.getMasterTerm() == lastMasterTerm
+            && heartbeat.getClockSequence() < lastSequence)) {
       return;
+    }
+    lastMasterTerm = heartbeat.getMasterTerm();
+    lastSequence = heartbeat.getClockSequence();
+    if (heartbeat.hasMaxClockOffsetMicros()) {
+      offsetMicros = Math.min(offsetMicros, heartbeat.getMaxClockOffsetMicros());
     }
     long nowMicros = getMonotonicMicros();
     long receivedOffsetMicros = heartbeat.getClusterTimeMicros() - nowMicros;
     offsetMicros = Math.max(offsetMicros, receivedOffsetMicros);
     maxLagMicros = Math.min(maxLagMicros, heartbeat.getMaxClusterTimeLagMicros());
-    if (heartbeat.getIsClusterTimeLowerBound()) {
-      return;
-    }
-    if (windowMaxOffsetMicros == NO_OFFSET) {
-      windowStartMicros = nowMicros;
-    }
-    windowMaxOffsetMicros = Math.max(windowMaxOffsetMicros, receivedOffsetMicros);
-    if (nowMicros - windowStartMicros >= WINDOW_MICROS) {
-      offsetMicros = windowMaxOffsetMicros;
-      windowMaxOffsetMicros = NO_OFFSET;
+    // A lead over an unconfirmed time can be a step that the new master has not seen.
+    long delayMicros =
+        heartbeat.getIsClusterTimeLowerBound() ? 0 : offsetMicros - receivedOffsetMicros;
+    stableOffsetMicros = heartbeat.getStableTimeMicros() + delayMicros - nowMicros;
+    erasureOffsetMicros = heartbeat.getErasureTimeMicros() - nowMicros;
+    if (ClusterTimes.isStep(offsetMicros - lastStepOffsetMicros)) {
+      lastStepOffsetMicros = offsetMicros;
+      lastStepTimeMicros = nowMicros + offsetMicros;
     }
   }
 

@@ -5,6 +5,7 @@ import io.regionstore.metadata.ClusterMap;
 import io.regionstore.metadata.ClusterView;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMapUpdate;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
@@ -135,6 +136,16 @@ final class ClusterReplica implements ClusterView {
   @Override
   public long getClusterTimeMicros() {
     return clock.getTimeMicros();
+  }
+
+  @Override
+  public ClusterTimes getClusterTimes() {
+    return clock.getTimes();
+  }
+
+  @Override
+  public long getLastStepTimeMicros() {
+    return clock.getLastStepTimeMicros();
   }
 
   @Override

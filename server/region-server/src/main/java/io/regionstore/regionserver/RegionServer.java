@@ -302,6 +302,7 @@ public final class RegionServer implements Service {
         .setMapVersion(cluster.getMapVersion())
         .setMapDigest(cluster.getMapDigest())
         .setWallClockMicros(process.environment().getWallClockMicros())
+        .setMonotonicClockMicros(getNowNanos() / 1_000)
         .setHostId(process.settings().get(WallClockService.HOST_ID))
         .setLogStallMillis(
             Math.clamp(

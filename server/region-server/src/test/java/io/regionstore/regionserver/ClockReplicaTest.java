@@ -29,25 +29,53 @@ class ClockReplicaTest {
   }
 
   @Test
+  void ignoresConstantDelay() {
+    applyHeartbeats(1, 0, /* isLowerBound= */ false);
+
+    applyHeartbeats(1000, LAG_MICROS, /* isLowerBound= */ false);
+
+    assertThat(getLagMicros()).isZero();
+  }
+
+  @Test
   void stepsBackOnlyToConfirmedTime() {
     applyHeartbeats(1, 0, /* isLowerBound= */ false);
 
     applyHeartbeats(20, LAG_MICROS, /* isLowerBound= */ true);
     assertThat(getLagMicros()).isZero();
 
-    applyHeartbeats(20, LAG_MICROS, /* isLowerBound= */ false);
+    clock.applyHeartbeat(
+        createHeartbeat(LAG_MICROS).setMaxClockOffsetMicros(OFFSET_MICROS - LAG_MICROS).build());
     assertThat(getLagMicros()).isEqualTo(LAG_MICROS);
+  }
+
+  @Test
+  void ignoresOvertakenHeartbeat() {
+    HeartbeatRequest beforeStep =
+        createHeartbeat(LAG_MICROS).setMaxClockOffsetMicros(OFFSET_MICROS - LAG_MICROS).build();
+    applyHeartbeats(1, 0, /* isLowerBound= */ false);
+
+    clock.applyHeartbeat(beforeStep);
+
+    assertThat(getLagMicros()).isZero();
   }
 
   private void applyHeartbeats(int heartbeatCount, long lagMicros, boolean isLowerBound) {
     for (int index = 0; index < heartbeatCount; index++) {
-      monotonicMicros += 100_000;
-      clock.applyHeartbeat(
-          HeartbeatRequest.newBuilder()
-              .setClusterTimeMicros(monotonicMicros + OFFSET_MICROS - lagMicros)
-              .setIsClusterTimeLowerBound(isLowerBound)
-              .build());
+      HeartbeatRequest.Builder heartbeat =
+          createHeartbeat(lagMicros).setIsClusterTimeLowerBound(isLowerBound);
+      if (!isLowerBound) {
+        heartbeat.setMaxClockOffsetMicros(OFFSET_MICROS);
+      }
+      clock.applyHeartbeat(heartbeat.build());
     }
+  }
+
+  private HeartbeatRequest.Builder createHeartbeat(long lagMicros) {
+    monotonicMicros += 100_000;
+    return HeartbeatRequest.newBuilder()
+        .setClockSequence(monotonicMicros)
+        .setClusterTimeMicros(monotonicMicros + OFFSET_MICROS - lagMicros);
   }
 
   private long getLagMicros() {

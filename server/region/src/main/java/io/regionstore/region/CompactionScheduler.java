@@ -237,7 +237,7 @@ final class CompactionScheduler {
                         record.getFilesList(),
                         host.regions().getSharedFileUsage()::isMostlyLive,
                         host.getSchema(region.getTableId()),
-                        host.cluster().getClusterTimeMicros()),
+                        host.cluster().getClusterTimes()),
                 new ErasurePolicy(host).planRewrite(record))
             .flatMap(Optional::stream)
             .max(Comparator.comparingDouble(CompactionPlan::priority)));

@@ -196,7 +196,7 @@ final class Compactor {
                 host.regions().getRanges(region.getTableId()).getValues().stream()
                     .flatMap(hosted -> hosted.getRecord().getFilesList().stream()),
             host.getSchema(region.getTableId()),
-            host.cluster().getClusterTimeMicros())
+            host.cluster().getClusterTimes())
         .thenApply(
             output ->
                 new JobOutput(

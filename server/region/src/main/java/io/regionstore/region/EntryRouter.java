@@ -4,6 +4,7 @@ import io.regionstore.log.LogService;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.RowEntryCursor;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,7 @@ final class EntryRouter implements LogService.EntryConsumer {
   private final Map<Long, RangeIndex<Target>> rangesByTableId;
   private final Supplier<CompletableFuture<Void>> backpressure;
   private final RowEntryCursor rows = new RowEntryCursor();
-  private long maxTimestampMicros;
+  private final Map<Long, Long> maxTimestampsByTableId = new HashMap<>();
   private long entryBytes;
 
   /** {@code backpressure} implements {@link #awaitCapacity}. */
@@ -33,8 +34,8 @@ final class EntryRouter implements LogService.EntryConsumer {
                         Collectors.toList(), group -> new RangeIndex<>(group, Target::range))));
   }
 
-  long getMaxTimestampMicros() {
-    return maxTimestampMicros;
+  Map<Long, Long> getMaxTimestampsByTableId() {
+    return maxTimestampsByTableId;
   }
 
   long getEntryBytes() {
@@ -50,7 +51,7 @@ final class EntryRouter implements LogService.EntryConsumer {
   public void accept(long lsn, byte[] bytes, int offset, int length) {
     entryBytes += length;
     LogEntry.Header header = LogEntry.read(bytes, offset, length, rows);
-    maxTimestampMicros = Math.max(maxTimestampMicros, header.maxTimestampMicros());
+    maxTimestampsByTableId.merge(header.tableId(), header.maxTimestampMicros(), Math::max);
     RangeIndex<Target> ranges = rangesByTableId.get(header.tableId());
     while (ranges != null && rows.advance()) {
       Target target = ranges.find(bytes, rows.getKeyOffset(), rows.getKeyLength());

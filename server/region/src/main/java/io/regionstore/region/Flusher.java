@@ -91,7 +91,7 @@ final class Flusher {
 
   /** Writes {@code inputs} to files, and leaves their commit to the caller. */
   CompletableFuture<List<JobOutput>> writeFiles(List<FlushInput> inputs, Throttle throttle) {
-    return host.engine().flush(inputs, host.cluster().getClusterTimeMicros(), throttle);
+    return host.engine().flush(inputs, host.cluster().getClusterTimes(), throttle);
   }
 
   private CompletableFuture<Void> startJob(List<Region> regions, Throttle throttle) {
@@ -124,14 +124,17 @@ final class Flusher {
   private CompletableFuture<Void> commitFiles(
       Job job, List<Snapshot> snapshots, List<JobOutput> outputs) {
     host.environment().reachFailpoint(Failpoint.FLUSH_WRITTEN);
-    long maxTimestampMicros = host.timestamps().getLastTimestampMicros();
     return jobCommitter
         .commitResults(
             IntStream.range(0, snapshots.size())
                 .mapToObj(
                     index ->
                         new FlushResult(
-                            job, snapshots.get(index), outputs.get(index), maxTimestampMicros))
+                            job,
+                            snapshots.get(index),
+                            outputs.get(index),
+                            host.timestamps()
+                                .getLastTimestampMicros(snapshots.get(index).region.getTableId())))
                 .toList())
         .thenRun(() -> host.environment().reachFailpoint(Failpoint.FLUSH_COMMITTED));
   }

@@ -47,7 +47,7 @@ final class LogReplayer {
   CompletableFuture<Void> replayLogs(List<Region> regions, CompletableFuture<?> claims) {
     var regionsByLogIds = new LinkedHashMap<List<Long>, List<Region>>();
     for (Region region : regions.stream().sorted(REGION_ORDER).toList()) {
-      host.timestamps().advanceTo(region.getRecord().getMaxTimestampMicros());
+      host.timestamps().advanceTo(region.getTableId(), region.getRecord().getMaxTimestampMicros());
       regionsByLogIds
           .computeIfAbsent(listEarlierLogIds(region), _ -> new ArrayList<>())
           .add(region);

@@ -3,6 +3,7 @@ package io.regionstore.region;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.ColumnSelector;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.Limits;
@@ -16,10 +17,13 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.row.MutationSorter;
+import io.regionstore.storage.row.ProvisionalRetirements;
 import io.regionstore.storage.row.RowMerger;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
  * Validates a row entry, and removes what depends on the moment at which it is applied, so that a
@@ -70,9 +74,11 @@ final class MutationResolver {
     long assignedTimestampMicros = PackedMutations.SERVER_TIMESTAMP;
     Set<ColumnSelector> partlyDeletedColumns = null;
     int mutationCount = 0;
+    boolean setsCell = false;
     while (mutations.advance()) {
       mutationCount++;
       validateMutation(schema);
+      setsCell |= mutations.getType() == MutationType.SET_CELL;
       if (mutations.getType() == MutationType.SET_CELL
           && mutations.getTimestampMicros() == PackedMutations.SERVER_TIMESTAMP) {
         if (assignedTimestampMicros == PackedMutations.SERVER_TIMESTAMP) {
@@ -115,7 +121,7 @@ final class MutationResolver {
       ByteWriter wholeRow =
           region
               .getStore()
-              .limitRowSize(copy, schema, host.cluster().getClusterTimeMicros(), context);
+              .limitRowSize(copy, setsCell, schema, host.cluster().getClusterTimes(), context);
       if (wholeRow != null) {
         replaceMutations(output, wholeRow);
       }
@@ -218,10 +224,17 @@ final class MutationResolver {
    */
   private ByteWriter rewriteColumns(
       Set<ColumnSelector> columns, Region region, TableSchema schema, ReadContext context) {
-    long nowMicros = host.cluster().getClusterTimeMicros();
+    long erasureMicros = host.cluster().getClusterTimes().erasureMicros();
     CellSelection selection = CellSelection.newBuilder().addAllColumns(columns).build();
-    byte[] oldCells =
-        region.getStore().readRow(copy.copyKey(), selection, schema, nowMicros, context);
+    Function<TableSchema, byte[]> readCells =
+        rules ->
+            region.getStore().readRow(copy.copyKey(), selection, rules, erasureMicros, context);
+    byte[] oldCells = readCells.apply(schema);
+    if (!Arrays.equals(
+        oldCells,
+        ProvisionalRetirements.findEarliestSchema(schema).map(readCells).orElse(oldCells))) {
+      throw ClusterTimes.createPendingStepError("the delete of a time range would also erase");
+    }
     var columnMutations = new ByteWriter(0);
     var rewritten = new ByteWriter(0);
     mutations.reset(copy.getArray(), copy.getMutationsOffset(), copy.getMutationsLength());
@@ -238,7 +251,7 @@ final class MutationResolver {
       }
     }
     byte[] newCells =
-        RowMerger.applyMutations(oldCells, columnMutations.toByteArray(), schema, nowMicros);
+        RowMerger.applyMutations(oldCells, columnMutations.toByteArray(), schema, erasureMicros);
     for (ColumnSelector column : columns) {
       PackedMutations.writeDeleteColumn(
           rewritten,

@@ -135,7 +135,7 @@ final class Recovery {
   }
 
   private void finishLog(long logId, EntryRouter router, long startNanos) {
-    host.timestamps().advanceTo(router.getMaxTimestampMicros());
+    router.getMaxTimestampsByTableId().forEach(host.timestamps()::advanceTo);
     LOGGER.info(
         "Replayed {} bytes of logId={} for {} regions in {} ms",
         router.getEntryBytes(),

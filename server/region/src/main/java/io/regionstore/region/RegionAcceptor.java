@@ -77,7 +77,7 @@ final class RegionAcceptor {
     Region region = opener.addOpeningRegion(handed.getRecord(), job);
     // A flush must not commit before the region belongs to this host.
     region.setLastFlush(job);
-    host.timestamps().advanceTo(handed.getRecord().getMaxTimestampMicros());
+    host.timestamps().advanceTo(region.getTableId(), handed.getRecord().getMaxTimestampMicros());
     if (!handed.getLogEntry().isEmpty()) {
       applyLogEntry(region, handed.getLogEntry().toByteArray());
     }
@@ -88,7 +88,7 @@ final class RegionAcceptor {
   private void applyLogEntry(Region region, byte[] logEntry) {
     var rows = new RowEntryCursor();
     LogEntry.Header header = LogEntry.read(logEntry, 0, logEntry.length, rows);
-    host.timestamps().advanceTo(header.maxTimestampMicros());
+    host.timestamps().advanceTo(region.getTableId(), header.maxTimestampMicros());
     TableSchema schema = host.getSchema(region.getTableId());
     Memtable memtable = host.engine().createMemtable();
     while (rows.advance()) {

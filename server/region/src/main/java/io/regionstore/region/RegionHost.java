@@ -269,6 +269,7 @@ public final class RegionHost {
   public void closeDroppedTables() {
     Predicate<Long> isDropped = tableId -> host.cluster().findSchema(tableId) == null;
     host.engine().forgetTables(isDropped);
+    host.timestamps().forgetTables(isDropped);
     host.regions().listTableIds().stream()
         .filter(isDropped)
         .flatMap(tableId -> host.regions().listOverlapping(tableId, KeyRange.ALL).stream())

@@ -251,7 +251,9 @@ final class RegionReleaser {
     HandedRegion.Builder handed = HandedRegion.newBuilder().setRecord(region.getRecord());
     if (region.hasActiveRows()) {
       handed.setLogEntry(
-          region.getEntryCopy().createLogEntry(host.timestamps().getLastTimestampMicros()));
+          region
+              .getEntryCopy()
+              .createLogEntry(host.timestamps().getLastTimestampMicros(region.getTableId())));
     }
     return handed.build();
   }

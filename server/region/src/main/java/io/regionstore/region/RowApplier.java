@@ -27,6 +27,7 @@ final class RowApplier {
   private final RowEntryCursor resolvedEntry = new RowEntryCursor();
   private ByteWriter logEntry = new ByteWriter(0);
   private long lastLargeEntryNanos;
+  private long batchTableId;
 
   RowApplier(HostContext host) {
     this.host = host;
@@ -34,6 +35,7 @@ final class RowApplier {
   }
 
   void beginBatch(long tableId) {
+    batchTableId = tableId;
     LogEntry.begin(logEntry, tableId);
   }
 
@@ -75,7 +77,7 @@ final class RowApplier {
   /** Logs what the batch has applied. It must follow every {@link #beginBatch}, come what may. */
   void endBatch() {
     if (logEntry.getLength() > LogEntry.HEADER_BYTES) {
-      LogEntry.finish(logEntry, host.timestamps().getLastTimestampMicros());
+      LogEntry.finish(logEntry, host.timestamps().getLastTimestampMicros(batchTableId));
       host.appendLogEntry(logEntry.getArray(), logEntry.getLength());
     }
     if (logEntry.getArray().length > RETAINED_BUFFER_BYTES) {

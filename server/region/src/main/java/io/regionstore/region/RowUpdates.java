@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.CheckAndMutate;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.ColumnSelector;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
@@ -19,8 +20,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Computes what a conditional or read-modify-write operation writes and returns. */
@@ -37,34 +38,40 @@ final class RowUpdates {
 
   private RowUpdates() {}
 
-  /** Evaluates {@code request} on the row whose packed cells {@code readRow} returns. */
+  /**
+   * Evaluates {@code request} on the row of {@code reader}. Throws {@code UNAVAILABLE} if a
+   * correction of the clocks could change the effect, which would then overwrite live cells.
+   */
   static Effect evaluate(
-      UpdateRequest request,
-      Function<CellSelection, byte[]> readRow,
-      LongSupplier assignTimestampMicros) {
+      UpdateRequest request, UpdateReader reader, LongSupplier assignTimestampMicros) {
     return switch (request.getUpdateCase()) {
-      case CHECK_AND_MUTATE -> checkAndMutate(request.getCheckAndMutate(), readRow);
+      case CHECK_AND_MUTATE -> checkAndMutate(request.getCheckAndMutate(), reader);
       case READ_MODIFY_WRITE ->
           readModifyWrite(
-              request.getReadModifyWrite().getRulesList(), readRow, assignTimestampMicros);
+              request.getReadModifyWrite().getRulesList(), reader, assignTimestampMicros);
       case UPDATE_NOT_SET ->
           throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the update has no operation");
     };
   }
 
-  private static Effect checkAndMutate(
-      CheckAndMutate check, Function<CellSelection, byte[]> readRow) {
-    MutationCursor cells =
-        openCells(readRow.apply(check.getSelection().toBuilder().clearIsKeysOnly().build()));
-    boolean isMatched = false;
-    while (!isMatched && cells.advance()) {
-      isMatched =
-          !check.hasExpectedValue()
-              || check
-                  .getExpectedValue()
-                  .equals(
-                      UnsafeByteOperations.unsafeWrap(
-                          cells.getArray(), cells.getValueOffset(), cells.getValueLength()));
+  private static Effect checkAndMutate(CheckAndMutate check, UpdateReader reader) {
+    CellSelection selection = check.getSelection().toBuilder().clearIsKeysOnly().build();
+    Predicate<MutationCursor> isMatch =
+        cell ->
+            !check.hasExpectedValue()
+                || check
+                    .getExpectedValue()
+                    .equals(
+                        UnsafeByteOperations.unsafeWrap(
+                            cell.getArray(), cell.getValueOffset(), cell.getValueLength()));
+    boolean isMatched = hasCell(reader.readVisibleCells(selection), isMatch);
+    if (!isMatched
+        && !check.getMutationsIfFalse().isEmpty()
+        && reader
+            .readCellsAfterCorrection(selection)
+            .filter(cells -> hasCell(cells, isMatch.and(reader::precedesLastStep)))
+            .isPresent()) {
+      throw ClusterTimes.createPendingStepError("the condition depends on");
     }
     byte[] chosen =
         (isMatched ? check.getMutationsIfTrue() : check.getMutationsIfFalse()).toByteArray();
@@ -72,9 +79,7 @@ final class RowUpdates {
   }
 
   private static Effect readModifyWrite(
-      List<ModifyRule> rules,
-      Function<CellSelection, byte[]> readRow,
-      LongSupplier assignTimestampMicros) {
+      List<ModifyRule> rules, UpdateReader reader, LongSupplier assignTimestampMicros) {
     if (rules.isEmpty()) {
       throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the read-modify-write has no rule");
     }
@@ -83,13 +88,26 @@ final class RowUpdates {
     rules.forEach(
         rule -> selection.addColumns(selectColumn(rule.getFamilyId(), rule.getQualifier())));
     var newestCells = new TreeMap<ColumnSelector, Cell>(COLUMN_ORDER);
-    for (MutationCursor cells = openCells(readRow.apply(selection.build())); cells.advance(); ) {
+    for (MutationCursor cells = openCells(reader.readVisibleCells(selection.build()));
+        cells.advance(); ) {
       newestCells.put(
           selectColumn(cells.getFamilyId(), ByteString.copyFrom(cells.copyQualifier())),
           new Cell(
               cells.getTimestampMicros(),
               UnsafeByteOperations.unsafeWrap(
                   cells.getArray(), cells.getValueOffset(), cells.getValueLength())));
+    }
+    Predicate<MutationCursor> isHiddenByStep =
+        cell ->
+            reader.precedesLastStep(cell)
+                && !newestCells.containsKey(
+                    selectColumn(cell.getFamilyId(), ByteString.copyFrom(cell.copyQualifier())));
+    if (!newestCells.keySet().containsAll(selection.getColumnsList())
+        && reader
+            .readCellsAfterCorrection(selection.build())
+            .filter(cells -> hasCell(cells, isHiddenByStep))
+            .isPresent()) {
+      throw ClusterTimes.createPendingStepError("the increment or append would overwrite");
     }
     long timestampMicros = assignTimestampMicros.getAsLong();
     for (ModifyRule rule : rules) {
@@ -159,6 +177,15 @@ final class RowUpdates {
 
   private static ColumnSelector selectColumn(int familyId, ByteString qualifier) {
     return ColumnSelector.newBuilder().setFamilyId(familyId).setQualifier(qualifier).build();
+  }
+
+  private static boolean hasCell(byte[] packedCells, Predicate<MutationCursor> predicate) {
+    for (MutationCursor cells = openCells(packedCells); cells.advance(); ) {
+      if (predicate.test(cells)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static MutationCursor openCells(byte[] packedCells) {

@@ -128,7 +128,10 @@ final class SpilledFiles {
     @Override
     public RegionRecord createRecord(RegionRecord record, JobOutput outputInRange) {
       return RecordTransitions.flush(
-          record, outputInRange, region.getRedoLsn(), host.timestamps().getLastTimestampMicros());
+          record,
+          outputInRange,
+          region.getRedoLsn(),
+          host.timestamps().getLastTimestampMicros(region.getTableId()));
     }
 
     @Override

@@ -5,15 +5,31 @@ import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Assigns cell timestamps. They never go backwards for a key, whoever owned it before. */
+/**
+ * Assigns cell timestamps. They never go backwards for a key, whoever owned it before. Each table
+ * has its own sequence, so one that is ahead affects no other table.
+ */
 final class TimestampSource {
   /** A timestamp that is behind shortens its cell's lifetime, by at most 1% with this ratio. */
   private static final int MIN_AGE_TO_LAG_RATIO = 100;
 
+  /** The next millisecond after this is still a valid timestamp. */
+  private static final long MAX_LAST_TIMESTAMP_MICROS = Long.MAX_VALUE - 1001;
+
+  private static final class Sequence {
+    long lastTimestampMicros;
+
+    /** The clock at the last assignment, rounded down to the table's granularity. */
+    long lastClockMicros;
+  }
+
   private final ClusterView cluster;
-  private long lastTimestampMicros;
+  private final Map<Long, Sequence> sequencesByTableId = new HashMap<>();
 
   TimestampSource(ClusterView cluster) {
     this.cluster = cluster;
@@ -33,8 +49,25 @@ final class TimestampSource {
           "table '%s' has an age limit, so no timestamp is assigned until the hosts confirm cluster time: correct their clocks, and start the processes that are down or declare them lost"
               .formatted(schema.getName()));
     }
-    lastTimestampMicros = Math.max(lastTimestampMicros + 1, cluster.getClusterTimeMicros());
-    return lastTimestampMicros - getExcessMicros(schema, lastTimestampMicros);
+    Sequence sequence = getSequence(schema.getTableId());
+    long lastMicros = sequence.lastTimestampMicros;
+    if (lastMicros > MAX_LAST_TIMESTAMP_MICROS) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "table '%s' has no timestamp left to assign after timestamp=%d: use explicit timestamps"
+              .formatted(schema.getName(), lastMicros));
+    }
+    // A pending step back would make the cell expire early once the clocks are corrected.
+    long nowMicros = cluster.getClusterTimes().getLaterTimeMicros();
+    long clockMicros = nowMicros - getExcessMicros(schema, nowMicros);
+    // Writes in different milliseconds are different versions, also while the sequence is ahead.
+    long incrementMicros =
+        schema.getHasMillisecondTimestamps() && clockMicros != sequence.lastClockMicros
+            ? 1000 - getExcessMicros(schema, lastMicros)
+            : 1;
+    sequence.lastClockMicros = clockMicros;
+    sequence.lastTimestampMicros = Math.max(lastMicros + incrementMicros, nowMicros);
+    return sequence.lastTimestampMicros - getExcessMicros(schema, sequence.lastTimestampMicros);
   }
 
   /**
@@ -44,13 +77,22 @@ final class TimestampSource {
     return schema.getHasMillisecondTimestamps() ? timestampMicros % 1000 : 0;
   }
 
-  long getLastTimestampMicros() {
-    return lastTimestampMicros;
+  long getLastTimestampMicros(long tableId) {
+    return getSequence(tableId).lastTimestampMicros;
   }
 
   /** Takes note of a timestamp that an earlier owner assigned. */
-  void advanceTo(long timestampMicros) {
-    lastTimestampMicros = Math.max(lastTimestampMicros, timestampMicros);
+  void advanceTo(long tableId, long timestampMicros) {
+    Sequence sequence = getSequence(tableId);
+    sequence.lastTimestampMicros = Math.max(sequence.lastTimestampMicros, timestampMicros);
+  }
+
+  void forgetTables(Predicate<Long> isDropped) {
+    sequencesByTableId.keySet().removeIf(isDropped);
+  }
+
+  private Sequence getSequence(long tableId) {
+    return sequencesByTableId.computeIfAbsent(tableId, _ -> new Sequence());
   }
 
   private static boolean exceedsLagLimit(RetentionRule rule, long lagMicros) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
@@ -125,12 +126,18 @@ final class UpdateHandler {
 
   private byte[] applyUpdate(
       UpdateRequest request, byte[] key, Region region, TableSchema schema, ReadContext context) {
-    long nowMicros = host.cluster().getClusterTimeMicros();
+    ClusterTimes times = host.cluster().getClusterTimes();
     context.requireCurrentRows();
     RowUpdates.Effect effect =
         RowUpdates.evaluate(
             request,
-            selection -> region.getStore().readRow(key, selection, schema, nowMicros, context),
+            new UpdateReader(
+                region.getStore(),
+                request.getKey(),
+                schema,
+                times,
+                host.cluster().getLastStepTimeMicros(),
+                context),
             () -> host.timestamps().assignTimestampMicros(schema));
     var encoded =
         new ByteWriter(key.length + effect.result().length + effect.mutations().length + 32);

@@ -49,6 +49,7 @@ final class RecoveryLoad {
   private final List<AtomicLong> lastSuccessNanos = new ArrayList<>();
   private final AtomicLong splitCount = new AtomicLong();
   private final AsyncAdmin admin;
+  private final boolean hasAgeLimit;
 
   /** Creates the table, and starts the load on one runtime and the probes on the other. */
   RecoveryLoad(
@@ -61,6 +62,7 @@ final class RecoveryLoad {
     loadRuntime
         .getAdmin()
         .createTable(TableDefinition.create(TABLE_NAME).withFamily(FAMILY, retention), splitKeys);
+    hasAgeLimit = retention instanceof Retention.MaxAge;
     admin = loadRuntime.createClient().getAsyncAdmin();
     Environment environment = loadRuntime.getEnvironment();
     AsyncTable table = loadRuntime.createClient().getAsyncTable(TABLE_NAME);
@@ -101,7 +103,7 @@ final class RecoveryLoad {
 
   private void runProbe(EventLoop loop, AsyncTable table, byte[] key, AtomicLong successNanos) {
     Futures.handleOutcome(
-        table.put(key, FAMILY, key, key).thenCompose(_ -> table.get(key)),
+        table.mutate(createPut(key, key, key)).thenCompose(_ -> table.get(key)),
         _ -> {
           long nowNanos = System.nanoTime();
           longestStall.accumulateAndGet(
@@ -138,12 +140,24 @@ final class RecoveryLoad {
   }
 
   /** A third of the value is random, so that it compresses about 3:1. */
-  private static RowMutation createRow(RandomGenerator random) {
+  private RowMutation createRow(RandomGenerator random) {
     byte[] randomBytes = new byte[VALUE_BYTES / 3];
     random.nextBytes(randomBytes);
-    return RowMutation.create(
-            createKey(random.nextInt(REGION_COUNT), "-" + random.nextInt(KEYS_PER_REGION)))
-        .setCell(FAMILY, "value", Arrays.copyOf(randomBytes, VALUE_BYTES));
+    return createPut(
+        createKey(random.nextInt(REGION_COUNT), "-" + random.nextInt(KEYS_PER_REGION)),
+        "value".getBytes(StandardCharsets.US_ASCII),
+        Arrays.copyOf(randomBytes, VALUE_BYTES));
+  }
+
+  /**
+   * Assigned timestamps stay ahead after a clock jump, so a cell that must expire gets an explicit
+   * one.
+   */
+  private RowMutation createPut(byte[] key, byte[] qualifier, byte[] value) {
+    RowMutation mutation = RowMutation.create(key);
+    return hasAgeLimit
+        ? mutation.setCell(FAMILY, qualifier, 1_000 * System.currentTimeMillis(), value)
+        : mutation.setCell(FAMILY, qualifier, value);
   }
 
   private static byte[] createKey(int region, String suffix) {

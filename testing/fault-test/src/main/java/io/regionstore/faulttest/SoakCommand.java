@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -95,7 +94,8 @@ final class SoakCommand implements Callable<Integer> {
   private static ClusterOptions createClusterOptions() {
     return FaultRun.createClusterOptions(
             "-D%s=true".formatted(JvmUsage.ENABLING_PROPERTY), "-Dzookeeper.snapCount=10000")
-        .putSetting("region.flush-size", "1MiB");
+        .putSetting("region.flush-size", "1MiB")
+        .putSetting("master.clock-step-delay", "1m");
   }
 
   /** Returns whether there was no violation and no growing resource. */
@@ -111,24 +111,13 @@ final class SoakCommand implements Callable<Integer> {
               cluster.listProcesses(Role.COORDINATOR).getFirst());
       var sampler = new ResourceSampler(sampled, directory.resolve("resources.csv"));
       sampler.sampleIfDue();
-      // A wrong majority would leave timestamps ahead, so the expiring table would grow like a
-      // leak.
-      var correctClockNames = new HashSet<String>();
-      for (Role role : List.of(Role.REGION_SERVER, Role.FILE_SERVER)) {
-        List<ProcessStatus> processes = cluster.listProcesses(role);
-        processes
-            .subList(0, Math.ceilDiv(processes.size(), 2))
-            .forEach(process -> correctClockNames.add(process.name()));
-      }
       // A restart would hide a leak, and so would a new term of the master.
       var faults =
           new FaultRun.Faults(
               KINDS,
               new SplittableRandom(harness.seed),
               (kind, target) ->
-                  (sampled.contains(target) && (kind.endsProcess() || target.role() == Role.MASTER))
-                      || (kind == FaultKind.CLOCK_JUMP
-                          && correctClockNames.contains(target.name())));
+                  sampled.contains(target) && (kind.endsProcess() || target.role() == Role.MASTER));
       var cycles = new ArrayList<CycleResult>();
       long endNanos = System.nanoTime() + duration.toNanos();
       do {

@@ -25,6 +25,7 @@ import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.KeyBounds;
+import io.regionstore.storage.row.ProvisionalRetirements;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -110,6 +111,7 @@ public final class MergeJob {
   private final Resources resources;
   private final Input input;
   private final MergingCursor rows;
+  private final @Nullable ProvisionalRetirements provisionalRetirements;
   private final DeltaMerger merger = new DeltaMerger();
   private ByteWriter deltaBuffer = new ByteWriter(0);
   private final Slice value = new Slice();
@@ -132,6 +134,8 @@ public final class MergeJob {
   public MergeJob(Resources resources, Input input, long discardedOperationTimeNanos) {
     this.resources = resources;
     this.input = input;
+    this.provisionalRetirements =
+        ProvisionalRetirements.findForRewrite(input.filter()).orElse(null);
     this.maxInlineBytes = ExternalValue.getMaxInlineBytes(resources.blockBytes());
     this.rows = new MergingCursor(input.rows(), /* isReverse= */ false);
     this.discardedOperationTimeNanos = discardedOperationTimeNanos;
@@ -336,6 +340,8 @@ public final class MergeJob {
       deltaBuffer.truncate(0);
       if (input.keepsDeletes()) {
         merger.writeDelta(deltaBuffer, input.filter());
+      } else if (provisionalRetirements != null) {
+        provisionalRetirements.writeOldestDelta(merger, deltaBuffer);
       } else {
         merger.writeOldestDelta(deltaBuffer, input.filter());
       }

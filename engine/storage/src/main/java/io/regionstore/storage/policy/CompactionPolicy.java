@@ -20,9 +20,11 @@ import java.util.stream.Stream;
  * within each {@link TimeWindows window}, bounds their number, rewrites shared files, and applies
  * the {@link ReclaimPolicy}.
  *
+ * @param erasureTimeMicros the time at which age limits erase cells
  * @param minOperationTimeNanos older deduplication records may be discarded
  */
-public record CompactionPolicy(Retention retention, long minOperationTimeNanos, long maxFileBytes) {
+public record CompactionPolicy(
+    Retention retention, long erasureTimeMicros, long minOperationTimeNanos, long maxFileBytes) {
   private static final double RUN_LIMIT_PRIORITY = 10;
   private static final double MERGE_PRIORITY = 0.5;
   private static final double DEAD_BYTES_PRIORITY = 0.2;
@@ -49,6 +51,11 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
     }
   }
 
+  /** Creates a policy whose erasure time is the time of {@code retention}. */
+  public CompactionPolicy(Retention retention, long minOperationTimeNanos, long maxFileBytes) {
+    this(retention, retention.nowMicros(), minOperationTimeNanos, maxFileBytes);
+  }
+
   /**
    * Returns the most useful compaction of {@code files}, which are listed oldest first.
    *
@@ -65,7 +72,9 @@ public record CompactionPolicy(Retention retention, long minOperationTimeNanos, 
             windows.partitionRuns(runs).stream()
                 .map(window -> planWindow(files, window, windows, isBusy)),
             Stream.of(
-                new ReclaimPolicy(retention, minOperationTimeNanos).planReclaim(files),
+                new ReclaimPolicy(
+                        new Retention(retention.schema(), erasureTimeMicros), minOperationTimeNanos)
+                    .planReclaim(files),
                 planReferenceRewrite(files, isMostlyLive, windows),
                 planUnpack(
                     files,

@@ -19,6 +19,17 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
     this(schema, nowMicros, /* appliesVersionLimits= */ true);
   }
 
+  /** Returns whether the rule of any family of {@code schema} depends on the time. */
+  public static boolean hasAgeLimit(TableSchema schema) {
+    return schema.getFamiliesList().stream().anyMatch(family -> hasAgeLimit(family.getRetention()));
+  }
+
+  private static boolean hasAgeLimit(RetentionRule rule) {
+    return rule.hasMaxAgeMicros()
+        || (rule.hasAnyOf() ? rule.getAnyOf() : rule.getAllOf())
+            .getRulesList().stream().anyMatch(Retention::hasAgeLimit);
+  }
+
   Retention withoutVersionLimits() {
     return new Retention(schema, nowMicros, /* appliesVersionLimits= */ false);
   }

@@ -2,10 +2,10 @@ package io.regionstore.storage.row;
 
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.ByteWriter;
-import io.regionstore.protocol.MutationCursor;
-import io.regionstore.protocol.MutationType;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.StoreException;
@@ -15,6 +15,7 @@ import io.regionstore.storage.read.LargeRowPacer;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.SourceSet;
 import io.regionstore.storage.read.StoredValues;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,42 +47,72 @@ public final class RowSizeLimit {
 
   /** See {@link RegionStore#limitRowSize}. */
   public @Nullable ByteWriter limitRowSize(
-      RowEntryCursor entry, SourceSet sources, CellFilter filter, RequestContext context) {
+      RowEntryCursor entry,
+      boolean setsCell,
+      SourceSet sources,
+      TableSchema schema,
+      ClusterTimes times,
+      RequestContext context) {
     var mutations = new Slice();
     mutations.set(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
     StoredValues row = StoredValues.forRow();
     row.addOlderValue(new Canonicalizer().canonicalize(mutations), null);
     sources.emitRow(entry.copyKey(), row, context);
-    boolean setsCell = setsCell(mutations);
     long storedBytes = row.getSizeBytes();
     if (storedBytes <= maxRowBytes + (setsCell ? 0 : slackBytes)) {
       return null;
     }
-    ByteWriter replacement = mergeRow(row, sources, filter, context);
-    if (!isExceededBy(replacement.getLength())) {
+    ByteWriter replacement =
+        mergeRow(row, sources, CellFilter.forRewrite(schema, times.erasureMicros()), context);
+    if (replacement != null && !isExceededBy(replacement.getLength())) {
       return storedBytes - replacement.getLength() >= slackBytes ? replacement : null;
     }
-    if (setsCell) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT,
-          "row '%s' would have %d bytes, and %s is %d: delete cells from it, or use another row"
-              .formatted(
-                  ByteText.format(entry.copyKey()),
-                  replacement.getLength(),
-                  StorageSettings.MAX_ROW_SIZE.key(),
-                  maxRowBytes));
+    if (!setsCell) {
+      return null; // The row was written under a higher limit, or cannot be rewritten yet.
     }
-    return null; // The row was written under a higher limit.
+    if (replacement == null
+        || (Retention.hasAgeLimit(schema)
+            && !isExceededBy(measureLiveBytes(replacement, schema, times)))) {
+      throw ClusterTimes.createPendingStepError(
+          "row '%s' would exceed %s with"
+              .formatted(ByteText.format(entry.copyKey()), StorageSettings.MAX_ROW_SIZE.key()));
+    }
+    throw new StoreException(
+        ErrorCode.INVALID_ARGUMENT,
+        "row '%s' would have %d bytes, and %s is %d: delete cells from it, or use another row"
+            .formatted(
+                ByteText.format(entry.copyKey()),
+                replacement.getLength(),
+                StorageSettings.MAX_ROW_SIZE.key(),
+                maxRowBytes));
   }
 
-  /** Returns a row delete, followed by the cells that remain of {@code row}. */
-  private ByteWriter mergeRow(
+  private static int measureLiveBytes(
+      ByteWriter storedRow, TableSchema schema, ClusterTimes times) {
+    var merger = new DeltaMerger();
+    merger.addOlderValue(Slice.wrap(storedRow), null);
+    return merger.mergeToDelta(CellFilter.forRewrite(schema, times.nowMicros())).getLength();
+  }
+
+  /**
+   * Returns a row delete, followed by the cells that remain of {@code row}, or null if those depend
+   * on {@link ProvisionalRetirements}.
+   */
+  private @Nullable ByteWriter mergeRow(
       StoredValues row, SourceSet sources, CellFilter filter, RequestContext context) {
     context.announceLongStep();
     // A write cannot wait for each pause, because its batch would then merge its rejected rows
     // again.
     pacer.rejectDuringPause();
     var merger = new DeltaMerger();
+    Optional<ProvisionalRetirements> retirements = ProvisionalRetirements.findForRewrite(filter);
+    if (retirements.isPresent()) {
+      row.loadInto(merger, sources.loader(), context);
+      if (retirements.get().affectsRow(merger)) {
+        pacer.startPause(Math.toIntExact(row.getSizeBytes()));
+        return null;
+      }
+    }
     row.omitUnusedValues(merger, filter);
     row.loadInto(merger, sources.loader(), context);
     if (merger.isNewerThanSchema(filter)) {
@@ -100,16 +131,5 @@ public final class RowSizeLimit {
         });
     pacer.startPause(output.getLength());
     return output;
-  }
-
-  private static boolean setsCell(Slice mutations) {
-    var mutation = new MutationCursor();
-    mutation.reset(mutations.getArray(), mutations.getOffset(), mutations.getLength());
-    while (mutation.advance()) {
-      if (mutation.getType() == MutationType.SET_CELL) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -8,16 +8,17 @@ import static io.regionstore.faulttest.history.ExpiryProbe.TOLERANCE_MICROS;
 import io.regionstore.faulttest.history.Event.RowOperation;
 import io.regionstore.faulttest.history.Event.WrongClocks;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Checks age-limited cells. Expiry is the only guarantee that needs a majority of correct clocks,
- * so these rules allow what the offsets of a {@link WrongClocks} period explain, and nothing else.
+ * so these rules allow what the offsets of a {@link WrongClocks} period explain while it lasts.
+ * Afterwards, every cell must be back.
  */
 final class ExpiryRules {
   private static final long MAX_AGE_MICROS = TimeUnit.MICROSECONDS.convert(RowFormat.MAX_AGE);
@@ -67,14 +68,15 @@ final class ExpiryRules {
     return periods.stream().anyMatch(period -> period.time().overlaps(time));
   }
 
-  /** Returns the values of the puts among {@code operations} that can expire by {@code nanos}. */
-  Set<Long> findExpirableValues(List<RowOperation> operations, long nanos) {
+  /**
+   * Returns the values of the puts among {@code operations} that a read at {@code time} may omit.
+   */
+  Set<Long> findExpirableValues(List<RowOperation> operations, Event.Interval time) {
     long lastExpiryNanos =
         periods.stream()
             .filter(
                 period ->
-                    period.maxOffsetMicros() >= MAX_AGE_MICROS
-                        && period.time().startNanos() <= nanos)
+                    period.maxOffsetMicros() >= MAX_AGE_MICROS && period.time().overlaps(time))
             .mapToLong(period -> period.time().endNanos())
             .max()
             .orElse(Long.MIN_VALUE);
@@ -94,22 +96,13 @@ final class ExpiryRules {
   }
 
   /**
-   * Returns whether {@code versions} are {@code storedVersions} without some expirable values. If a
-   * compaction removed those before the time returned, versions that they had displaced can follow.
+   * Returns whether {@code versions} are {@code storedVersions} without some oldest, expirable
+   * values.
    */
   static boolean explainsVersions(
       List<Long> versions, List<Long> storedVersions, Set<Long> expirableValues) {
-    Stream<Long> remainingVersions =
-        storedVersions.stream()
-            .filter(value -> versions.contains(value) || !expirableValues.contains(value));
-    Stream<Long> displacedVersions =
-        storedVersions.size() < RowState.MAX_VERSIONS
-            ? Stream.empty()
-            : versions.stream().filter(expirableValues::contains);
-    return versions.equals(
-        Stream.concat(remainingVersions, displacedVersions)
-            .distinct()
-            .limit(RowState.MAX_VERSIONS)
-            .toList());
+    return Collections.indexOfSubList(storedVersions, versions) == 0
+        && expirableValues.containsAll(
+            storedVersions.subList(versions.size(), storedVersions.size()));
   }
 }

@@ -119,21 +119,21 @@ final class RowLinearizer {
     openOperations.forEach(
         (slot, operation) -> {
           if (operation.action() instanceof Action.Read(RowState result)
-              && matchesState(result, configuration.state(), operation.time().endNanos())) {
+              && matchesState(result, configuration.state(), operation.time())) {
             slots.set(slot);
           }
         });
     return new Configuration(configuration.state(), slots);
   }
 
-  private boolean matchesState(RowState result, RowState state, long readEndNanos) {
+  private boolean matchesState(RowState result, RowState state, Event.Interval readTime) {
     return result.equals(state)
         || (result.equals(
                 new RowState(state.value(), result.versions(), state.counter(), state.text()))
             && ExpiryRules.explainsVersions(
                 result.versions(),
                 state.versions(),
-                expiryRules.findExpirableValues(operations, readEndNanos)));
+                expiryRules.findExpirableValues(operations, readTime)));
   }
 
   private static BitSet flipSlot(Configuration configuration, int slot) {

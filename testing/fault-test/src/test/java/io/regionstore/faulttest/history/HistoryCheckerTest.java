@@ -61,13 +61,15 @@ class HistoryCheckerTest {
   @Test
   void allowsExpiryOnlyOfVersionsThatWrongClocksCanAffect() {
     Event jump = createClockJump(4, 5, 200);
-    Event expiredRead = readVersions(6, 1);
+    Event expiredRead = readVersions(4, 1);
     assertThat(findInvariants(FIRST_PUT, jump, expiredRead)).isEmpty();
     assertThat(
             List.of(
                 findInvariants(FIRST_PUT, createClockJump(4, 5, 99), expiredRead),
                 findInvariants(FIRST_PUT, createClockJump(4, 5, -200), expiredRead),
                 findInvariants(FIRST_PUT, readVersions(2, 1), jump),
+                findInvariants(FIRST_PUT, jump, readVersions(6, 1)),
+                findInvariants(FIRST_PUT, jump, readPuts(4)),
                 findInvariants(FIRST_PUT, jump, readPuts(6)),
                 findInvariants(FIRST_PUT, jump, readVersions(6, 1, 1L, 1L)),
                 findInvariants(

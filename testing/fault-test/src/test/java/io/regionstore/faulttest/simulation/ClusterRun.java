@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -33,6 +34,7 @@ final class ClusterRun {
   private static final int CLIENT_COUNT = 3;
   private static final int MAX_SHARD_COUNT = 3;
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration CLOCK_CORRECTION_TIME = Duration.ofSeconds(7);
   private static final Workload.Options WORKLOAD_OPTIONS =
       new Workload.Options("history", 200, Duration.ofMillis(25), Duration.ofMillis(250));
 
@@ -139,6 +141,25 @@ final class ClusterRun {
   /** Adds snapshots, clones and undrops of the workload's table. */
   void startSnapshots() {
     workload.startSnapshots(adminEnvironment, adminClient, Duration.ofMillis(500));
+  }
+
+  /** Runs {@code scenario} with every clock wrong by {@code offset}, and then ends all faults. */
+  void runWithWrongClocks(Duration offset, Runnable scenario) {
+    long startNanos = history.getNanos();
+    cluster.getNodes().forEach(node -> node.setClockOffset(offset));
+    scenario.run();
+    failpointListener = (_, _) -> {};
+    faults.stop();
+    // The rows now have timestamps from the wrong clocks, so only a further step expires them.
+    Duration maxOffset = offset.multipliedBy(2);
+    cluster.getNodes().forEach(node -> node.setClockOffset(maxOffset));
+    simulation.runFor(Duration.ofSeconds(3));
+    cluster.healAll();
+    simulation.runFor(CLOCK_CORRECTION_TIME);
+    // The scenario's own clock faults can have the other direction.
+    long offsetMicros = TimeUnit.MICROSECONDS.convert(maxOffset.abs());
+    history.add(
+        new Event.WrongClocks(history.measureSince(startNanos), -offsetMicros, offsetMicros));
   }
 
   void setFailpointListener(BiConsumer<Node, Failpoint> listener) {

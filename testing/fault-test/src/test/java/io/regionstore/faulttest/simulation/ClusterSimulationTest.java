@@ -151,6 +151,20 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void erasesNoCellWhileMajorityOfClocksIsWrong() {
+    List<Case> cases =
+        Stream.of(200, -200)
+            .map(
+                days ->
+                    new Case(
+                        "clocks wrong by " + days + " days",
+                        scenarios ->
+                            scenarios.runRandomFaultsWithWrongMajority(Duration.ofDays(days))))
+            .toList();
+    SeedRunner.runCases(cases, Math.max(2 * cases.size(), getRunShare(10)));
+  }
+
+  @Test
   void servesNoStaleReadFromDeposedServer() {
     SeedRunner.runCases(List.of(new Case("deposed server", Scenarios::runDeposedServer)), 8);
   }

@@ -119,7 +119,7 @@ final class GarbageInspector {
         }
         case GARBAGE_FILE_ID, GARBAGE_LOG_ID, SPLIT_PARENT ->
             findings.add("row " + row.getContentCase());
-        case COUNTERS, CLOCK_VOTER, CLUSTER_TIME_MICROS, TABLE, CONTENT_NOT_SET -> {}
+        case COUNTERS, CLOCK_VOTER, CLOCK_STEPS, CLUSTER_TIME_MICROS, TABLE, CONTENT_NOT_SET -> {}
       }
     }
     for (String name : simulation.getCoordination().listChildren("/logs")) {

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.Cell;
 import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
+import io.regionstore.client.TableDefinition;
+import io.regionstore.storage.StorageSettings;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -60,5 +63,33 @@ class RowLimitTest {
     return script.await(script.table.get("row")).orElseThrow().getCells().stream()
         .map(Cell::getValueAsString)
         .toList();
+  }
+
+  @Test
+  void deletesTimeRangeOfRowAboveLoweredLimit() {
+    var largeRows =
+        new ScriptedCluster(
+            1,
+            TableDefinition.create(ScriptedCluster.TABLE)
+                .withFamily(ScriptedCluster.FAMILY, Retention.keepVersions(5)),
+            Map.of());
+    byte[] qualifier = {'q'};
+    for (int timestampMicros = 1; timestampMicros <= 4; timestampMicros++) {
+      largeRows.await(
+          largeRows.table.mutate(
+              RowMutation.create("row")
+                  .setCell(ScriptedCluster.FAMILY, qualifier, timestampMicros, new byte[5_000])));
+    }
+    for (Node server : largeRows.cluster.getNodes(Node.Role.REGION_SERVER)) {
+      server.overrideSetting(StorageSettings.MAX_ROW_SIZE, "8KiB");
+      server.getProcess().kill();
+      server.start();
+    }
+
+    largeRows.await(
+        largeRows.table.mutate(
+            RowMutation.create("row").deleteColumn(ScriptedCluster.FAMILY, qualifier, 1, 2)));
+
+    assertThat(largeRows.readVersions("row")).hasSize(3);
   }
 }

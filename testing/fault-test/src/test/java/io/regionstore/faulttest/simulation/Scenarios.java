@@ -101,6 +101,10 @@ final class Scenarios {
     runRandomFaults();
   }
 
+  void runRandomFaultsWithWrongMajority(Duration clockOffset) {
+    run.runWithWrongClocks(clockOffset, this::runRandomFaults);
+  }
+
   void runRandomFaultsWithLargeValues() {
     run.startLargeValues();
     // The first compactions leave files to recycle.

@@ -27,6 +27,8 @@ class UndoTest {
           1,
           ScriptedCluster.defineTable().withFamily("other"),
           Map.of(
+              "master.clock-step-delay",
+              "15s",
               "master.undo-period",
               "24h",
               "master.snapshot-memory",
@@ -111,8 +113,11 @@ class UndoTest {
     script.await(script.admin.dropTable(TABLE));
 
     stepClocks(Duration.ofHours(24).minusMinutes(1));
+    script.simulation.runFor(Duration.ofSeconds(10));
     assertThat(listSnapshots()).hasSize(1);
     stepClocks(Duration.ofHours(24));
+    assertThat(listSnapshots()).hasSize(1);
+    script.simulation.runFor(Duration.ofSeconds(10));
 
     script.assertRejected(script.admin.undropTable(TABLE), "may have expired");
     new GarbageInspector(script.cluster).awaitGarbageDrained();
