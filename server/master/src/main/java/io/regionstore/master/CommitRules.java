@@ -12,8 +12,10 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionVersion;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.row.ProvisionalRetirements;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -93,7 +95,11 @@ final class CommitRules {
       return false;
     }
     AppliedRetention applied = request.getAppliedRetention();
-    return state.getTableById(record.getTableId()).getSchema().getRetiredRulesList().stream()
+    TableSchema schema = state.getTableById(record.getTableId()).getSchema();
+    return ProvisionalRetirements.findEarliestSchema(schema)
+        .orElse(schema)
+        .getRetiredRulesList()
+        .stream()
         .skip(applied.getRetentionVersion())
         .anyMatch(retired -> retired.getRetiredAtMicros() < applied.getTimeMicros());
   }

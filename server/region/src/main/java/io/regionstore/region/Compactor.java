@@ -209,7 +209,7 @@ final class Compactor {
     TableSchema schema = host.cluster().findSchema(region.getTableId());
     return AppliedRetention.newBuilder()
         .setRetentionVersion(schema == null ? 0 : RetentionVersions.getCurrent(schema))
-        .setTimeMicros(host.cluster().getClusterTimeMicros())
+        .setTimeMicros(host.cluster().getClusterTimes().erasureMicros())
         .build();
   }
 
