@@ -45,6 +45,7 @@ final class SessionProvider {
   private final RandomGenerator random;
   private final List<Address> members;
   private final Duration checkInterval;
+  private final ClusterIdCheck clusterIdCheck;
   private final Map<Integer, ZooKeeperSession> candidatesByMemberIndex = new HashMap<>();
   private @Nullable ZooKeeperSession session;
 
@@ -64,6 +65,7 @@ final class SessionProvider {
     this.random = environment.getRandom();
     this.members = List.copyOf(members);
     this.checkInterval = checkInterval;
+    this.clusterIdCheck = new ClusterIdCheck(random);
     hedgePauseEndNanos = loop.getMonotonicNanos();
   }
 
@@ -123,6 +125,7 @@ final class SessionProvider {
             members.get(memberIndex),
             checkInterval,
             maxConnectChecks,
+            clusterIdCheck,
             this::openCandidateIfNeeded);
     lastMemberIndex = memberIndex;
     candidatesByMemberIndex.put(memberIndex, candidate);

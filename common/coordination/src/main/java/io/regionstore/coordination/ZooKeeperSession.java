@@ -75,6 +75,7 @@ final class ZooKeeperSession {
   private final Address address;
   private final Duration checkInterval;
   private final Runnable stallListener;
+  private final ClusterIdCheck clusterIdCheck;
   private final CompletableFuture<Void> established = new CompletableFuture<>();
   private final Map<Long, CompletableFuture<?>> pendingReplies = new LinkedHashMap<>();
   private long lastRequestId;
@@ -96,12 +97,14 @@ final class ZooKeeperSession {
       Address address,
       Duration checkInterval,
       int maxConnectChecks,
+      ClusterIdCheck clusterIdCheck,
       Runnable stallListener) {
     this.loop = loop;
     this.address = address;
     this.checkInterval = checkInterval;
     this.maxUnresponsiveChecks = maxConnectChecks;
     this.stallListener = stallListener;
+    this.clusterIdCheck = clusterIdCheck;
   }
 
   /**
@@ -113,7 +116,10 @@ final class ZooKeeperSession {
     }
   }
 
-  /** Completes when the member has responded, and fails with {@code UNAVAILABLE} otherwise. */
+  /**
+   * Completes when the member has shown the cluster's id, and fails with {@code UNAVAILABLE}
+   * otherwise.
+   */
   CompletableFuture<Void> awaitEstablished() {
     return established;
   }
@@ -224,17 +230,21 @@ final class ZooKeeperSession {
       return;
     }
     client = newClient;
-    CompletableFuture<Reply<Void>> probe =
-        send(
-            (zooKeeper, callback) ->
-                zooKeeper.exists("/", false, (code, _, _, _) -> callback.accept(code, null), null));
-    Futures.forward(probe.thenAccept(_ -> {}), established);
+    Futures.handleOutcome(
+        clusterIdCheck.verifySession(this),
+        (_, failure) -> {
+          if (failure == null) {
+            established.complete(null);
+          } else {
+            close(String.valueOf(failure.getMessage()));
+          }
+        });
   }
 
   private <T> void handleReply(long requestId, CompletableFuture<Reply<T>> future, Reply<T> reply) {
     switch (reply.code()) {
       case OK, NONODE, NODEEXISTS, BADVERSION, NOTEMPTY, BADARGUMENTS -> {
-        if (!established.isDone()) {
+        if (requestId == 1) {
           maxUnresponsiveChecks =
               Math.max(MIN_UNRESPONSIVE_CHECKS, SLOW_ENSEMBLE_FACTOR * unresponsiveCheckCount);
         }

@@ -139,16 +139,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> create(String path, byte[] value) {
-    Request<Void> request =
-        (client, callback) ->
-            client.create(
-                path,
-                value,
-                ZooDefs.Ids.OPEN_ACL_UNSAFE,
-                CreateMode.PERSISTENT,
-                (code, _, _, _) -> callback.accept(code, null),
-                null);
-    return sendWrite(path, value, request)
+    return sendWrite(path, value, buildCreateRequest(path, value))
         .thenCompose(
             code ->
                 code == Code.NONODE
@@ -188,6 +179,17 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
     } catch (RejectedExecutionException exception) {
       LOGGER.debug("The event loop was closed first, so the session ends with the process");
     }
+  }
+
+  static Request<Void> buildCreateRequest(String path, byte[] value) {
+    return (client, callback) ->
+        client.create(
+            path,
+            value,
+            ZooDefs.Ids.OPEN_ACL_UNSAFE,
+            CreateMode.PERSISTENT,
+            (code, _, _, _) -> callback.accept(code, null),
+            null);
   }
 
   private <T> CompletableFuture<Reply<T>> sendRead(String path, Request<T> request) {

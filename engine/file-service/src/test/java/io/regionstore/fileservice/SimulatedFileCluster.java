@@ -205,7 +205,9 @@ public final class SimulatedFileCluster {
 
   public FileRepairer startRepairer() {
     Client client = startClient();
-    var repairer = new FileRepairer(client.process().getContext(), client.files());
+    var repairer =
+        new FileRepairer(
+            client.process().getContext(), client.files(), CompletableFuture::completedFuture);
     repairer.start();
     return repairer;
   }

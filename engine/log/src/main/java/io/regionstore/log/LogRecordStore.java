@@ -5,8 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.StoredMessages;
+import io.regionstore.runtime.Futures;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -86,17 +89,40 @@ final class LogRecordStore {
         .thenApply(names -> names.stream().map(Long::valueOf).sorted().toList());
   }
 
+  /** Includes the logs whose deletion has begun. */
+  CompletableFuture<Map<Long, List<Long>>> listSegmentIds() {
+    var segmentIdsByLogId = new TreeMap<Long, List<Long>>();
+    return listLogIds()
+        .thenCompose(
+            logIds ->
+                Futures.awaitAll(
+                    logIds.stream().map(logId -> addSegmentIds(logId, segmentIdsByLogId)).toList()))
+        .thenApply(_ -> segmentIdsByLogId);
+  }
+
+  private CompletableFuture<Void> addSegmentIds(long logId, Map<Long, List<Long>> target) {
+    return store
+        .read(getRecordPath(logId))
+        .thenAccept(
+            stored ->
+                stored.ifPresent(
+                    it -> target.put(logId, parseRecord(logId, it).getSegmentIdsList())));
+  }
+
+  private static LogRecord parseRecord(long logId, VersionedRecord stored) {
+    return StoredMessages.parseVersioned(
+        LogRecord.parser(),
+        stored.value(),
+        "the record of logId=" + logId,
+        LogRecord::getFormatVersion,
+        FORMAT_VERSION);
+  }
+
   private static LogState decodeState(long logId, Optional<VersionedRecord> stored) {
     if (stored.isEmpty()) {
       return new NeverCreated();
     }
-    LogRecord logRecord =
-        StoredMessages.parseVersioned(
-            LogRecord.parser(),
-            stored.get().value(),
-            "the record of logId=" + logId,
-            LogRecord::getFormatVersion,
-            FORMAT_VERSION);
+    LogRecord logRecord = parseRecord(logId, stored.get());
     return logRecord.getIsFenced()
         ? new Fenced(logRecord)
         : new Open(logRecord, stored.get().version());

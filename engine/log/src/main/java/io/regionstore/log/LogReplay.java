@@ -68,6 +68,12 @@ final class LogReplay {
   /** {@code sealedRecordsByFileId} has the exported records of any of the segments. */
   CompletableFuture<Void> replaySegments(
       LogRecord logRecord, Map<Long, ByteString> sealedRecordsByFileId) {
+    if (logRecord.getSegmentIdsCount() == 0) {
+      // A writer lists a segment before it is usable. A fence of an absent record lists none.
+      return Futures.fail(
+          ErrorCode.CORRUPTED,
+          "logId=%d lists no segment: the coordination store has lost its record".formatted(logId));
+    }
     return Futures.collectAll(
             logRecord.getSegmentIdsList().stream()
                 .map(fileId -> inspectSegment(fileId, sealedRecordsByFileId.get(fileId)))

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.runtime.Futures;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,8 +36,8 @@ public interface LogService {
 
   /**
    * Passes each retained entry after {@code fromLsn} of a fenced log to {@code consumer}, once and
-   * in order. The calls run on the recovery executor, one at a time. Fails if the log is absent or
-   * is not fenced, and never takes an error for the end of the log.
+   * in order. The calls run on the recovery executor, one at a time. Fails if the log is absent,
+   * never had a writer or is not fenced, and never takes an error for the end of the log.
    */
   CompletableFuture<Void> replayLog(long logId, long fromLsn, EntryConsumer consumer);
 
@@ -53,6 +54,12 @@ public interface LogService {
 
   /** Returns the ids of all logs. */
   CompletableFuture<List<Long>> listLogIds();
+
+  /** Returns the file ids of the segments that each log's record lists, by log id. */
+  CompletableFuture<Map<Long, List<Long>>> listSegmentIds();
+
+  /** Returns the LSN through which a fenced log has dropped its entries. */
+  CompletableFuture<Long> readTruncatedLsn(long logId);
 
   /** Receives log entries. The bytes are valid only during the call. */
   interface EntryConsumer {

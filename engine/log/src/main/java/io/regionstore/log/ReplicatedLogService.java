@@ -145,6 +145,20 @@ public final class ReplicatedLogService implements LogService {
     return records.listLogIds();
   }
 
+  @Override
+  public CompletableFuture<Map<Long, List<Long>>> listSegmentIds() {
+    return records.listSegmentIds();
+  }
+
+  @Override
+  public CompletableFuture<Long> readTruncatedLsn(long logId) {
+    return fencedLogs
+        .findLog(logId)
+        .map(log -> completedFuture(log.getRecord()))
+        .orElseGet(() -> records.readState(logId).thenApply(state -> requireFenced(logId, state)))
+        .thenApply(LogRecord::getTruncatedLsn);
+  }
+
   private CompletableFuture<Void> sealSegments(long logId, LogRecord logRecord) {
     return Futures.awaitAll(
             logRecord.getSegmentIdsList().stream().map(fileService::fenceAndSeal).toList())

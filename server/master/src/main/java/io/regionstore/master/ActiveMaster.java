@@ -62,8 +62,9 @@ final class ActiveMaster {
     var recovery = new ServerRecovery(term, store, monitor, logService, reconciler);
     balancer = new Balancer(term, store.getState(), monitor);
     var splitResolver = new SplitResolver(term, store);
-    var repairer = new FileRepairer(term.getContext(), fileService);
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
+    var references = new MetadataReferences(term, stores, fileService, logService);
+    var repairer = new FileRepairer(term.getContext(), fileService, references);
     regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer);
     merges = new MergeCoordinator(term, store, monitor, reconciler, balancer, regionAdmin);
     var snapshotWriter = new SnapshotWriter(term, store, clock::estimateTimeMicros);
@@ -90,7 +91,7 @@ final class ActiveMaster {
     balancer.start();
     merges.start(clock);
     splitResolver.start();
-    new OrphanSweeper(term, stores, fileService, logService).start();
+    new OrphanSweeper(term, stores, references, fileService, logService).start();
     repairer.start();
     new SnapshotCleaner(term, store).start();
     undoExpirer.start();
@@ -104,7 +105,7 @@ final class ActiveMaster {
   static CompletableFuture<ActiveMaster> activate(
       MasterTerm term, FileServiceClient fileService, FailoverProbes probes) {
     var logService = new ReplicatedLogService(term.getContext(), fileService);
-    return RootStorage.takeOver(term, logService)
+    return RootStorage.takeOver(term, logService, fileService)
         .thenCombine(
             createLog(term, logService),
             (rootStore, log) -> {

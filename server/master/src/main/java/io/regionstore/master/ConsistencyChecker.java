@@ -18,8 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -187,16 +187,23 @@ final class ConsistencyChecker {
   }
 
   private CompletableFuture<Inventory> collectStorageInventory() {
-    CompletableFuture<List<FileSummary>> files = fileService.listFiles();
+    CompletableFuture<Map<Long, List<Long>>> earlierSegmentIds = logService.listSegmentIds();
+    CompletableFuture<List<FileSummary>> files =
+        earlierSegmentIds.thenCompose(_ -> fileService.listFiles());
     // After the listing, so that the health report covers every file that was sealed in it.
     CompletableFuture<FileHealthReport> health = files.thenCompose(_ -> repairer.checkHealth());
-    CompletableFuture<List<Long>> logIds = logService.listLogIds();
+    CompletableFuture<Map<Long, List<Long>>> laterSegmentIds =
+        health.thenCompose(_ -> logService.listSegmentIds());
     CompletableFuture<List<SplitInTransition>> splits = splitResolver.listSplits();
-    return CompletableFuture.allOf(health, logIds, splits)
+    return CompletableFuture.allOf(laterSegmentIds, splits)
         .thenApply(
             _ ->
                 new Inventory(
-                    files.join(), health.join(), new HashSet<>(logIds.join()), splits.join()));
+                    files.join(),
+                    health.join(),
+                    earlierSegmentIds.join(),
+                    laterSegmentIds.join(),
+                    splits.join()));
   }
 
   private CheckReport createReport(List<Finding> findings, Inventory inventory) {
@@ -238,16 +245,19 @@ final class ConsistencyChecker {
       defectsByFileId.put(
           file.fileId(), "has no intact replica; it needs one of " + file.neededServerNames());
     }
-    // The segments of a live log come and go, and its writer still has their rows in memory.
-    var defectsByLogId = new HashMap<Long, String>();
     for (FileSummary file : inventory.files()) {
-      String defect = defectsByFileId.get(file.fileId());
-      if (defect != null
-          && file.kind() == FileKind.LOG_SEGMENT
-          && file.isSealed()
-          && copies.stream().anyMatch(state -> state.isRevoked(file.creatorId()))) {
-        defectsByLogId.put(
-            file.creatorId(), "has the segment fileId=" + file.fileId() + ", which " + defect);
+      if (file.kind() == FileKind.STORE_FILE && !file.isSealed()) {
+        defectsByFileId.put(file.fileId(), "is not sealed");
+      }
+    }
+    var defectsByLogId = new HashMap<Long, String>();
+    for (long logId : inventory.earlierSegmentIds().keySet()) {
+      for (long fileId : inventory.listRetainedSegmentIds(logId)) {
+        String defect =
+            existingFileIds.contains(fileId) ? defectsByFileId.get(fileId) : "does not exist";
+        if (defect != null) {
+          defectsByLogId.put(logId, "has the segment fileId=" + fileId + ", which " + defect);
+        }
       }
     }
     for (MetadataRow row : copies.stream().flatMap(copy -> copy.getRows().stream()).toList()) {
@@ -266,7 +276,9 @@ final class ConsistencyChecker {
       for (RedoPoint redo : region.getRedoPointsList()) {
         long logId = redo.getLogId();
         String defect =
-            inventory.logIds().contains(logId) ? defectsByLogId.get(logId) : "does not exist";
+            inventory.earlierSegmentIds().containsKey(logId)
+                ? defectsByLogId.get(logId)
+                : "does not exist";
         if (defect != null) {
           findings.add(
               new Finding(
@@ -314,6 +326,14 @@ final class ConsistencyChecker {
   private record Inventory(
       List<FileSummary> files,
       FileHealthReport health,
-      Set<Long> logIds,
-      List<SplitInTransition> splits) {}
+      Map<Long, List<Long>> earlierSegmentIds,
+      Map<Long, List<Long>> laterSegmentIds,
+      List<SplitInTransition> splits) {
+    /** Returns the segments that a log listed both before and after the files were examined. */
+    List<Long> listRetainedSegmentIds(long logId) {
+      return earlierSegmentIds.getOrDefault(logId, List.of()).stream()
+          .filter(Set.copyOf(laterSegmentIds.getOrDefault(logId, List.of()))::contains)
+          .toList();
+    }
+  }
 }

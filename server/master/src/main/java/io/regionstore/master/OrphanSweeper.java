@@ -18,7 +18,7 @@ import java.util.stream.Gatherers;
  * Writes garbage rows for the files and logs that revoked incarnations or ended restores created
  * and never committed. The listings only propose candidates. Each is judged inside a transaction,
  * by the metadata alone, so a stale or incomplete listing can delay a deletion but never cause a
- * wrong one.
+ * wrong one. Nothing is swept while the metadata references a file that does not exist.
  *
  * <p>A revoked incarnation can still create files, for example when it resumes after a long pause.
  * So the sweep after its failure is not the last: sweeps repeat as often as the catalog's size
@@ -42,15 +42,21 @@ final class OrphanSweeper {
 
   private final MasterTerm term;
   private final List<MetadataStore> stores;
+  private final MetadataReferences references;
   private final FileService fileService;
   private final LogService logService;
   private long nextSweepNanos;
   private int fileCount;
 
   OrphanSweeper(
-      MasterTerm term, List<MetadataStore> stores, FileService fileService, LogService logService) {
+      MasterTerm term,
+      List<MetadataStore> stores,
+      MetadataReferences references,
+      FileService fileService,
+      LogService logService) {
     this.term = term;
     this.stores = stores;
+    this.references = references;
     this.fileService = fileService;
     this.logService = logService;
     nextSweepNanos = term.getNowNanos() + getSweepIntervalNanos();
@@ -117,6 +123,24 @@ final class OrphanSweeper {
             })
         .thenCompose(
             _ ->
+                hasOrphans(logIds, candidates)
+                    ? collectOrphans(logIds, candidates)
+                    : Futures.completedVoid());
+  }
+
+  private boolean hasOrphans(List<Long> logIds, List<FileSummary> candidates) {
+    return logIds.stream().anyMatch(this::isLogUnused)
+        || candidates.stream().anyMatch(file -> isRevoked(file.creatorId()));
+  }
+
+  private CompletableFuture<Void> collectOrphans(List<Long> logIds, List<FileSummary> candidates) {
+    // A referenced log keeps the segments that its record does not list: the record may be old.
+    List<FileSummary> filesOfUnusedLogs =
+        candidates.stream().filter(file -> isLogUnused(file.creatorId())).toList();
+    return references
+        .verifyReferencedFilesExist()
+        .thenCompose(
+            _ ->
                 Futures.awaitAll(
                     stores.stream()
                         .map(
@@ -125,7 +149,15 @@ final class OrphanSweeper {
                                     edit ->
                                         addGarbageRows(store.getState(), edit, logIds, candidates)))
                         .toList()))
-        .thenCompose(_ -> logService.deleteUnlistedSegments(candidates));
+        .thenCompose(_ -> logService.deleteUnlistedSegments(filesOfUnusedLogs));
+  }
+
+  private boolean isLogUnused(long logId) {
+    return isRevoked(logId) && !references.isLogReferenced(logId);
+  }
+
+  private boolean isRevoked(long serverId) {
+    return stores.stream().anyMatch(store -> store.getState().isRevoked(serverId));
   }
 
   private boolean isUnreferenced(FileSummary file) {

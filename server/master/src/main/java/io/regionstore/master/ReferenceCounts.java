@@ -4,6 +4,7 @@ import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Counts the references to files and logs in the region records of tables and snapshots. It is
@@ -33,6 +34,16 @@ final class ReferenceCounts {
 
   boolean isFileReferenced(long fileId) {
     return countsByFileId.containsKey(fileId);
+  }
+
+  /** Returns a live view of the referenced files. */
+  Set<Long> getFileIds() {
+    return countsByFileId.keySet();
+  }
+
+  /** Returns a live view of the referenced logs. */
+  Set<Long> getLogIds() {
+    return countsByLogId.keySet();
   }
 
   boolean hasPartialReference(long fileId) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.StoredMessages;
+import io.regionstore.fileservice.FileService;
 import io.regionstore.log.LogService;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.KeyRange;
@@ -49,13 +50,16 @@ final class RootStorage implements MetadataStorage {
    * Fences the log of the metadata region's owner, and makes {@code term} the owner. Fails with
    * {@code FENCED} if a later term has done so.
    */
-  static CompletableFuture<MetadataStore> takeOver(MasterTerm term, LogService logService) {
+  static CompletableFuture<MetadataStore> takeOver(
+      MasterTerm term, LogService logService, FileService fileService) {
+    var verifier = new RootVerifier(logService, fileService);
     return term.retry(
         () ->
             term.getContext()
                 .coordinationStore()
                 .read(PATH)
-                .thenCompose(stored -> new RootStorage(term, stored).attemptTakeOver(logService)));
+                .thenCompose(
+                    stored -> new RootStorage(term, stored).attemptTakeOver(logService, verifier)));
   }
 
   @Override
@@ -72,7 +76,8 @@ final class RootStorage implements MetadataStorage {
     return Futures.completedVoid();
   }
 
-  private CompletableFuture<MetadataStore> attemptTakeOver(LogService logService) {
+  private CompletableFuture<MetadataStore> attemptTakeOver(
+      LogService logService, RootVerifier verifier) {
     long ownId = term.getIncarnationId();
     if (state.getCounters().getLastServerId() >= ownId) {
       return Futures.fail(ErrorCode.FENCED, "a later term owns the metadata region");
@@ -95,7 +100,11 @@ final class RootStorage implements MetadataStorage {
                     MetadataRegion.TABLE_ID, MetadataRegion.REGION_ID, KeyRange.ALL, ownId)
                 : RecordTransitions.takeOver(record, ownId)));
     state.applyEdit(edit);
-    return (record == null ? Futures.completedVoid() : logService.fenceLog(record.getOwnerId()))
+    return (record == null
+            ? verifier.verifyClusterIsNew()
+            : logService
+                .fenceLog(record.getOwnerId())
+                .thenCompose(_ -> verifier.verifyRecordIsCurrent(record)))
         .thenCompose(
             _ -> {
               term.reachFailpoint(Failpoint.MASTER_PREDECESSOR_FENCED);

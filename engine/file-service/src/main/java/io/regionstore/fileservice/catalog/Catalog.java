@@ -2,6 +2,7 @@ package io.regionstore.fileservice.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.coordination.ClusterIdCheck;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.wire.FileRecord;
@@ -31,7 +32,7 @@ public final class Catalog {
    */
   public static final int SERVER_FORMAT_VERSION = 2;
 
-  private static final String CLUSTER_ID_PATH = "/file-service/cluster-id";
+  private static final String CLUSTER_ID_PATH = ClusterIdCheck.PATH;
   private static final String SERVERS_PATH = "/file-service/servers";
   private static final String FILES_PATH = "/file-service/files";
 

@@ -30,7 +30,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores three replicas of every sealed file in distinct failure domains, drains decommissioned
@@ -55,6 +57,7 @@ public final class FileRepairer {
 
   private final Environment environment;
   private final FileServiceClient client;
+  private final ReferenceSource references;
   private final Catalog catalog;
   private final ServerDirectory directory;
   private final RepairQueue queue;
@@ -73,9 +76,11 @@ public final class FileRepairer {
   private int fileCount;
   private boolean isClosed;
 
-  public FileRepairer(ProcessContext context, FileServiceClient client) {
+  public FileRepairer(
+      ProcessContext context, FileServiceClient client, ReferenceSource references) {
     this.environment = context.environment();
     this.client = client;
+    this.references = references;
     this.catalog = client.getCatalog();
     this.directory = client.getDirectory();
     this.queue = new RepairQueue(environment.getEventLoop());
@@ -165,8 +170,14 @@ public final class FileRepairer {
       long fileId = degraded.fileId();
       tasks.add(new Task(fileId, category, () -> repairFile(inventory, fileId, degraded.file())));
     }
-    for (ReplicaInventory.UnlistedReplica replica : inventory.findUnlistedReplicas()) {
+    for (ReplicaInventory.UnlistedReplica replica : inventory.findSurplusReplicas()) {
       tasks.add(new Task(replica, Category.REMOVAL, () -> removeUnlistedReplica(replica)));
+    }
+    List<ReplicaInventory.UnlistedReplica> unrecordedReplicas =
+        inventory.findReplicasWithoutRecord();
+    var check = new ReferenceCheck(unrecordedReplicas);
+    for (ReplicaInventory.UnlistedReplica replica : unrecordedReplicas) {
+      tasks.add(new Task(replica, Category.REMOVAL, () -> check.removeIfUnreferenced(replica)));
     }
     return tasks;
   }
@@ -208,6 +219,30 @@ public final class FileRepairer {
                     ? Futures.completedVoid()
                     : new Plan(inventory, fileId, file.get().value())
                         .execute(file.get().version()));
+  }
+
+  /** An absent record may be a lost one. The removals of one inventory share one query. */
+  private final class ReferenceCheck {
+    private final Set<Long> fileIds;
+    private @Nullable CompletableFuture<Set<Long>> unreferencedFileIds;
+
+    ReferenceCheck(List<ReplicaInventory.UnlistedReplica> replicas) {
+      this.fileIds =
+          replicas.stream()
+              .map(ReplicaInventory.UnlistedReplica::fileId)
+              .collect(Collectors.toSet());
+    }
+
+    CompletableFuture<?> removeIfUnreferenced(ReplicaInventory.UnlistedReplica replica) {
+      if (unreferencedFileIds == null) {
+        unreferencedFileIds = references.selectUnreferenced(fileIds);
+      }
+      return unreferencedFileIds.thenCompose(
+          ids ->
+              ids.contains(replica.fileId())
+                  ? removeUnlistedReplica(replica).thenRun(() -> {})
+                  : Futures.completedVoid());
+    }
   }
 
   /** The replica set that one file should have. */

@@ -214,8 +214,22 @@ final class ReplicaInventory {
         .toList();
   }
 
-  List<UnlistedReplica> findUnlistedReplicas() {
-    return suspectReplicas.stream().filter(it -> !isListed(it.fileId(), it.serverName())).toList();
+  /** Returns the unlisted replicas of sealed files that have two intact, listed replicas. */
+  List<UnlistedReplica> findSurplusReplicas() {
+    return suspectReplicas.stream()
+        .filter(it -> !isListed(it.fileId(), it.serverName()) && hasRedundantCopies(it.fileId()))
+        .toList();
+  }
+
+  List<UnlistedReplica> findReplicasWithoutRecord() {
+    return suspectReplicas.stream().filter(it -> !files.containsKey(it.fileId())).toList();
+  }
+
+  private boolean hasRedundantCopies(long fileId) {
+    FileRecord file = files.get(fileId);
+    return file != null
+        && file.hasSealedLength()
+        && findHolders(fileId, file).size() >= FileRecords.WRITE_QUORUM;
   }
 
   /** Returns the listed servers that hold all of a sealed file, with no known damage. */

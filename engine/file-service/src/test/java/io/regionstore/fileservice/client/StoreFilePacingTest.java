@@ -144,7 +144,9 @@ class StoreFilePacingTest {
   /** Lets the replicas finish their appends. No repairer runs. */
   private int countUnderReplicatedFiles() {
     cluster.runForSeconds(10);
-    var repairer = new FileRepairer(client.process().getContext(), client.files());
+    var repairer =
+        new FileRepairer(
+            client.process().getContext(), client.files(), CompletableFuture::completedFuture);
     return cluster.await(repairer.checkHealth()).underReplicatedFileCount();
   }
 }

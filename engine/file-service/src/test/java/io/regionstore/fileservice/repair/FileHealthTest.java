@@ -28,7 +28,8 @@ class FileHealthTest {
   private final Client client = cluster.startClient();
   private final Client observer = cluster.startClient();
   private final FileRepairer checker =
-      new FileRepairer(observer.process().getContext(), observer.files());
+      new FileRepairer(
+          observer.process().getContext(), observer.files(), CompletableFuture::completedFuture);
 
   @Test
   void reportsNoLossOfFileThatIsCreatedAndSealedDuringCheck() {

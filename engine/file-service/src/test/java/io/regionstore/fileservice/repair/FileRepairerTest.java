@@ -13,6 +13,9 @@ import io.regionstore.fileservice.FileWriter;
 import io.regionstore.fileservice.SimulatedFileCluster;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.Versioned;
+import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -258,5 +261,32 @@ class FileRepairerTest {
 
     assertThat(report.unavailableFiles())
         .containsExactly(new UnavailableFile(fileId, expectedNames));
+  }
+
+  @Test
+  void keepsUnlistedReplicasWhileListedServersHaveNoCopy() {
+    List<Node> holders = List.copyOf(cluster.nodes);
+    Catalog catalog = client.files().getCatalog();
+    Versioned<FileRecord> stored = cluster.await(catalog.readExistingFile(fileId));
+    FileRecord.Builder staleRecord = stored.value().toBuilder();
+    staleRecord.getReplicasBuilderList().forEach(it -> it.setServerName(cluster.addNode().name));
+    cluster.await(catalog.replaceFile(fileId, stored.version(), staleRecord.build()));
+
+    cluster.startRepairer();
+    cluster.runForSeconds(200);
+
+    holders.forEach(node -> cluster.assertReplica(client, node, fileId, CONTENT));
+  }
+
+  @Test
+  void delaysRemovalOfUncommittedFileWithoutRecord() {
+    cluster.await(client.files().getCatalog().deleteFile(fileId));
+
+    cluster.startRepairer();
+    cluster.runForSeconds(100);
+    cluster.assertReplica(client, target, fileId, CONTENT);
+
+    cluster.runForSeconds(40);
+    assertThat(target.findReplicaName(fileId)).isEmpty();
   }
 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,7 +149,9 @@ class RebalancerTest {
 
   private Client startMaster() {
     Client master = cluster.startClient();
-    new FileRepairer(master.process().getContext(), master.files()).start();
+    new FileRepairer(
+            master.process().getContext(), master.files(), CompletableFuture::completedFuture)
+        .start();
     return master;
   }
 

@@ -1,0 +1,10 @@
+package io.regionstore.fileservice.repair;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** What the users of the file service still need, according to a source other than the catalog. */
+public interface ReferenceSource {
+  /** Returns those of {@code fileIds} that nothing references. Fails if that is not certain. */
+  CompletableFuture<Set<Long>> selectUnreferenced(Set<Long> fileIds);
+}
