@@ -31,8 +31,8 @@ get_test_pattern = io/regionstore/$(notdir $(wildcard $1/src/test/java/io/region
 comma := ,
 report_time = && echo "$@ passed in $$SECONDS s"
 
-.PHONY: all build check-code check-mutants simulate-cluster $(MODULE_JOBS) $(CI_JOBS)
-all: build check-code check-mutants $(CI_JOBS) simulate-cluster $(MODULE_JOBS)
+.PHONY: all build check-code check-mutants test-start-host simulate-cluster $(MODULE_JOBS) $(CI_JOBS)
+all: build check-code check-mutants test-start-host $(CI_JOBS) simulate-cluster $(MODULE_JOBS)
 
 # Running a few tests downloads the test engine once, before the jobs that share it start.
 build:
@@ -49,6 +49,9 @@ check-mutants:
 	  git apply --check "$$patch" || { echo "error: $$patch no longer applies"; exit_code=1; }; \
 	done; \
 	((exit_code == 0)) $(report_time)
+
+test-start-host:
+	scripts/test-start-host $(report_time)
 
 $(MODULE_JOBS): test-%: build
 	$(call run_tests,$*,$(call get_test_pattern,$*)$(comma)!ClusterSimulationTest) $(report_time)

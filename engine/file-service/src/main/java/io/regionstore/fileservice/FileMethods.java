@@ -17,6 +17,8 @@ import io.regionstore.fileservice.wire.WriterRequest;
 import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The calls that file servers serve. */
 public final class FileMethods {
@@ -46,19 +48,19 @@ public final class FileMethods {
           300, "ProbeFileServer", TrafficClass.CONTROL, NoContent.parser(), ServerStatus.parser());
   public static final RpcMethod<FileRequest, FenceResponse> FENCE =
       RpcMethod.ofProtobuf(
-          301, "FenceReplica", TrafficClass.CONTROL, FileRequest.parser(), FenceResponse.parser());
+          351, "FenceReplica", TrafficClass.CONTROL, FileRequest.parser(), FenceResponse.parser());
   public static final RpcMethod<CopyRequest, NoContent> COPY =
-      defineMethod(302, "CopyReplica", TrafficClass.CONTROL, CopyRequest.parser());
+      defineMethod(352, "CopyReplica", TrafficClass.CONTROL, CopyRequest.parser());
   public static final RpcMethod<FileRequest, NoContent> DELETE =
-      defineMethod(303, "DeleteReplica", TrafficClass.CONTROL, FileRequest.parser());
+      defineMethod(353, "DeleteReplica", TrafficClass.CONTROL, FileRequest.parser());
 
   /** Deletes the replica if the catalog, which the server reads itself, does not list it. */
   public static final RpcMethod<FileRequest, NoContent> DELETE_IF_UNLISTED =
-      defineMethod(304, "DeleteUnlistedReplica", TrafficClass.BULK, FileRequest.parser());
+      defineMethod(354, "DeleteUnlistedReplica", TrafficClass.BULK, FileRequest.parser());
 
   public static final RpcMethod<InventoryRequest, InventoryResponse> LIST_REPLICAS =
       RpcMethod.ofProtobuf(
-          305,
+          355,
           "ListReplicas",
           TrafficClass.BULK,
           InventoryRequest.parser(),
@@ -78,9 +80,9 @@ public final class FileMethods {
           309, "ReadRangeForRepair", TrafficClass.BULK, RangeRequest.CODEC, BYTES_CODEC);
 
   public static final WriterMethods LOG_SEGMENT_WRITER =
-      defineWriterMethods(310, "LogSegment", TrafficClass.DATA);
+      defineWriterMethods(360, "LogSegment", TrafficClass.DATA);
   public static final WriterMethods STORE_FILE_WRITER =
-      defineWriterMethods(320, "StoreFile", TrafficClass.BULK);
+      defineWriterMethods(370, "StoreFile", TrafficClass.BULK);
 
   /** The calls of a writer. They share a traffic class, so that they arrive in order. */
   public record WriterMethods(
@@ -90,6 +92,20 @@ public final class FileMethods {
       RpcMethod<WriterRequest, NoContent> finish) {}
 
   private FileMethods() {}
+
+  /**
+   * Returns the methods of {@link DiskBoundCalls}. Releases up to 0.2.0 served each, unbound, at
+   * its id minus 50.
+   */
+  static List<RpcMethod<?, ?>> listDiskBoundMethods() {
+    var methods =
+        new ArrayList<RpcMethod<?, ?>>(
+            List.of(FENCE, COPY, DELETE, DELETE_IF_UNLISTED, LIST_REPLICAS));
+    for (WriterMethods writer : List.of(LOG_SEGMENT_WRITER, STORE_FILE_WRITER)) {
+      methods.addAll(List.of(writer.create(), writer.append(), writer.barrier(), writer.finish()));
+    }
+    return methods;
+  }
 
   private static WriterMethods defineWriterMethods(
       int firstId, String kindName, TrafficClass trafficClass) {

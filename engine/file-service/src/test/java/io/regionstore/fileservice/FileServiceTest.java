@@ -282,7 +282,7 @@ class FileServiceTest {
         .getNetwork()
         .dropMessages(
             message -> {
-              if (message.method().equals(FileMethods.LOG_SEGMENT_WRITER.barrier())
+              if (message.method().id() == FileMethods.LOG_SEGMENT_WRITER.barrier().id()
                   && !message.isReply()) {
                 destinations.add(message.destination());
               }

@@ -96,7 +96,8 @@ public final class LocalFileCluster implements AutoCloseable {
     return result.orTimeout(2, TimeUnit.MINUTES);
   }
 
-  private static final class MemoryStore implements CoordinationStore {
+  /** A coordination store whose calls complete at once. */
+  public static final class MemoryStore implements CoordinationStore {
     private final ConcurrentNavigableMap<String, VersionedRecord> records =
         new ConcurrentSkipListMap<>();
 

@@ -2,6 +2,7 @@ package io.regionstore.fileservice;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.client.FileServiceClient;
@@ -11,10 +12,12 @@ import io.regionstore.fileservice.journal.JournalFile;
 import io.regionstore.fileservice.journal.JournalRecovery;
 import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.fileservice.server.FileServer;
+import io.regionstore.fileservice.server.JournalCheckpoints;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.InventoryRequest;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ReplicaSummary;
+import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
@@ -43,7 +46,7 @@ public final class SimulatedFileCluster {
   /** A file server's name, address and disk, which outlive its processes. */
   public final class Node {
     public final String name;
-    public final Address address;
+    public Address address;
     public final SimulatedDisk disk = new SimulatedDisk(simulation.getRandom());
     public SimulatedDisk journalDisk = disk;
     public Settings settings = serverSettings;
@@ -52,7 +55,7 @@ public final class SimulatedFileCluster {
 
     Node(String name) {
       this.name = name;
-      this.address = new Address(name, 1);
+      this.address = new Address(name.replace('/', '-'), 1);
     }
 
     public CompletableFuture<Void> beginStart() {
@@ -139,6 +142,7 @@ public final class SimulatedFileCluster {
     /** Loses all commits but keeps the disk epoch, as a rollback within one disk epoch does. */
     public void deleteJournalFiles() {
       listJournalFiles().forEach(file -> journalDisk.deleteFile(file.getName()));
+      JournalCheckpoints.clearCheckpoint(journalDisk);
     }
 
     private JournalRecovery.Result readJournal() {
@@ -182,6 +186,11 @@ public final class SimulatedFileCluster {
     byte[] content = new byte[length];
     new SplittableRandom(seed).nextBytes(content);
     return content;
+  }
+
+  /** Returns a node that is neither started nor in {@link #nodes}. */
+  public Node createNode(String name) {
+    return new Node(name);
   }
 
   public Node addNode() {
@@ -268,7 +277,11 @@ public final class SimulatedFileCluster {
   /** Calls one file server directly. */
   public <Q, R> CompletableFuture<R> call(
       Client client, Node node, RpcMethod<Q, R> method, Q request) {
-    return client.process().getContext().transport().call(node.address, method, request, TIMEOUT);
+    String path = "/file-service/servers/" + node.name;
+    byte[] stored = simulation.getCoordination().read(path).orElseThrow().value();
+    long diskId = StoredMessages.parse(ServerRecord.parser(), stored, path).getDiskId();
+    return DiskBoundCalls.callServer(
+        client.process().getContext().transport(), node.address, diskId, method, request, TIMEOUT);
   }
 
   public List<ReplicaSummary> listReplicas(Client client, Node node) {

@@ -26,7 +26,7 @@ public final class ServerSettings {
           "server.name",
           "",
           "The name by which commands refer to the process. It must be unique in the cluster. If"
-              + " empty, it is the address.");
+              + " empty, it is the address. A file server's name must not contain `/`.");
   public static final Setting<String> DATA_DIRECTORY =
       Setting.ofText(
           "server.data-directory",

@@ -1,14 +1,19 @@
 package io.regionstore.master;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileSummary;
 import io.regionstore.fileservice.repair.ReferenceSource;
 import io.regionstore.log.LogService;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -20,10 +25,16 @@ import java.util.stream.Stream;
  * deletion that follows from an absent entry in one of them needs the agreement of the other.
  */
 final class MetadataReferences implements ReferenceSource {
+  /** A new file has no reference until its writer has committed it. */
+  private static final Duration COMMIT_GRACE_PERIOD = Duration.ofMinutes(2);
+
   private final MasterTerm term;
   private final List<MetadataStore> stores;
   private final FileService fileService;
   private final LogService logService;
+
+  /** When each file of the last query was first queried. */
+  private final Map<Long, Long> firstQueryNanosByFileId = new HashMap<>();
 
   /** The first of {@code stores} is the metadata table, and the second is the root record. */
   MetadataReferences(
@@ -36,6 +47,10 @@ final class MetadataReferences implements ReferenceSource {
 
   @Override
   public CompletableFuture<Set<Long>> selectUnreferenced(Set<Long> fileIds) {
+    Set<Long> overdueIds = selectPastGracePeriod(fileIds);
+    if (overdueIds.isEmpty()) {
+      return completedFuture(overdueIds);
+    }
     long[] logIds = copyIds(ReferenceCounts::getLogIds);
     return logService
         .listSegmentIds()
@@ -50,7 +65,7 @@ final class MetadataReferences implements ReferenceSource {
                               "logId",
                               selectAbsent(logIds, segmentIdsByLogId.keySet()),
                               ReferenceCounts::getLogIds);
-                          var unreferencedIds = new HashSet<>(fileIds);
+                          var unreferencedIds = new HashSet<>(overdueIds);
                           segmentIdsByLogId
                               .values()
                               .forEach(ids -> ids.forEach(unreferencedIds::remove));
@@ -81,6 +96,17 @@ final class MetadataReferences implements ReferenceSource {
 
   boolean isLogReferenced(long logId) {
     return isReferenced(logId, ReferenceCounts::getLogIds);
+  }
+
+  private Set<Long> selectPastGracePeriod(Set<Long> fileIds) {
+    long nowNanos = term.getNowNanos();
+    firstQueryNanosByFileId.keySet().retainAll(fileIds);
+    return fileIds.stream()
+        .filter(
+            id ->
+                nowNanos - firstQueryNanosByFileId.computeIfAbsent(id, _ -> nowNanos)
+                    >= COMMIT_GRACE_PERIOD.toNanos())
+        .collect(Collectors.toSet());
   }
 
   /** An id that is referenced before and after a listing must be in that listing. */

@@ -60,6 +60,25 @@ class LostRecordTest {
   }
 
   @Test
+  void delaysRemovalOfUncommittedFileWithoutRecord() {
+    FileWriter writer =
+        cluster.await(cluster.fileService.createFile(FileKind.STORE_FILE, getServerLogId()));
+    cluster.await(writer.append(new byte[] {7}, 0, 1));
+    cluster.await(writer.seal());
+    cluster.await(catalog.deleteFile(writer.getFileId()));
+
+    cluster.simulation.runFor(Duration.ofSeconds(100));
+    assertThat(cluster.await(cluster.fileService.read(writer.getFileId(), 0, 1)))
+        .containsExactly(7);
+
+    cluster.simulation.runFor(Duration.ofSeconds(40));
+    assertThat(
+            cluster.simulation.awaitFailure(
+                cluster.fileService.read(writer.getFileId(), 0, 1), TestCluster.TIMEOUT))
+        .hasMessageContaining("does not exist");
+  }
+
+  @Test
   void doesNotReplayLogWithoutRecordAsEmpty() {
     String path = "/logs/" + getServerLogId();
     cluster.getProcess("server-0").kill();

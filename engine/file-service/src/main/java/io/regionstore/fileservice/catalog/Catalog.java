@@ -28,9 +28,11 @@ public final class Catalog {
 
   /**
    * Version 2 has the fields of version 1, and states that the disk has a journal. It prevents the
-   * start of release 0.1.0, which would report every log segment in the journal as empty.
+   * start of release 0.1.0, which would report every log segment in the journal as empty. Version 3
+   * prevents that of 0.2.0, which would update neither the replaced disks nor the journal
+   * checkpoint.
    */
-  public static final int SERVER_FORMAT_VERSION = 2;
+  public static final int SERVER_FORMAT_VERSION = 3;
 
   private static final String CLUSTER_ID_PATH = ClusterIdCheck.PATH;
   private static final String SERVERS_PATH = "/file-service/servers";
@@ -108,6 +110,10 @@ public final class Catalog {
   }
 
   private static ServerRecord parseServer(String path, byte[] value) {
+    if (value.length == 0) {
+      // The parent record that a name with a slash left in a release up to 0.2.0.
+      return ServerRecord.getDefaultInstance();
+    }
     return StoredMessages.parseVersioned(
         ServerRecord.parser(), value, path, ServerRecord::getFormatVersion, SERVER_FORMAT_VERSION);
   }

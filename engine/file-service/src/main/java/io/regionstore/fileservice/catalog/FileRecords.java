@@ -1,7 +1,9 @@
 package io.regionstore.fileservice.catalog;
 
 import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.IncarnationRange;
 import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
 import java.util.List;
 
@@ -20,7 +22,19 @@ public final class FileRecords {
 
   /** Returns whether the disk of {@code server} has kept every write to {@code replica}. */
   public static boolean isCurrent(ReplicaLocation replica, ServerStatus server) {
-    return server.getFirstCurrentIncarnation() <= replica.getIncarnation();
+    return server.getFirstCurrentIncarnation() <= replica.getIncarnation()
+        || isCreatedIn(replica, server.getEarlierCurrentIncarnationsList());
+  }
+
+  public static boolean isCreatedIn(ReplicaLocation replica, List<IncarnationRange> ranges) {
+    long incarnation = replica.getIncarnation();
+    return ranges.stream()
+        .anyMatch(it -> it.getFirst() <= incarnation && incarnation <= it.getLast());
+  }
+
+  /** Returns whether a server has ever started under the name of {@code server}. */
+  public static boolean isRegistered(Versioned<ServerRecord> server) {
+    return server.value().getIncarnation() > 0;
   }
 
   public static boolean hasFailedDisk(ServerStatus server) {

@@ -1,6 +1,9 @@
 package io.regionstore.fileservice.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.DiskBoundCalls;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
@@ -154,12 +157,11 @@ public final class RemoteServer {
 
   /** Calls the server. The message of a failure begins with the server's name. */
   public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, Duration timeout) {
-    if (address == null) {
+    if (address == null || published == null) {
       return loadRecord().thenCompose(_ -> call(method, request, timeout));
     }
-    return context
-        .transport()
-        .call(address, method, request, timeout)
+    return DiskBoundCalls.callServer(
+            context.transport(), address, published.getDiskId(), method, request, timeout)
         .thenApply(
             response -> {
               isUnresponsiveSinceReadFailure = false;
@@ -181,6 +183,7 @@ public final class RemoteServer {
     if (probe == null || probe.isDone()) {
       probe =
           call(FileMethods.PROBE, NoContent.getDefaultInstance(), PROBE_TIMEOUT)
+              .thenCompose(this::reloadRecordIfDiskDiffers)
               .exceptionally(failure -> ServerStatus.getDefaultInstance())
               .thenAccept(this::acceptStatus);
     }
@@ -199,17 +202,33 @@ public final class RemoteServer {
                       throw new StoreException(
                           ErrorCode.UNAVAILABLE, "file server %s is unknown".formatted(name));
                     }
-                    published = stored.get().value();
-                    address = Address.parse(published.getAddress());
-                    isDeclaredLost = published.getIsDeclaredLost();
-                    return published;
+                    acceptRecord(stored.get().value());
+                    return stored.get().value();
                   });
     }
     return recordLoad;
   }
 
+  void acceptRecord(ServerRecord server) {
+    published = server;
+    address = Address.parse(server.getAddress());
+    isDeclaredLost = server.getIsDeclaredLost();
+  }
+
+  private CompletableFuture<ServerStatus> reloadRecordIfDiskDiffers(ServerStatus newStatus) {
+    return hasPublishedDisk(newStatus)
+        ? completedFuture(newStatus)
+        : loadRecord().thenApply(_ -> newStatus);
+  }
+
+  private boolean hasPublishedDisk(ServerStatus newStatus) {
+    return published != null
+        && newStatus.getServerName().equals(name)
+        && newStatus.getDiskId() == published.getDiskId();
+  }
+
   private void acceptStatus(ServerStatus newStatus) {
-    if (!newStatus.getServerName().equals(name)) {
+    if (!hasPublishedDisk(newStatus)) {
       status = null;
       return;
     }

@@ -1,5 +1,7 @@
 package io.regionstore.fileservice.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileService;
@@ -115,13 +117,7 @@ public final class ServerDirectory {
           catalog
               .listServerNames()
               .thenCompose(
-                  names ->
-                      Futures.awaitAll(
-                          names.stream()
-                              .map(this::getServer)
-                              .filter(server -> !server.isOperational())
-                              .map(this::rediscoverServer)
-                              .toList()))
+                  names -> Futures.awaitAll(names.stream().map(this::discoverServer).toList()))
               .whenComplete((_, failure) -> discovery.complete(null));
     }
     return listing;
@@ -219,8 +215,15 @@ public final class ServerDirectory {
             names ->
                 names.contains(name)
                     ? catalog.readServer(name)
-                    : Futures.fail(ErrorCode.NOT_FOUND, "no file server is named " + name))
-        .thenCompose(stored -> declareLostIfUnresponsive(getServer(name), stored.orElseThrow()));
+                    : completedFuture(Optional.<Versioned<ServerRecord>>empty()))
+        .thenCompose(
+            stored ->
+                stored
+                    .filter(FileRecords::isRegistered)
+                    .map(server -> declareLostIfUnresponsive(getServer(name), server))
+                    .orElseGet(
+                        () ->
+                            Futures.fail(ErrorCode.NOT_FOUND, "no file server is named " + name)));
   }
 
   /** The write fails if the server has published anything since {@code stored} was read. */
@@ -246,10 +249,30 @@ public final class ServerDirectory {
         : status.getAcceptsStoreFiles();
   }
 
+  private CompletableFuture<Void> discoverServer(String name) {
+    RemoteServer known = serversByName.get(name);
+    if (known != null) {
+      return known.isOperational() ? Futures.completedVoid() : rediscoverServer(known);
+    }
+    return catalog
+        .readServer(name)
+        .thenCompose(
+            stored -> {
+              if (stored.filter(FileRecords::isRegistered).isEmpty()) {
+                return Futures.completedVoid();
+              }
+              getServer(name).acceptRecord(stored.orElseThrow().value());
+              return probeDiscoveredServer(getServer(name));
+            });
+  }
+
   private CompletableFuture<Void> rediscoverServer(RemoteServer server) {
+    return server.loadRecord().thenCompose(_ -> probeDiscoveredServer(server));
+  }
+
+  private CompletableFuture<Void> probeDiscoveredServer(RemoteServer server) {
     return server
-        .loadRecord()
-        .thenCompose(_ -> server.probeStatus())
+        .probeStatus()
         .thenRun(
             () -> {
               if (!discovery.isDone()

@@ -3,6 +3,7 @@ package io.regionstore.fileservice.journal;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
+import io.regionstore.fileservice.wire.JournalCheckpoint;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
@@ -110,6 +111,24 @@ public final class Journal {
   public void expireFiles() {
     files.deleteExpiredRecycledFiles();
     files.findExpiredFile().ifPresent(writer::closeIfIdle);
+  }
+
+  /** Returns what every later start must find, until the next {@link JournalFiles#beginRelease}. */
+  public JournalCheckpoint createCheckpoint() {
+    return createCheckpoint(files.listRetainedFiles(), writer.getLastManifest());
+  }
+
+  static JournalCheckpoint createCheckpoint(List<JournalFile> files, JournalManifest lastManifest) {
+    if (files.isEmpty()) {
+      return JournalCheckpoint.getDefaultInstance();
+    }
+    long firstSequence = files.getFirst().getSequence();
+    return JournalCheckpoint.newBuilder()
+        .setFileCount(files.size())
+        .setFirstSequence(firstSequence)
+        .setLastSequence(files.getLast().getSequence())
+        .setLastCommit(lastManifest.fileSequence() < firstSequence ? 0 : lastManifest.lastCommit())
+        .build();
   }
 
   public boolean isDamaged(JournalFile file) {

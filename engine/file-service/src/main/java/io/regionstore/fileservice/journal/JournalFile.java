@@ -58,6 +58,10 @@ public final class JournalFile {
         : Optional.empty();
   }
 
+  public static boolean isJournalName(String name) {
+    return NAME_FORMAT.matcher(name).matches();
+  }
+
   static boolean isReleasedName(String name) {
     return name.endsWith(RELEASED_SUFFIX) && NAME_FORMAT.matcher(name).lookingAt();
   }

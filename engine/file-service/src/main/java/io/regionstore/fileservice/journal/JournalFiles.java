@@ -43,6 +43,7 @@ public final class JournalFiles {
 
   private long lastSequence;
   private long lastClosedSequence;
+  private long lastReleasedSequence;
 
   JournalFiles(
       Environment environment,
@@ -104,6 +105,16 @@ public final class JournalFiles {
 
   public int getFileCount() {
     return filesBySequence.size();
+  }
+
+  /** Excludes the oldest file from later checkpoints, one of which must precede its release. */
+  public void beginRelease() {
+    lastReleasedSequence = filesBySequence.firstKey();
+  }
+
+  /** Returns the files whose release has not begun, oldest first. */
+  List<JournalFile> listRetainedFiles() {
+    return List.copyOf(filesBySequence.tailMap(lastReleasedSequence, false).values());
   }
 
   /** Adds a file with no valid page, and completes once its name is durable. */

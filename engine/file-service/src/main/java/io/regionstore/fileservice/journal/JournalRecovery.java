@@ -1,6 +1,7 @@
 package io.regionstore.fileservice.journal;
 
 import io.regionstore.fileservice.disk.Page;
+import io.regionstore.fileservice.wire.JournalCheckpoint;
 import io.regionstore.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A commit starts only after the previous one is synced, so only the last can be torn. Every
  * other commit keeps its entries whatever its pages hold, and a corrupt page fails the reads of its
- * bytes. Corruption of the last commit is taken for a torn write, which is why a restarted replica
- * alone proves no length.
+ * bytes. Corruption of the last commit is taken for a torn write until a checkpoint covers it,
+ * which is why a restarted replica alone proves no length.
  *
  * <p>A commit that was torn or has failed is never overwritten. Its number is used again in a later
  * file, which supersedes it.
@@ -38,7 +39,11 @@ public final class JournalRecovery {
       List<JournalFile> files,
       JournalIndex index,
       JournalManifest lastManifest,
-      boolean hasLostCommits) {}
+      boolean hasLostCommits) {
+    public JournalCheckpoint createCheckpoint() {
+      return Journal.createCheckpoint(files, lastManifest);
+    }
+  }
 
   private final NavigableMap<Long, JournalManifest> manifestsByFirstCommit = new TreeMap<>();
 

@@ -72,6 +72,11 @@ final class JournalWriter {
     return request.result();
   }
 
+  /** Returns the manifest of the last commit that is known to be synced. */
+  JournalManifest getLastManifest() {
+    return lastManifest;
+  }
+
   /** Closes the oldest file before it is full, unless a commit is running. */
   void closeIfIdle(JournalFile oldestFile) {
     if (isRunning) {

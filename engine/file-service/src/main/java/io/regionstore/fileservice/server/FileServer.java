@@ -69,6 +69,12 @@ public final class FileServer implements Service {
   /** Completes once the server serves. Waits for the coordination store if it is unavailable. */
   @Override
   public CompletableFuture<Void> start() {
+    if (context.name().contains("/")) {
+      return Futures.fail(
+          ErrorCode.INVALID_ARGUMENT,
+          "server.name='%s' is invalid: a file server's name must not contain '/'"
+              .formatted(context.name()));
+    }
     WallClockService.serveWallClock(context);
     return scheduler
         .call(Priority.URGENT, () -> StartupListing.listDisks(disk, journalDisk))
@@ -113,7 +119,7 @@ public final class FileServer implements Service {
         .thenCompose(
             recovered ->
                 registration
-                    .register(listing, recovered.hasLostCommits())
+                    .register(listing, recovered)
                     .thenCompose(_ -> openStore(listing, recovered)));
   }
 
@@ -143,12 +149,12 @@ public final class FileServer implements Service {
     startTask("measuring free disk space", SPACE_MEASUREMENT_INTERVAL, store::measureFreeSpace);
     var cleaner =
         new JournalCleaner(
-            context.environment().getEventLoop(), context.settings(), journal, store);
+            context.environment().getEventLoop(), context.settings(), journal, store, registration);
     startTask(
         "freeing journal files",
         JOURNAL_CLEANING_INTERVAL,
         () -> cleaner.freeFiles(() -> !isStopped && !hasDiskFailed()));
-    startTask("publishing the disk epoch", DISK_EPOCH_INTERVAL, this::advanceDiskEpoch);
+    startTask("publishing the disk epoch", DISK_EPOCH_INTERVAL, () -> advanceDiskEpoch(journal));
   }
 
   private void startTask(
@@ -161,13 +167,13 @@ public final class FileServer implements Service {
         action);
   }
 
-  private CompletableFuture<Void> advanceDiskEpoch() {
+  private CompletableFuture<Void> advanceDiskEpoch(Journal journal) {
     if (hasDiskFailed()) {
       // A new disk epoch would make a disk that has recovered with old content pass as current.
       return Futures.completedVoid();
     }
     return registration
-        .advanceDiskEpoch()
+        .advanceDiskEpoch(journal::createCheckpoint)
         .exceptionallyCompose(
             failure -> {
               if (StoreException.getCode(failure) != ErrorCode.FENCED) {

@@ -33,14 +33,21 @@ final class JournalCleaner {
   private final EventLoop loop;
   private final Journal journal;
   private final ReplicaStore store;
+  private final Registration registration;
   private final DiskSpace space;
   private final long fileBytes;
   private final long toleratedGarbageBytes;
 
-  JournalCleaner(EventLoop loop, Settings settings, Journal journal, ReplicaStore store) {
+  JournalCleaner(
+      EventLoop loop,
+      Settings settings,
+      Journal journal,
+      ReplicaStore store,
+      Registration registration) {
     this.loop = loop;
     this.journal = journal;
     this.store = store;
+    this.registration = registration;
     this.space = store.getSpace();
     this.fileBytes = settings.get(FileServiceSettings.JOURNAL_FILE_SIZE);
     this.toleratedGarbageBytes = settings.get(FileServiceSettings.RECYCLED_SPACE) / 2;
@@ -85,7 +92,10 @@ final class JournalCleaner {
         .listEntriesInFile(journal.getFiles().getOldestFile().getSequence())
         .forEach(entry -> endOffsetsByFileId.put(entry.fileId(), entry.getEndOffset()));
     if (endOffsetsByFileId.isEmpty()) {
-      return journal.getFiles().releaseOldestFile();
+      journal.getFiles().beginRelease();
+      return registration
+          .storeCheckpoint(journal::createCheckpoint)
+          .thenCompose(_ -> journal.getFiles().releaseOldestFile());
     }
     return AsyncLoops.forEach(
         loop,

@@ -1,5 +1,8 @@
 package io.regionstore.fileservice.server;
 
+import static io.regionstore.fileservice.server.DiskHistory.isCurrent;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
@@ -7,15 +10,20 @@ import io.regionstore.fileservice.catalog.Versioned;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
+import io.regionstore.fileservice.journal.JournalRecovery;
 import io.regionstore.fileservice.wire.DiskIdentity;
+import io.regionstore.fileservice.wire.DiskRecord;
+import io.regionstore.fileservice.wire.JournalCheckpoint;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.TaskLimiter;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * <p>A disk epoch is synced to the disk and then published, so a disk whose id differs from the
  * published one, or whose disk epoch is lower, has lost writes. Such a disk takes a new id, and its
  * first incarnation is recorded: it confirms no file that was created earlier. The journal has an
- * identity of its own, and the server counts as current only if both are.
+ * identity of its own, and the server counts as current only if both are. A replaced disk is
+ * current again if it returns: see {@link DiskHistory}.
  */
 final class Registration {
   private static final Logger LOGGER = LoggerFactory.getLogger(Registration.class);
@@ -35,6 +44,7 @@ final class Registration {
   private final IdentityFile dataIdentityFile;
   private final IdentityFile journalIdentityFile;
   private final DiskScheduler scheduler;
+  private final TaskLimiter identityWrites = new TaskLimiter(1);
   private DiskIdentity identity = DiskIdentity.getDefaultInstance();
   private DiskIdentity journalIdentity = DiskIdentity.getDefaultInstance();
   private ServerRecord published = ServerRecord.getDefaultInstance();
@@ -56,12 +66,8 @@ final class Registration {
     return published;
   }
 
-  /**
-   * Publishes a new incarnation. Waits for as long as the coordination store is unavailable.
-   *
-   * @param hasLostWrites whether the disk counts as old whatever its disk epoch is
-   */
-  CompletableFuture<Void> register(StartupListing listing, boolean hasLostWrites) {
+  /** Publishes a new incarnation. Waits for as long as the coordination store is unavailable. */
+  CompletableFuture<Void> register(StartupListing listing, JournalRecovery.Result recovered) {
     long proposedClusterId = context.environment().getRandom().nextLong();
     return Futures.retry(
         context.environment(),
@@ -72,18 +78,36 @@ final class Registration {
             catalog
                 .establishClusterId(proposedClusterId)
                 .thenCompose(clusterId -> loadIdentities(listing, clusterId))
-                .thenCompose(_ -> catalog.readServer(context.name()))
                 .thenCompose(
-                    stored ->
-                        checkNameIsUnused(stored)
-                            .thenCompose(
-                                _ ->
-                                    publishDiskEpoch(
-                                        stored, createIncarnation(stored, hasLostWrites)))));
+                    _ ->
+                        publishIncarnation(
+                            new JournalStartCheck(
+                                listing,
+                                recovered,
+                                identity,
+                                journalIdentity,
+                                getJournalDirectory()))));
+  }
+
+  /**
+   * Syncs a checkpoint to both pages of the journal's identity, so that neither has an older one.
+   */
+  CompletableFuture<Void> storeCheckpoint(Supplier<JournalCheckpoint> checkpoint) {
+    return identityWrites.submit(
+        () -> {
+          DiskIdentity nextIdentity =
+              identity.toBuilder().setJournalCheckpoint(checkpoint.get()).build();
+          return scheduler.run(
+              Priority.URGENT,
+              () -> {
+                journalIdentityFile.write(nextIdentity);
+                journalIdentityFile.write(nextIdentity);
+              });
+        });
   }
 
   /** Publishes the next disk epoch. Fails with {@code FENCED} if another process has this name. */
-  CompletableFuture<Void> advanceDiskEpoch() {
+  CompletableFuture<Void> advanceDiskEpoch(Supplier<JournalCheckpoint> checkpoint) {
     return catalog
         .readServer(context.name())
         .thenCompose(
@@ -94,7 +118,7 @@ final class Registration {
                     ErrorCode.FENCED,
                     "another process has registered as file server " + context.name());
               }
-              return publishDiskEpoch(stored, published.toBuilder());
+              return publishDiskEpoch(stored, published.toBuilder(), checkpoint);
             });
   }
 
@@ -103,25 +127,41 @@ final class Registration {
         .thenAccept(stored -> identity = stored)
         .thenCompose(
             _ -> readIdentity(journalIdentityFile, listing.journalNames(), "journal", clusterId))
-        .thenAccept(stored -> journalIdentity = stored)
-        .thenRun(() -> checkJournalHasMoved(listing));
+        .thenAccept(stored -> journalIdentity = stored);
   }
 
-  /** A wrong setting on all servers would otherwise make all their disks count as lost. */
-  private void checkJournalHasMoved(StartupListing listing) {
-    boolean wasElsewhere =
-        !identity.getJournalDirectory().equals(getJournalDirectory())
-            || (listing.dataNames().contains(IdentityFile.JOURNAL_NAME)
-                && !listing.journalNames().contains(IdentityFile.JOURNAL_NAME));
-    StoreException.checkArgument(
-        !identity.getHasJournal()
-            || !wasElsewhere
-            || journalIdentity.getDiskEpoch() >= identity.getDiskEpoch(),
-        "%s was '%s', and '%s' lacks that journal: move its files journal-* there, or restore the setting"
-            .formatted(
-                FileServiceSettings.JOURNAL_DIRECTORY.key(),
-                identity.getJournalDirectory(),
-                getJournalDirectory()));
+  private CompletableFuture<Void> publishIncarnation(JournalStartCheck journal) {
+    journal.checkJournalHasMoved();
+    return catalog
+        .readServer(context.name())
+        .thenCompose(
+            stored -> checkNameIsUnused(stored).thenCompose(_ -> checkDisk(stored, journal)))
+        .thenCompose(
+            stored ->
+                publishDiskEpoch(
+                    stored,
+                    createIncarnation(stored, journal.lacksCommits()),
+                    journal.recovered()::createCheckpoint));
+  }
+
+  /** Fails if the start would discard an incomplete disk needlessly. Returns the present record. */
+  private CompletableFuture<Optional<Versioned<ServerRecord>>> checkDisk(
+      Optional<Versioned<ServerRecord>> stored, JournalStartCheck journal) {
+    DiskHistory history = getHistory(stored);
+    if (history.findDisk(this::areIdentitiesCurrent).isPresent()) {
+      journal.checkJournalIsComplete();
+      if (!journal.lacksCommits()) {
+        return completedFuture(stored);
+      }
+    }
+    return history
+        .findDisk(disk -> isCurrent(identity, disk) || isCurrent(journalIdentity, disk))
+        .map(
+            disk ->
+                new PartialLossCheck(context, catalog, disk)
+                    .checkLossIsTolerable(stored.orElseThrow())
+                    .thenCompose(_ -> catalog.readServer(context.name())))
+        .orElseGet(() -> completedFuture(stored));
   }
 
   private String getJournalDirectory() {
@@ -157,8 +197,8 @@ final class Registration {
    * otherwise stop that server, and declare its disk lost.
    */
   private CompletableFuture<Void> checkNameIsUnused(Optional<Versioned<ServerRecord>> stored) {
-    if (stored.isEmpty()
-        || stored.get().value().getAddress().equals(context.address().toString())) {
+    String publishedAddress = getHistory(stored).server().getAddress();
+    if (publishedAddress.isEmpty() || publishedAddress.equals(context.address().toString())) {
       return Futures.completedVoid();
     }
     var publishedServer = new RemoteServer(context, catalog, context.name());
@@ -169,57 +209,55 @@ final class Registration {
                 StoreException.checkArgument(
                     !publishedServer.isResponsive(),
                     "file server %s is running at %s: give this process another server.name"
-                        .formatted(context.name(), stored.get().value().getAddress())));
+                        .formatted(context.name(), publishedAddress)));
   }
 
   private ServerRecord.Builder createIncarnation(
       Optional<Versioned<ServerRecord>> stored, boolean hasLostWrites) {
-    ServerRecord previous = stored.map(Versioned::value).orElse(ServerRecord.getDefaultInstance());
-    String failureDomain = context.settings().get(FileServiceSettings.FAILURE_DOMAIN);
-    ServerRecord.Builder next =
-        previous.toBuilder()
-            .setFormatVersion(Catalog.SERVER_FORMAT_VERSION)
-            .setAddress(context.address().toString())
-            .setFailureDomain(failureDomain.isEmpty() ? context.address().host() : failureDomain)
-            .setIncarnation(previous.getIncarnation() + 1);
-    boolean isCurrent =
-        stored.isPresent()
-            && isCurrent(identity, previous)
-            && (!identity.getHasJournal() || isCurrent(journalIdentity, previous))
-            && !hasLostWrites;
-    if (!isCurrent) {
-      if (stored.isPresent()) {
-        LOGGER.warn(
-            "the disk of {} is empty or old: disk epoch={}, journal epoch={}, published epoch={}, lost journal commits={}",
-            context.name(),
-            identity.getDiskEpoch(),
-            journalIdentity.getDiskEpoch(),
-            previous.getDiskEpoch(),
-            hasLostWrites);
-      }
-      // With a new id, the disk is still behind if the process dies before it has published.
-      next.setDiskId(context.environment().getRandom().nextLong())
-          .setFirstCurrentIncarnation(next.getIncarnation());
+    DiskHistory history = getHistory(stored);
+    Optional<DiskRecord> currentDisk =
+        hasLostWrites ? Optional.empty() : history.findDisk(this::areIdentitiesCurrent);
+    if (currentDisk.isEmpty() && history.server().getIncarnation() > 0) {
+      LOGGER.warn(
+          "the disk of {} is empty or old: disk epoch={}, journal epoch={}, published epoch={}, lost journal commits={}",
+          context.name(),
+          identity.getDiskEpoch(),
+          journalIdentity.getDiskEpoch(),
+          history.server().getDiskEpoch(),
+          hasLostWrites);
     }
-    return next;
+    String failureDomain = context.settings().get(FileServiceSettings.FAILURE_DOMAIN);
+    return history
+        .switchToDisk(currentDisk.orElseGet(this::createDisk))
+        .setFormatVersion(Catalog.SERVER_FORMAT_VERSION)
+        .setAddress(context.address().toString())
+        .setFailureDomain(failureDomain.isEmpty() ? context.address().host() : failureDomain)
+        .setIncarnation(history.server().getIncarnation() + 1);
   }
 
-  private static boolean isCurrent(DiskIdentity stored, ServerRecord record) {
-    return stored.getDiskId() == record.getDiskId()
-        && stored.getDiskEpoch() >= record.getDiskEpoch();
+  /** With a new id, the disk is still behind if the process dies before it has published. */
+  private DiskRecord createDisk() {
+    return DiskRecord.newBuilder().setDiskId(context.environment().getRandom().nextLong()).build();
   }
 
-  private CompletableFuture<Void> publishDiskEpoch(
-      Optional<Versioned<ServerRecord>> stored, ServerRecord.Builder next) {
-    long storedDiskEpoch = Math.max(identity.getDiskEpoch(), journalIdentity.getDiskEpoch());
-    long diskEpoch = Math.max(storedDiskEpoch, next.getDiskEpoch()) + 1;
-    ServerRecord server = next.setDiskEpoch(diskEpoch).clearIsDeclaredLost().build();
+  private static DiskHistory getHistory(Optional<Versioned<ServerRecord>> stored) {
+    return new DiskHistory(stored.map(Versioned::value).orElse(ServerRecord.getDefaultInstance()));
+  }
+
+  private boolean areIdentitiesCurrent(DiskRecord disk) {
+    return isCurrent(identity, disk)
+        && (!identity.getHasJournal() || isCurrent(journalIdentity, disk));
+  }
+
+  private CompletableFuture<Void> writeIdentities(
+      ServerRecord server, JournalCheckpoint checkpoint) {
     DiskIdentity nextIdentity =
         identity.toBuilder()
             .setDiskId(server.getDiskId())
-            .setDiskEpoch(diskEpoch)
+            .setDiskEpoch(server.getDiskEpoch())
             .setHasJournal(true)
             .setJournalDirectory(getJournalDirectory())
+            .setJournalCheckpoint(checkpoint)
             .build();
     return scheduler
         .run(
@@ -228,11 +266,19 @@ final class Registration {
               journalIdentityFile.write(nextIdentity);
               dataIdentityFile.write(nextIdentity);
             })
-        .thenCompose(
-            _ -> {
-              identity = nextIdentity;
-              return catalog.replaceServer(context.name(), stored, server);
-            })
+        .thenRun(() -> identity = nextIdentity);
+  }
+
+  private CompletableFuture<Void> publishDiskEpoch(
+      Optional<Versioned<ServerRecord>> stored,
+      ServerRecord.Builder next,
+      Supplier<JournalCheckpoint> checkpoint) {
+    long storedDiskEpoch = Math.max(identity.getDiskEpoch(), journalIdentity.getDiskEpoch());
+    long diskEpoch = Math.max(storedDiskEpoch, next.getDiskEpoch()) + 1;
+    ServerRecord server = next.setDiskEpoch(diskEpoch).clearIsDeclaredLost().build();
+    return identityWrites
+        .submit(() -> writeIdentities(server, checkpoint.get()))
+        .thenCompose(_ -> catalog.replaceServer(context.name(), stored, server))
         .thenRun(() -> published = server);
   }
 }

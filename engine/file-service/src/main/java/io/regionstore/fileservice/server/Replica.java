@@ -7,7 +7,6 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,20 +33,15 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
 
   private final long fileId;
   private final boolean isLogSegment;
-  private final boolean hasWriter;
   private State state;
 
   /** The offset of the writer's next append. */
   private long acceptedLength;
 
-  /** When the catalog was first found to have no record of the file. */
-  private @Nullable Long recordAbsentSinceNanos;
-
   Replica(long fileId, boolean isWritable, boolean isLogSegment) {
     this.fileId = fileId;
     this.state = isWritable ? State.WRITABLE : State.FENCED;
     this.isLogSegment = isLogSegment;
-    this.hasWriter = isWritable;
   }
 
   /** Stores the writer's next bytes, and calls {@link #checkWritable} after the sync. */
@@ -85,19 +79,6 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
   /** Returns whether this incarnation created the replica for a log's writer. */
   final boolean isLogSegment() {
     return isLogSegment;
-  }
-
-  /** Returns whether this incarnation created the replica for a writer. */
-  final boolean hasWriter() {
-    return hasWriter;
-  }
-
-  /** Returns the time from the first call until {@code nowNanos}. */
-  final Duration measureRecordAbsence(long nowNanos) {
-    if (recordAbsentSinceNanos == null) {
-      recordAbsentSinceNanos = nowNanos;
-    }
-    return Duration.ofNanos(nowNanos - recordAbsentSinceNanos);
   }
 
   /** Throws unless the writer may be acknowledged. */

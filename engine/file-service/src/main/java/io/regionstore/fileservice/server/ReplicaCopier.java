@@ -37,9 +37,6 @@ final class ReplicaCopier {
   /** A server sends faster than it receives, because a lost disk has fewer sources than targets. */
   private static final int SEND_RATE_FACTOR = 2;
 
-  /** How long a writer's replica outlives its record, unless its deletion is requested directly. */
-  private static final Duration ABSENT_RECORD_DELAY = Duration.ofMinutes(2);
-
   private final ProcessContext context;
   private final EventLoop loop;
   private final Catalog catalog;
@@ -82,21 +79,10 @@ final class ReplicaCopier {
                 .readFile(fileId)
                 .thenAccept(
                     file -> {
-                      if (file.isEmpty()
-                          ? !mayAwaitCommit(fileId)
-                          : isUnlisted(file.get().value())) {
+                      if (file.isEmpty() || isUnlisted(file.get().value())) {
                         deletion.run();
                       }
                     }));
-  }
-
-  /** The metadata references a new file only once its writer has committed it. */
-  private boolean mayAwaitCommit(long fileId) {
-    Replica replica = store.findReplica(fileId);
-    return replica != null
-        && replica.hasWriter()
-        && replica.measureRecordAbsence(loop.getMonotonicNanos()).compareTo(ABSENT_RECORD_DELAY)
-            < 0;
   }
 
   private boolean isUnlisted(FileRecord file) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.buffer.ByteBuf;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.AppendRequest;
+import io.regionstore.fileservice.DiskBoundCalls;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileMethods.WriterMethods;
 import io.regionstore.fileservice.FileServiceSettings;
@@ -240,6 +241,8 @@ final class ReplicaService {
         .setFailureDomain(published.getFailureDomain())
         .setIncarnation(published.getIncarnation())
         .setFirstCurrentIncarnation(published.getFirstCurrentIncarnation())
+        .addAllEarlierCurrentIncarnations(published.getEarlierCurrentIncarnationsList())
+        .setDiskId(published.getDiskId())
         .setDiskEpoch(published.getDiskEpoch())
         .setAcceptsLogSegments(acceptsReplicas && store.getSpace().hasSpace(true))
         .setAcceptsStoreFiles(acceptsReplicas && store.getSpace().hasSpace(false))
@@ -265,13 +268,13 @@ final class ReplicaService {
   }
 
   private <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-    context
-        .transport()
-        .serve(
-            method,
-            request ->
-                isStopped
-                    ? Futures.fail(ErrorCode.UNAVAILABLE, "the file server has stopped")
-                    : Futures.invoke(() -> handler.apply(request)));
+    DiskBoundCalls.serveMethod(
+        context.transport(),
+        registration.getPublishedRecord().getDiskId(),
+        method,
+        request ->
+            isStopped
+                ? Futures.fail(ErrorCode.UNAVAILABLE, "the file server has stopped")
+                : Futures.invoke(() -> handler.apply(request)));
   }
 }

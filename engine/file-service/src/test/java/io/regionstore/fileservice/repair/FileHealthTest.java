@@ -109,7 +109,8 @@ class FileHealthTest {
         .simulation
         .getNetwork()
         .delayMessages(
-            message -> selector.test(message) && message.method().equals(FileMethods.LIST_REPLICAS),
+            message ->
+                selector.test(message) && message.method().id() == FileMethods.LIST_REPLICAS.id(),
             Duration.ofSeconds(2))
         .limitTo(FileRecords.REPLICA_COUNT);
   }

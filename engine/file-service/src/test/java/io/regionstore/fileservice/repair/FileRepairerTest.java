@@ -277,16 +277,4 @@ class FileRepairerTest {
 
     holders.forEach(node -> cluster.assertReplica(client, node, fileId, CONTENT));
   }
-
-  @Test
-  void delaysRemovalOfUncommittedFileWithoutRecord() {
-    cluster.await(client.files().getCatalog().deleteFile(fileId));
-
-    cluster.startRepairer();
-    cluster.runForSeconds(100);
-    cluster.assertReplica(client, target, fileId, CONTENT);
-
-    cluster.runForSeconds(40);
-    assertThat(target.findReplicaName(fileId)).isEmpty();
-  }
 }

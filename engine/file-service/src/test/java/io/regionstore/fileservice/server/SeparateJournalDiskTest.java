@@ -56,8 +56,12 @@ class SeparateJournalDiskTest extends OpenSegmentFixture {
   }
 
   @Test
-  void detectsDataDiskInPlaceOfJournalDisk() {
-    assertCountsAsOldAfter(() -> first.journalDisk = first.disk);
+  void doesNotStartWithDataDiskInPlaceOfJournalDisk() {
+    first.process.kill();
+    first.journalDisk = first.disk;
+
+    assertThat(cluster.awaitFailure(first.beginStart())).hasMessageContaining("lacks that journal");
+    assertCountsAsOldAfter(() -> first.disk.deleteFile(IdentityFile.DATA_NAME));
   }
 
   @Test

@@ -1,0 +1,80 @@
+package io.regionstore.fileservice.server;
+
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.journal.JournalFile;
+import io.regionstore.fileservice.journal.JournalRecovery;
+import io.regionstore.fileservice.wire.DiskIdentity;
+import io.regionstore.fileservice.wire.JournalCheckpoint;
+import io.regionstore.runtime.StoreException;
+
+/**
+ * Refuses a start whose journal is elsewhere or partly moved, before the start has changed
+ * anything. The same mistake on several servers would otherwise lose their logs.
+ *
+ * @param directory the value of {@code file-server.journal-directory}
+ */
+record JournalStartCheck(
+    StartupListing listing,
+    JournalRecovery.Result recovered,
+    DiskIdentity dataIdentity,
+    DiskIdentity journalIdentity,
+    String directory) {
+  /** Throws if the journal's identity is missing for another reason than the loss of its device. */
+  void checkJournalHasMoved() {
+    boolean isIdentityInData = listing.dataNames().contains(IdentityFile.JOURNAL_NAME);
+    boolean isIdentityAbsent = !listing.journalNames().contains(IdentityFile.JOURNAL_NAME);
+    boolean wasElsewhere =
+        hasSettingChanged() || (isIdentityAbsent && (isIdentityInData || listing.isSingleDisk()));
+    checkJournal(
+        !dataIdentity.getHasJournal()
+            || !wasElsewhere
+            || journalIdentity.getDiskEpoch() >= dataIdentity.getDiskEpoch(),
+        "that journal");
+  }
+
+  /** Throws if a journal whose identity is current lacks files, or has lost commits in a move. */
+  void checkJournalIsComplete() {
+    checkJournal(!lacksFiles(), "files of that journal");
+    checkJournal(!hasSettingChanged() || !lacksCommits(), "commits of that journal");
+  }
+
+  /** Returns whether a commit that is known to have been synced is missing or corrupt. */
+  boolean lacksCommits() {
+    return recovered.hasLostCommits()
+        || recovered.createCheckpoint().getLastCommit()
+            < journalIdentity.getJournalCheckpoint().getLastCommit();
+  }
+
+  private boolean lacksFiles() {
+    if (!journalIdentity.hasJournalCheckpoint()) {
+      return hasSettingChanged()
+          && listing.dataNames().stream()
+              .anyMatch(
+                  name ->
+                      JournalFile.isJournalName(name) && !listing.journalNames().contains(name));
+    }
+    JournalCheckpoint expected = journalIdentity.getJournalCheckpoint();
+    return recovered.files().stream()
+            .mapToLong(JournalFile::getSequence)
+            .filter(it -> expected.getFirstSequence() <= it && it <= expected.getLastSequence())
+            .count()
+        < expected.getFileCount();
+  }
+
+  private boolean hasSettingChanged() {
+    return !dataIdentity.getJournalDirectory().equals(directory);
+  }
+
+  private void checkJournal(boolean condition, String missingPart) {
+    StoreException.checkArgument(
+        condition,
+        ("%s was '%s', and '%s' lacks %s: move its files journal-* there, or set the directory that has them."
+                + " If they are lost, delete the file '%s' in the data directory to start with an old disk")
+            .formatted(
+                FileServiceSettings.JOURNAL_DIRECTORY.key(),
+                dataIdentity.getJournalDirectory(),
+                directory,
+                missingPart,
+                IdentityFile.DATA_NAME));
+  }
+}

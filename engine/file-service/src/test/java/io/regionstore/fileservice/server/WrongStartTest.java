@@ -1,0 +1,143 @@
+package io.regionstore.fileservice.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.OpenSegmentFixture;
+import io.regionstore.fileservice.SimulatedFileCluster.Client;
+import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.simulation.SimulatedDisk;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A start with wrong directories is refused or reversible. */
+class WrongStartTest extends OpenSegmentFixture {
+  @BeforeEach
+  void killAllAfterCheckpoint() {
+    owner.process().kill();
+    cluster.runForSeconds(3);
+    killServers();
+  }
+
+  @Test
+  void countsReturnedDisksAsCurrentAfterStartsOnEmptyOnes() {
+    Runnable restoration = saveDisks(node -> node.disk);
+    for (int startCount = 0; startCount < 20; startCount++) {
+      cluster.nodes.forEach(node -> node.restartAfter(node.disk::wipe));
+    }
+
+    assertRecoversAfter(restoration);
+  }
+
+  @Test
+  void doesNotCountReturnedDiskAsCurrentForSegmentOfItsReplacement() {
+    SimulatedDisk.Snapshot original = first.disk.takeSnapshot();
+    first.restartAfter(first.disk::wipe);
+    Client client = cluster.startClient();
+    ReplicaLocation onReplacement = FileRecords.createLocation(cluster.getStatus(client, first));
+
+    first.restartAfter(() -> first.disk.rollBack(original));
+
+    ServerStatus status = cluster.getStatus(cluster.startClient(), first);
+    assertThat(FileRecords.isCurrent(onReplacement, status)).isFalse();
+    assertThat(FileRecords.isCurrent(onReplacement.toBuilder().setIncarnation(1).build(), status))
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"journal-.*", "journal-[0-9].*", "journal-identity"})
+  void doesNotStartWithoutJournalFiles(String namePattern) {
+    Runnable restoration = saveDisks(node -> node.disk);
+    for (Node node : cluster.nodes) {
+      node.disk.listFiles().stream()
+          .filter(name -> name.matches(namePattern))
+          .forEach(node.disk::deleteFile);
+      assertThat(cluster.awaitFailure(node.beginStart()))
+          .hasMessageContaining("move its files journal-*");
+    }
+
+    assertRecoversAfter(restoration);
+  }
+
+  @Test
+  void doesNotStartIfOnlyIdentityOfEarlierReleaseHasMoved() {
+    JournalCheckpoints.clearCheckpoint(first.disk);
+    first.journalDisk = new SimulatedDisk(cluster.simulation.getRandom());
+    first.journalDisk.rollBack(first.disk.takeSnapshot());
+    first.deleteJournalFiles();
+
+    assertMovedJournalLacks("files");
+  }
+
+  @Test
+  void doesNotStartIfMoveHasLostLastCommit() {
+    first.corruptAppend(fileId, COMMIT_COUNT - 1);
+
+    assertMovedJournalLacks("commits");
+  }
+
+  @Test
+  void doesNotTakeCorruptLastCommitForTornWrite() {
+    first.restartAfter(() -> first.corruptAppend(fileId, COMMIT_COUNT - 1));
+
+    assertThat(cluster.getStatus(cluster.startClient(), first).getFirstCurrentIncarnation())
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversAfterConcurrentStartsWithOneDirectoryEmpty(boolean isJournalEmpty) {
+    cluster.nodes.forEach(Node::moveJournalToSeparateDisk);
+    killServers();
+    Function<Node, SimulatedDisk> getDisk = node -> isJournalEmpty ? node.journalDisk : node.disk;
+    Runnable restoration = saveDisks(getDisk);
+    cluster.nodes.forEach(node -> getDisk.apply(node).wipe());
+
+    List<CompletableFuture<Void>> starts = cluster.nodes.stream().map(Node::beginStart).toList();
+    cluster.runForSeconds(5);
+
+    assertThat(starts)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSizeGreaterThan(1)
+        .allSatisfy(
+            start ->
+                assertThat(start.exceptionNow())
+                    .hasMessageContaining("shares an open log segment"));
+    assertRecoversAfter(restoration);
+  }
+
+  private void assertMovedJournalLacks(String expectedPart) {
+    first.settings = first.settings.withValue(FileServiceSettings.JOURNAL_DIRECTORY, "journal");
+    assertThat(cluster.awaitFailure(first.beginStart()))
+        .hasMessageContaining("'journal' lacks " + expectedPart);
+  }
+
+  /** Returns the action that restores the present content of one disk of each server. */
+  private Runnable saveDisks(Function<Node, SimulatedDisk> getDisk) {
+    var snapshotsByDisk = new LinkedHashMap<SimulatedDisk, SimulatedDisk.Snapshot>();
+    cluster.nodes.stream()
+        .map(getDisk)
+        .forEach(disk -> snapshotsByDisk.put(disk, disk.takeSnapshot()));
+    return () -> snapshotsByDisk.forEach(SimulatedDisk::rollBack);
+  }
+
+  private void assertRecoversAfter(Runnable restoration) {
+    killServers();
+    restoration.run();
+    cluster.nodes.forEach(Node::start);
+    assertRecoversWithin(PROMPT_RECOVERY);
+  }
+
+  private void killServers() {
+    cluster.nodes.forEach(node -> node.process.kill());
+  }
+}
