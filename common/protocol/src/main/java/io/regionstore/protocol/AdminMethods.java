@@ -2,6 +2,7 @@ package io.regionstore.protocol;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
 
@@ -11,8 +12,16 @@ import io.regionstore.rpc.TrafficClass;
  * server.
  */
 public final class AdminMethods {
+  /** Twice the limit of the split keys, so that the master names that limit to most callers. */
+  private static final int MAX_CREATION_BYTES = 16 << 20;
+
   public static final RpcMethod<CreateTableRequest, TableSchema> CREATE_TABLE =
-      defineMethod(100, "CreateTable", CreateTableRequest.parser(), TableSchema.parser());
+      defineMethod(
+          100,
+          "CreateTable",
+          CreateTableRequest.parser(),
+          TableSchema.parser(),
+          MAX_CREATION_BYTES);
   public static final RpcMethod<AlterTableRequest, TableSchema> ALTER_TABLE =
       defineMethod(101, "AlterTable", AlterTableRequest.parser(), TableSchema.parser());
   public static final RpcMethod<DropTableRequest, Empty> DROP_TABLE =
@@ -59,8 +68,20 @@ public final class AdminMethods {
 
   private AdminMethods() {}
 
-  static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
+  /** Returns a method that clients may call, with a bound on the size of its request. */
+  public static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
       int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
-    return RpcMethod.ofProtobuf(id, name, TrafficClass.DATA, requestParser, responseParser);
+    return defineMethod(
+        id, name, requestParser, responseParser, FieldLimitCodec.MAX_SMALL_REQUEST_BYTES);
+  }
+
+  static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
+      int id, String name, Parser<Q> requestParser, Parser<R> responseParser, int maxRequestBytes) {
+    return new RpcMethod<>(
+        id,
+        name,
+        TrafficClass.DATA,
+        new FieldLimitCodec<>(Codec.forProtobuf(requestParser), maxRequestBytes),
+        Codec.forProtobuf(responseParser));
   }
 }

@@ -21,9 +21,16 @@ public final class BackupMethods {
   public static final RpcMethod<BeginRestoreRequest, SnapshotHandle> BEGIN_RESTORE =
       AdminMethods.defineMethod(
           151, "BeginRestore", BeginRestoreRequest.parser(), SnapshotHandle.parser());
+
+  /** The last record of a batch may be as large as a value of the metadata table. */
   public static final RpcMethod<AddRestoreRegionsRequest, Empty> ADD_RESTORE_REGIONS =
       AdminMethods.defineMethod(
-          152, "AddRestoreRegions", AddRestoreRegionsRequest.parser(), Empty.parser());
+          152,
+          "AddRestoreRegions",
+          AddRestoreRegionsRequest.parser(),
+          Empty.parser(),
+          FieldLimitCodec.MAX_SMALL_REQUEST_BYTES + Limits.MAX_VALUE_BYTES);
+
   public static final RpcMethod<SnapshotHandle, Empty> RENEW_SNAPSHOT_LEASE =
       AdminMethods.defineMethod(153, "RenewSnapshotLease", SnapshotHandle.parser(), Empty.parser());
 
@@ -48,7 +55,8 @@ public final class BackupMethods {
         id,
         name,
         TrafficClass.BULK,
-        Codec.forAliasedProtobuf(requestParser),
+        new FieldLimitCodec<>(
+            Codec.forAliasedProtobuf(requestParser), FieldLimitCodec.MAX_SMALL_REQUEST_BYTES),
         Codec.forAliasedProtobuf(responseParser));
   }
 }

@@ -1,12 +1,12 @@
 package io.regionstore.protocol;
 
-import com.google.protobuf.Descriptors.Descriptor;
+import static io.regionstore.protocol.AdminMethods.defineMethod;
+
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
-import java.util.function.Supplier;
 
 /** The calls that clients make to region servers, and to the master for the metadata table. */
 public final class DataMethods {
@@ -23,16 +23,11 @@ public final class DataMethods {
 
   /** Served by every region server and master, active or not. Also a probe for liveness. */
   public static final RpcMethod<Empty, ClusterInfo> GET_CLUSTER_INFO =
-      defineMethod(1, "GetClusterInfo", Empty.parser(), Empty::getDescriptor, ClusterInfo.parser());
+      defineMethod(1, "GetClusterInfo", Empty.parser(), ClusterInfo.parser());
 
   /** Fails with {@code NOT_FOUND} only if the active master confirms that the table is absent. */
   public static final RpcMethod<LocateRequest, LocateResponse> LOCATE =
-      defineMethod(
-          2,
-          "Locate",
-          LocateRequest.parser(),
-          LocateRequest::getDescriptor,
-          LocateResponse.parser());
+      defineMethod(2, "Locate", LocateRequest.parser(), LocateResponse.parser());
 
   public static final RpcMethod<WriteRequest, WriteResponse> WRITE =
       new RpcMethod<>(
@@ -52,47 +47,29 @@ public final class DataMethods {
           WRITE.responseCodec());
 
   public static final RpcMethod<UpdateRequest, UpdateResponse> UPDATE =
-      defineMethod(
+      new RpcMethod<>(
           4,
           "Update",
-          UpdateRequest.parser(),
-          UpdateRequest::getDescriptor,
-          UpdateResponse.parser());
+          TrafficClass.DATA,
+          new FieldLimitCodec<>(UpdateRequest.parser()),
+          Codec.forProtobuf(UpdateResponse.parser()));
   public static final RpcMethod<GetRequest, GetResponse> GET =
-      defineRead(
-          5,
-          "Get",
-          new FieldLimitCodec<>(GetRequest.parser(), GetRequest::getDescriptor),
-          GetResponse.parser());
+      defineRead(5, "Get", new FieldLimitCodec<>(GetRequest.parser()), GetResponse.parser());
   public static final RpcMethod<ScanRequest, ScanResponse> SCAN =
-      defineRead(
-          6,
-          "Scan",
-          new FieldLimitCodec<>(ScanRequest.parser(), ScanRequest::getDescriptor),
-          ScanResponse.parser());
+      defineRead(6, "Scan", new FieldLimitCodec<>(ScanRequest.parser()), ScanResponse.parser());
 
   public static final RpcMethod<CompletedOperations, Empty> REPORT_COMPLETED_OPERATIONS =
-      defineMethod(
-          7,
-          "SettleOperations",
-          CompletedOperations.parser(),
-          CompletedOperations::getDescriptor,
-          Empty.parser());
+      defineMethod(7, "SettleOperations", CompletedOperations.parser(), Empty.parser());
 
   public static final RpcMethod<MultiScanRequest, MultiScanResponse> MULTI_SCAN =
       defineRead(
           8,
           "MultiScan",
-          new FieldLimitCodec<>(MultiScanRequest.parser(), MultiScanRequest::getDescriptor),
+          new FieldLimitCodec<>(MultiScanRequest.parser()),
           MultiScanResponse.parser());
 
   public static final RpcMethod<DeleteRangeRequest, DeleteRangeResponse> DELETE_RANGE =
-      defineMethod(
-          9,
-          "DeleteRange",
-          DeleteRangeRequest.parser(),
-          DeleteRangeRequest::getDescriptor,
-          DeleteRangeResponse.parser());
+      defineMethod(9, "DeleteRange", DeleteRangeRequest.parser(), DeleteRangeResponse.parser());
 
   private DataMethods() {}
 
@@ -100,19 +77,5 @@ public final class DataMethods {
       int id, String name, FieldLimitCodec<Q> requestCodec, Parser<R> responseParser) {
     return new RpcMethod<>(
         id, name, TrafficClass.DATA, requestCodec, Codec.forAliasedProtobuf(responseParser));
-  }
-
-  private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(
-      int id,
-      String name,
-      Parser<Q> requestParser,
-      Supplier<Descriptor> requestDescriptor,
-      Parser<R> responseParser) {
-    return new RpcMethod<>(
-        id,
-        name,
-        TrafficClass.DATA,
-        new FieldLimitCodec<>(requestParser, requestDescriptor),
-        Codec.forProtobuf(responseParser));
   }
 }
