@@ -72,6 +72,12 @@ public final class SecurityDirectory {
           "%s already has certificate authorities. 'regionstore security issue-server' and 'issue-client' add credentials"
               .formatted(directory));
     }
+    if (Files.exists(directory.resolve("clients")) || Files.exists(directory.resolve("servers"))) {
+      throw new StoreException(
+          ErrorCode.ALREADY_EXISTS,
+          "%s has credentials, but no %s. Put the authorities' files back, or use a new directory"
+              .formatted(directory, SERVER_AUTHORITY_FILE_NAME));
+    }
     hosts.forEach(SecurityDirectory::checkHost);
     StoreException.checkArgument(
         validity.compareTo(CertificateAuthority.AUTHORITY_VALIDITY) < 0,

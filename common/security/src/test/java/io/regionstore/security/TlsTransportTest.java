@@ -176,6 +176,16 @@ class TlsTransportTest {
   }
 
   @Test
+  void createsNoAuthoritiesBesideCredentialsOfMovedOnes() throws IOException {
+    var otherDirectory = new SecurityDirectory(root.resolve("moved"));
+    otherDirectory.initialize(List.of(), VALIDITY);
+    Files.delete(root.resolve("moved/server-authority.pem"));
+
+    assertThatThrownBy(() -> otherDirectory.initialize(List.of(), VALIDITY))
+        .hasMessageContaining("has credentials, but no server-authority.pem");
+  }
+
+  @Test
   void rejectsNamesThatAreNotDirectoryNames() {
     assertThatThrownBy(() -> directory.issueClient("../reader", VALIDITY))
         .hasMessageContaining("invalid client name");

@@ -21,10 +21,10 @@ final class LocalCredentials {
   /** Creates what is missing, and returns the credential that all processes share. */
   Credential prepareServerCredential() throws IOException {
     Duration validity = Units.parseDuration(SecurityDirectory.DEFAULT_VALIDITY);
-    if (!directory.hasAuthorities()) {
-      directory.initialize(List.of(), validity);
-    }
     if (!Files.exists(getServerDirectory())) {
+      if (!directory.hasAuthorities()) {
+        directory.initialize(List.of(), validity);
+      }
       directory.issueServer(List.of(ProcessDefinition.HOST, "localhost"), validity);
     }
     return Credential.load(getServerDirectory());
