@@ -4,7 +4,6 @@ import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -13,8 +12,6 @@ import org.slf4j.LoggerFactory;
 /** Logs administrative changes with their clients. */
 public final class AuditLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
-  private static final int MAX_TEXT_LENGTH = 1_000;
-  private static final int MAX_ELEMENT_COUNT = 16;
 
   private AuditLog() {}
 
@@ -31,11 +28,7 @@ public final class AuditLog {
           .whenComplete(
               (result, failure) -> {
                 if (failure != null) {
-                  LOGGER.info(
-                      "client={} failed in {} with {}",
-                      client,
-                      method.name(),
-                      StoreException.getCode(failure));
+                  logFailure(client, method.name(), StoreException.getCode(failure));
                 }
               });
     };
@@ -46,19 +39,19 @@ public final class AuditLog {
     LOGGER.info("client={} requests {} {}", client, methodName, formatRequest(request));
   }
 
+  public static void logFailure(String client, String methodName, Enum<?> errorCode) {
+    LOGGER.info("client={} failed in {} with {}", client, methodName, errorCode);
+  }
+
   /** Returns one line of bounded length. The text format escapes control characters. */
   static String formatRequest(Message request) {
-    Message.Builder abbreviated = request.newBuilderForType();
-    request
-        .getAllFields()
-        .forEach(
-            (field, value) ->
-                abbreviated.setField(
-                    field,
-                    value instanceof List<?> elements
-                        ? elements.subList(0, Math.min(elements.size(), MAX_ELEMENT_COUNT))
-                        : value));
-    String text = TextFormat.printer().emittingSingleLine(true).printToString(abbreviated).strip();
-    return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
+    var abbreviator = new MessageAbbreviator();
+    String text =
+        TextFormat.printer()
+            .emittingSingleLine(true)
+            .printToString(abbreviator.abbreviateMessage(request))
+            .strip();
+    long omittedCount = abbreviator.getOmittedElementCount();
+    return omittedCount == 0 ? text : text + " (" + omittedCount + " list elements are omitted)";
   }
 }

@@ -1,5 +1,6 @@
 package io.regionstore.rpc;
 
+import io.regionstore.runtime.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -25,6 +26,11 @@ public interface CallGuard {
 
   /** Throws a {@code StoreException} to reject a call before its request is decoded. */
   void checkMethod(int methodId);
+
+  /**
+   * Called after {@link #checkMethod} has rejected a call of the peer {@code callerDescription}.
+   */
+  default void recordDenial(String callerDescription, int methodId, ErrorCode errorCode) {}
 
   /** Returns the part of the result of {@code handler} that the peer may see, or throws. */
   <Q, R> CompletableFuture<R> invokeHandler(

@@ -92,6 +92,7 @@ final class ServerConnection extends Connection {
     try {
       requireNonNull(guard).checkMethod(methodId);
     } catch (StoreException denial) {
+      requireNonNull(guard).recordDenial(describeCaller(), methodId, denial.getCode());
       sendError(callId, denial.getCode(), String.valueOf(denial.getMessage()));
       return;
     }

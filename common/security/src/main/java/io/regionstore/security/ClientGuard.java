@@ -3,6 +3,7 @@ package io.regionstore.security;
 import static io.regionstore.security.ClientRights.ALL_TABLES;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.Message;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.BackupMethods;
@@ -24,7 +25,9 @@ import io.regionstore.protocol.TableList;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.WriteRequest;
+import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.CallGuard;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -34,6 +37,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +60,7 @@ final class ClientGuard implements CallGuard {
           requireById(DataMethods.SCAN, ScanRequest::getTableId, Right.READ),
           requireById(DataMethods.MULTI_SCAN, MultiScanRequest::getTableId, Right.READ),
           requireById(DataMethods.WRITE, WriteRequest::tableId, Right.WRITE),
-          requireById(DataMethods.DELETE_RANGE, DeleteRangeRequest::getTableId, Right.WRITE),
+          requireById(DataMethods.DELETE_RANGE, DeleteRangeRequest::getTableId, Right.ADMIN),
           requireById(
               DataMethods.REPORT_COMPLETED_OPERATIONS,
               CompletedOperations::getTableId,
@@ -113,6 +118,27 @@ final class ClientGuard implements CallGuard {
           AdminMethods.LIST_NODE_WAITS.id(),
           AdminMethods.DECLARE_NODE_LOST.id());
 
+  /** The methods whose handlers write the {@link AuditLog}. A denied call reaches no handler. */
+  private static final Map<Integer, String> AUDITED_NAMES_BY_METHOD_ID =
+      Stream.<RpcMethod<?, ?>>of(
+              DataMethods.DELETE_RANGE,
+              AdminMethods.CREATE_TABLE,
+              AdminMethods.ALTER_TABLE,
+              AdminMethods.DROP_TABLE,
+              AdminMethods.FLUSH_TABLE,
+              AdminMethods.COMPACT_TABLE,
+              AdminMethods.SPLIT_REGION,
+              AdminMethods.MOVE_REGION,
+              AdminMethods.MERGE_REGIONS,
+              AdminMethods.CREATE_SNAPSHOT,
+              AdminMethods.CLONE_SNAPSHOT,
+              AdminMethods.DROP_SNAPSHOT,
+              AdminMethods.DECLARE_NODE_LOST,
+              BackupMethods.BEGIN_BACKUP,
+              BackupMethods.BEGIN_RESTORE,
+              PolicyMethods.CHANGE_POLICY)
+          .collect(Collectors.toUnmodifiableMap(RpcMethod::id, RpcMethod::name));
+
   private final Caller.Client client;
   private final LongFunction<@Nullable String> tableNameFinder;
 
@@ -143,12 +169,29 @@ final class ClientGuard implements CallGuard {
   }
 
   @Override
+  public void recordDenial(String callerDescription, int methodId, ErrorCode errorCode) {
+    String methodName = AUDITED_NAMES_BY_METHOD_ID.get(methodId);
+    if (methodName != null) {
+      AuditLog.logFailure(callerDescription, methodName, errorCode);
+    }
+  }
+
+  @Override
   @SuppressWarnings("unchecked") // A method id determines the request and response types.
   public <Q, R> CompletableFuture<R> invokeHandler(
       RpcMethod<Q, R> method, Q request, Function<Q, CompletableFuture<R>> handler) {
     ClientRights rights = getRights(method.id());
-    ((Rule<Q>) requireNonNull(RULES_BY_METHOD_ID.get(method.id())))
-        .checkRequest(this, rights, request);
+    try {
+      ((Rule<Q>) requireNonNull(RULES_BY_METHOD_ID.get(method.id())))
+          .checkRequest(this, rights, request);
+    } catch (StoreException denial) {
+      if (AUDITED_NAMES_BY_METHOD_ID.containsKey(method.id())) {
+        String caller = CurrentCaller.getCaller().description();
+        AuditLog.logRequest(caller, method.name(), (Message) request);
+        AuditLog.logFailure(caller, method.name(), denial.getCode());
+      }
+      throw denial;
+    }
     CompletableFuture<R> result = handler.apply(request);
     if (method.id() == AdminMethods.LIST_SNAPSHOTS.id()) {
       return result.thenApply(snapshots -> (R) filterSnapshots((SnapshotList) snapshots, rights));

@@ -56,9 +56,11 @@ final class AccessInterceptor extends ServerTransportFilter implements ServerInt
     return caller == null ? ClientRights.UNRESTRICTED : caller.getRights();
   }
 
-  /** Returns the name of the current call's authenticated client, or an empty string. */
-  static String getCurrentClientName() {
-    return CURRENT_CALLER.get() instanceof Caller.Client client ? client.name() : "";
+  /** Returns the name of the authenticated client of {@code call}, or an empty string. */
+  static String getClientName(ServerCall<?, ?> call) {
+    return call.getAttributes().get(CONNECTION_CALLER) instanceof Caller.Client client
+        ? client.name()
+        : "";
   }
 
   /** Identifies the peer once per connection, after its handshake. */

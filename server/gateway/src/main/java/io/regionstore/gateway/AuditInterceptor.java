@@ -1,16 +1,14 @@
 package io.regionstore.gateway;
 
-import com.google.bigtable.admin.v2.CreateTableRequest;
-import com.google.bigtable.admin.v2.DeleteTableRequest;
-import com.google.bigtable.admin.v2.DropRowRangeRequest;
-import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.protobuf.Message;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.Status;
 import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.CurrentCaller;
 import java.util.Set;
@@ -19,28 +17,40 @@ import java.util.Set;
  * Logs each administrative change with its client. The master knows only the gateway as the client.
  */
 final class AuditInterceptor implements ServerInterceptor {
-  private static final Set<Class<?>> CHANGE_TYPES =
-      Set.of(
-          CreateTableRequest.class,
-          ModifyColumnFamiliesRequest.class,
-          DropRowRangeRequest.class,
-          DeleteTableRequest.class);
+  private static final Set<String> CHANGE_METHOD_NAMES =
+      Set.of("CreateTable", "ModifyColumnFamilies", "DropRowRange", "DeleteTable");
 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    if (!CHANGE_METHOD_NAMES.contains(call.getMethodDescriptor().getBareMethodName())) {
+      return next.startCall(call, headers);
+    }
+    String methodName = call.getMethodDescriptor().getFullMethodName();
     String client =
         CurrentCaller.describePeer(
-            AccessInterceptor.getCurrentClientName(),
+            AccessInterceptor.getClientName(call),
             call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
-    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+    var auditedCall =
+        new SimpleForwardingServerCall<>(call) {
+          @Override
+          public void close(Status status, Metadata trailers) {
+            if (!status.isOk()) {
+              AuditLog.logFailure(client, methodName, status.getCode());
+            }
+            super.close(status, trailers);
+          }
+        };
+    return new SimpleForwardingServerCallListener<>(next.startCall(auditedCall, headers)) {
       @Override
       public void onMessage(Q request) {
-        if (CHANGE_TYPES.contains(request.getClass())) {
-          AuditLog.logRequest(
-              client, call.getMethodDescriptor().getFullMethodName(), (Message) request);
+        AuditLog.logRequest(client, methodName, (Message) request);
+        try {
+          super.onMessage(request);
+        } catch (RuntimeException denial) {
+          AuditLog.logFailure(client, methodName, Statuses.convertFailure(denial).getCode());
+          throw denial;
         }
-        super.onMessage(request);
       }
     };
   }

@@ -94,6 +94,7 @@ public final class Gateway implements Service {
           .addTransportFilter(interceptor);
       interceptors.add(interceptor);
     }
+    interceptors.add(new AuditInterceptor());
     interceptors.add(new ViewInterceptor());
     int readPermitCount =
         Math.ceilDiv(settings.get(GatewaySettings.MAX_READ_PAGES), transports.size());

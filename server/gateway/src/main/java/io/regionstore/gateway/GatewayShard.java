@@ -1,7 +1,6 @@
 package io.regionstore.gateway;
 
 import io.grpc.ServerInterceptor;
-import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.regionstore.client.ClientOptions;
@@ -37,7 +36,7 @@ final class GatewayShard implements AutoCloseable {
     for (ServerServiceDefinition service :
         List.of(
             new DataService(client, readPermits).bindService(),
-            ServerInterceptors.intercept(new TableAdminService(client), new AuditInterceptor()))) {
+            new TableAdminService(client).bindService())) {
       for (var method : RejectionInterceptor.wrapService(service, interceptors).getMethods()) {
         methodsByName.put(method.getMethodDescriptor().getFullMethodName(), method);
       }
