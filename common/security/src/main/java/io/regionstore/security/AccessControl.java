@@ -1,5 +1,7 @@
 package io.regionstore.security;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.rpc.AuditLog;
@@ -12,13 +14,14 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.security.PolicyStore.VersionedPolicy;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,14 +36,18 @@ import org.slf4j.LoggerFactory;
 public final class AccessControl {
   private static final Logger LOGGER = LoggerFactory.getLogger(AccessControl.class);
 
-  /** How long a change waits, beyond the refresh interval, for the other processes' reads. */
+  /** The delay after a failed read. */
   private static final Duration READ_ALLOWANCE = Duration.ofMillis(500);
+
+  /** How long a change waits, beyond the refresh interval, for every process to enforce it. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(20);
 
   private record Snapshot(Policy policy, Map<String, ClientRights> rightsByClientName) {}
 
   private final Environment environment;
   private final Credential credential;
   private final PolicyStore store;
+  private final PolicyEnforcers enforcers;
   private final Duration refreshInterval;
   private final Settings settings;
   private volatile @Nullable Snapshot snapshot;
@@ -52,10 +59,17 @@ public final class AccessControl {
 
   // Confined to the event loop.
   private boolean isRefreshFailing;
-  private Consumer<Policy> policyListener = _ -> {};
+  private boolean isRegistered;
+  private OptionalLong enforcedVersion = OptionalLong.empty();
+  private @Nullable PolicyCopies localCopies;
 
   public AccessControl(
-      Environment environment, Settings settings, Credential credential, CoordinationStore store) {
+      Environment environment,
+      Settings settings,
+      Credential credential,
+      CoordinationStore store,
+      PolicyEnforcers enforcers) {
+    this.enforcers = enforcers;
     this.environment = environment;
     this.credential = credential;
     this.settings = settings;
@@ -84,7 +98,7 @@ public final class AccessControl {
    */
   public void servePolicyCopy(Transport transport, Path dataDirectory) {
     var copies = new PolicyCopies(environment, dataDirectory);
-    policyListener = copies::writeCopy;
+    localCopies = copies;
     transport.serve(PolicyCopies.GET_POLICY_COPY, _ -> copies.readCopy());
   }
 
@@ -106,6 +120,14 @@ public final class AccessControl {
   /** Sets how a process that hosts user tables names a table id. It runs on the event loop. */
   public void setTableNameFinder(LongFunction<@Nullable String> finder) {
     tableNameFinder = finder;
+  }
+
+  /**
+   * Returns the version of the policy that this process enforces, and as a coordinator has also
+   * copied. Called on the loop.
+   */
+  public OptionalLong getEnforcedVersion() {
+    return localCopies == null ? enforcedVersion : localCopies.getDurableVersion();
   }
 
   public Credential getCredential() {
@@ -165,16 +187,36 @@ public final class AccessControl {
   private CompletableFuture<Policy> changePolicy(PolicyChange change) {
     return store
         .changePolicy(change)
-        .thenCompose(
-            policy ->
-                Futures.sleep(environment.getEventLoop(), refreshInterval.plus(READ_ALLOWANCE))
-                    .thenApply(_ -> policy));
+        .exceptionallyCompose(this::awaitEarlierChange)
+        .thenCompose(changed -> awaitEnforcement(changed).thenApply(_ -> changed.policy()));
+  }
+
+  /** A repeated revocation reports the absence of its grant only once no process enforces it. */
+  private CompletableFuture<VersionedPolicy> awaitEarlierChange(Throwable failure) {
+    return StoreException.getCode(failure) == ErrorCode.NOT_FOUND
+        ? store
+            .readVersionedPolicy()
+            .thenCompose(this::awaitEnforcement)
+            .thenCompose(_ -> failedFuture(failure))
+        : failedFuture(failure);
+  }
+
+  private CompletableFuture<Void> awaitEnforcement(VersionedPolicy policy) {
+    return enforcers.awaitVersion(policy.version(), refreshInterval.plus(CONFIRMATION_TIMEOUT));
   }
 
   private CompletableFuture<?> refreshPolicy() {
-    return store
-        .readPolicy()
-        .thenAccept(this::adoptPolicy)
+    return (isRegistered ? Futures.completedVoid() : enforcers.registerProcess())
+        .thenRun(() -> isRegistered = true)
+        .thenCompose(_ -> store.readVersionedPolicy())
+        .thenAccept(
+            current -> {
+              adoptPolicy(current.policy());
+              enforcedVersion = OptionalLong.of(current.version());
+              if (localCopies != null) {
+                localCopies.writeCopy(current);
+              }
+            })
         .handle(
             (_, failure) -> {
               if (failure != null && !isRefreshFailing) {
@@ -191,7 +233,6 @@ public final class AccessControl {
       return;
     }
     snapshot = createSnapshot(policy);
-    policyListener.accept(policy);
     LOGGER.info("Enforcing {} grants", policy.getGrantsCount());
   }
 

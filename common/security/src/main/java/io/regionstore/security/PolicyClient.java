@@ -29,7 +29,7 @@ public final class PolicyClient implements AutoCloseable {
     return callAnySeed(PolicyMethods.GET_POLICY, Empty.getDefaultInstance());
   }
 
-  /** Returns the new policy, after the time that the servers need to read it. */
+  /** Returns the new policy, once every process enforces it. */
   public Policy changePolicy(PolicyChange change) {
     return callAnySeed(PolicyMethods.CHANGE_POLICY, change);
   }

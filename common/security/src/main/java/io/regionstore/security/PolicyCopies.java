@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copy of the policy that each coordinator keeps in a file, outside ZooKeeper. It lets an
@@ -39,6 +41,7 @@ final class PolicyCopies {
 
   // Confined to the event loop.
   private CompletableFuture<?> lastWrite = Futures.completedVoid();
+  private PolicyStore.@Nullable VersionedPolicy durablePolicy;
 
   PolicyCopies(Environment environment, Path dataDirectory) {
     this.environment = environment;
@@ -69,15 +72,20 @@ final class PolicyCopies {
                     : Optional.empty());
   }
 
-  /** Replaces the file, after any earlier write. */
-  void writeCopy(Policy policy) {
-    lastWrite =
-        Futures.awaitEnd(lastWrite)
-            .thenCompose(
-                _ ->
-                    DiskTasks.runOnDisk(
-                        environment, () -> DurableFiles.replaceFile(file, policy.toByteArray())));
-    Futures.logFailure(lastWrite, "writing " + file);
+  /** Starts to replace an outdated file, unless a write is running. Called after each refresh. */
+  void writeCopy(PolicyStore.VersionedPolicy current) {
+    if (lastWrite.isDone() && !current.equals(durablePolicy)) {
+      lastWrite =
+          DiskTasks.runOnDisk(
+                  environment, () -> DurableFiles.replaceFile(file, current.policy().toByteArray()))
+              .thenRun(() -> durablePolicy = current);
+      Futures.logFailure(lastWrite, "writing " + file);
+    }
+  }
+
+  /** Returns nothing until this process has written the file. */
+  OptionalLong getDurableVersion() {
+    return durablePolicy == null ? OptionalLong.empty() : OptionalLong.of(durablePolicy.version());
   }
 
   CompletableFuture<Policy> readCopy() {

@@ -16,6 +16,9 @@ final class PolicyStore {
   private static final String PATH = "/security/policy";
   private static final int MAX_CONFLICT_COUNT = 20;
 
+  /** {@code version} counts the changes. */
+  record VersionedPolicy(Policy policy, long version) {}
+
   private final CoordinationStore store;
 
   PolicyStore(CoordinationStore store) {
@@ -23,15 +26,21 @@ final class PolicyStore {
   }
 
   CompletableFuture<Policy> readPolicy() {
-    return store.read(PATH).thenApply(PolicyStore::decodeRecord);
+    return readVersionedPolicy().thenApply(VersionedPolicy::policy);
+  }
+
+  CompletableFuture<VersionedPolicy> readVersionedPolicy() {
+    return store
+        .read(PATH)
+        .thenApply(record -> new VersionedPolicy(decodeRecord(record), getVersion(record)));
   }
 
   /** Applies {@code change} by compare-and-set, and returns the new policy. */
-  CompletableFuture<Policy> changePolicy(PolicyChange change) {
+  CompletableFuture<VersionedPolicy> changePolicy(PolicyChange change) {
     return attemptChange(change, 0);
   }
 
-  private CompletableFuture<Policy> attemptChange(PolicyChange change, int conflictCount) {
+  private CompletableFuture<VersionedPolicy> attemptChange(PolicyChange change, int conflictCount) {
     if (conflictCount == MAX_CONFLICT_COUNT) {
       return Futures.fail(
           ErrorCode.UNAVAILABLE,
@@ -49,12 +58,16 @@ final class PolicyStore {
               return write.thenCompose(
                   isStored ->
                       isStored
-                          ? completedFuture(policy)
+                          ? completedFuture(new VersionedPolicy(policy, getVersion(record) + 1))
                           : attemptChange(change, conflictCount + 1));
             });
   }
 
   private static Policy decodeRecord(Optional<VersionedRecord> record) {
     return record.map(VersionedRecord::value).map(Policies::decodePolicy).orElse(Policies.INITIAL);
+  }
+
+  private static long getVersion(Optional<VersionedRecord> record) {
+    return record.map(stored -> stored.version() + 1L).orElse(0L);
   }
 }

@@ -73,7 +73,18 @@ class AccessControlTest {
             context.environment(),
             context.settings(),
             Credential.load(directory.getServerDirectory("server")),
-            context.coordinationStore());
+            context.coordinationStore(),
+            new PolicyEnforcers() {
+              @Override
+              public CompletableFuture<Void> registerProcess() {
+                return Futures.completedVoid();
+              }
+
+              @Override
+              public CompletableFuture<Void> awaitVersion(long policyVersion, Duration timeout) {
+                throw new AssertionError("these tests change the policy in its store");
+              }
+            });
     context.environment().getEventLoop().execute(() -> accessControl.start(context.transport()));
     Instant expiry =
         Instant.ofEpochMilli(context.environment().getWallClockMicros() / 1_000)
@@ -189,13 +200,14 @@ class AccessControlTest {
   }
 
   @Test
-  void rangeDeleteRequiresWriteRight() {
+  void rangeDeleteRequiresAdminRight() {
     DeleteRangeRequest request = DeleteRangeRequest.newBuilder().setTableId(1).build();
     grantRight("first", Right.READ);
+    grantRight("first", Right.WRITE);
     assertThat(findDenial(DataMethods.DELETE_RANGE, request))
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
 
-    grantRight("first", Right.WRITE);
+    grantRight("first", Right.ADMIN);
     assertThat(findDenial(DataMethods.DELETE_RANGE, request)).isNull();
   }
 

@@ -1,8 +1,11 @@
 package io.regionstore.launcher;
 
+import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.coordination.ZooKeeperTls;
+import io.regionstore.monitoring.node.NodePolicyEnforcers;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.rpc.Address;
@@ -80,33 +83,42 @@ final class ProcessSecurity {
     runtime.callWithTls(credential);
     Environment environment = runtime.getEnvironment();
     Settings settings = configuration.settings();
-    var accessControl =
-        new AccessControl(
-            environment,
-            settings,
-            credential,
-            ZooKeeperStore.connect(environment, settings.get(CoordinatorSettings.COORDINATORS)));
+    CoordinationStore store =
+        ZooKeeperStore.connect(environment, settings.get(CoordinatorSettings.COORDINATORS));
+    var enforcers =
+        new NodePolicyEnforcers(
+            new ProcessContext(
+                configuration.name(),
+                configuration.address(),
+                settings,
+                environment,
+                runtime.getTransport(),
+                store),
+            ServerProcess.createIdentity(configuration));
+    var accessControl = new AccessControl(environment, settings, credential, store, enforcers);
     if (hasRpcPort) {
       runtime.listenWithTls(address, credential, accessControl::createGuard);
     }
-    environment
-        .getEventLoop()
-        .execute(
-            () -> {
-              if (configuration.role() == Role.COORDINATOR) {
-                accessControl.servePolicyCopy(
-                    runtime.getTransport(), configuration.dataDirectory());
-              }
-              accessControl.start(runtime.getTransport());
-              accessControl.startFetchingPolicyCopies(runtime.getTransport());
-              warnOfExpiry(credential);
-              PeriodicTasks.repeatAtInterval(
-                  environment.getEventLoop(),
-                  EXPIRY_CHECK_INTERVAL,
-                  () -> true,
-                  () -> warnOfExpiry(credential));
-            });
     return Optional.of(accessControl);
+  }
+
+  /**
+   * Called on the event loop once the process's port is bound, because a change of rights does not
+   * wait for a process that refuses connections.
+   */
+  static void startAccessControl(
+      ServerConfiguration configuration, NettyRuntime runtime, AccessControl accessControl) {
+    if (configuration.role() == Role.COORDINATOR) {
+      accessControl.servePolicyCopy(runtime.getTransport(), configuration.dataDirectory());
+    }
+    accessControl.start(runtime.getTransport());
+    accessControl.startFetchingPolicyCopies(runtime.getTransport());
+    warnOfExpiry(accessControl.getCredential());
+    PeriodicTasks.repeatAtInterval(
+        runtime.getEnvironment().getEventLoop(),
+        EXPIRY_CHECK_INTERVAL,
+        () -> true,
+        () -> warnOfExpiry(accessControl.getCredential()));
   }
 
   /**

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -87,7 +88,17 @@ public final class ServerProcess {
     }
     Duration stopTimeout = settings.get(ServerSettings.STOP_TIMEOUT);
     CompletableFuture<Void> startup = Futures.invokeOn(loop, service::start);
-    loop.execute(() -> startNodeHeartbeats(configuration, loop, target.transport(), service));
+    CompletableFuture<Void> binding =
+        configuration.role() == Role.GATEWAY ? startup : Futures.completedVoid();
+    accessControl.ifPresent(
+        control ->
+            Futures.logFailure(
+                binding.thenRunAsync(
+                    () -> ProcessSecurity.startAccessControl(configuration, runtime, control),
+                    loop::execute),
+                "starting the access control"));
+    loop.execute(
+        () -> startNodeHeartbeats(configuration, loop, target.transport(), service, accessControl));
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> stopService(service, loop, runtime, stopTimeout), "shutdown"));
@@ -117,22 +128,34 @@ public final class ServerProcess {
   }
 
   private static void startNodeHeartbeats(
-      ServerConfiguration configuration, EventLoop loop, Transport transport, Service service) {
+      ServerConfiguration configuration,
+      EventLoop loop,
+      Transport transport,
+      Service service,
+      Optional<AccessControl> accessControl) {
     Role role = configuration.role();
     if (role == Role.COORDINATOR) {
       NodeServices.serveHeartbeatTable(loop, transport);
     }
-    NodeIdentity identity =
-        NodeIdentity.newBuilder()
-            .setName(configuration.name())
-            .setRole(role.getNodeRole())
-            .setAddress(configuration.address().toString())
-            .build();
     List<Address> receivers =
         role == Role.GATEWAY
             ? configuration.settings().get(GatewaySettings.SEEDS)
             : NodeServices.listCoordinatorRpcAddresses(configuration.settings());
-    NodeServices.startHeartbeats(loop, transport, identity, service, receivers);
+    NodeServices.startHeartbeats(
+        loop,
+        transport,
+        createIdentity(configuration),
+        service,
+        () -> accessControl.map(AccessControl::getEnforcedVersion).orElse(OptionalLong.empty()),
+        receivers);
+  }
+
+  static NodeIdentity createIdentity(ServerConfiguration configuration) {
+    return NodeIdentity.newBuilder()
+        .setName(configuration.name())
+        .setRole(configuration.role().getNodeRole())
+        .setAddress(configuration.address().toString())
+        .build();
   }
 
   private static void checkHeapSize(ServerConfiguration configuration) {

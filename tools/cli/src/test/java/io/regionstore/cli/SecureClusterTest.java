@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.bigtable.admin.v2.ListTablesRequest;
 import com.google.bigtable.admin.v2.ListTablesResponse;
 import com.google.bigtable.v2.BigtableGrpc;
@@ -15,7 +16,6 @@ import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import io.grpc.Channel;
-import io.grpc.StatusRuntimeException;
 import io.regionstore.client.BulkWriter;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.InvalidRequestException;
@@ -24,6 +24,7 @@ import io.regionstore.client.RowMutation;
 import io.regionstore.client.Table;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
+import io.regionstore.launcher.Signal;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.CloneSnapshotRequest;
 import io.regionstore.protocol.DataMethods;
@@ -43,6 +44,7 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import javax.net.ssl.SSLContext;
@@ -209,16 +211,61 @@ class SecureClusterTest {
           .executeAs("admin", "security revoke departing shraed")
           .expectError(1, "no such grant");
       cluster.executeAs("admin", "security revoke departing").expectSuccess();
-      await()
-          .atMost(TIMEOUT)
-          .untilAsserted(
-              () ->
-                  assertThatThrownBy(() -> table.get("row"))
-                      .isInstanceOfSatisfying(
-                          InvalidRequestException.class,
-                          denial ->
-                              assertThat(denial.getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED)));
+      assertThatThrownBy(() -> table.get("row"))
+          .isInstanceOfSatisfying(
+              InvalidRequestException.class,
+              denial -> assertThat(denial.getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED));
     }
+  }
+
+  @Test
+  void revocationFailsWhileAGatewayIsPaused() throws IOException {
+    cluster.createClient("revoked", "shared read");
+
+    cluster.getProcesses().signalProcess("gateway-1", Signal.STOP);
+    try {
+      cluster.executeAs("admin", "security revoke revoked").expectError(1, "[gateway-1]");
+    } finally {
+      cluster.getProcesses().signalProcess("gateway-1", Signal.CONT);
+    }
+
+    cluster.executeAs("admin", "security revoke revoked").expectError(1, "no such grant");
+    cluster.callGateway(
+        "revoked",
+        channel ->
+            assertThatThrownBy(() -> readTable(channel, "shared"))
+                .hasMessageStartingWith("PERMISSION_DENIED"));
+  }
+
+  @Test
+  void auditLogHasDeniedRequests() throws IOException {
+    cluster.createClient("denied", "shared read");
+    DeleteTableRequest deletion =
+        DeleteTableRequest.newBuilder().setName(INSTANCE + "/tables/shared").build();
+
+    cluster.executeAs("denied", "table flush shared").expectError(1, "lacks the admin right");
+    cluster.callGateway(
+        "denied",
+        channel ->
+            assertThatThrownBy(
+                    () -> BigtableTableAdminGrpc.newBlockingStub(channel).deleteTable(deletion))
+                .hasMessageStartingWith("PERMISSION_DENIED"));
+    cluster.executeAs("admin", "security revoke denied").expectSuccess();
+    cluster.executeAs("denied", "security grant denied * admin").expectError(1, "has no rights");
+
+    var auditLines = new ArrayList<String>();
+    for (ProcessStatus process : cluster.getProcesses().listProcesses()) {
+      Files.readAllLines(process.logFile()).stream()
+          .filter(line -> line.contains("client=denied@"))
+          .forEach(auditLines::add);
+    }
+    assertThat(String.join("\n", auditLines))
+        .contains(
+            "requests FlushTable table_name: \"shared\"",
+            "failed in FlushTable with PERMISSION_DENIED",
+            "/DeleteTable name: ",
+            "/DeleteTable with PERMISSION_DENIED",
+            "failed in ChangePolicy with PERMISSION_DENIED");
   }
 
   @Test
@@ -287,7 +334,7 @@ class SecureClusterTest {
     cluster.callGateway(
         "bigtable",
         channel -> {
-          assertThat(waitUntilReadable(channel, "shared")).contains("value");
+          assertThat(readTable(channel, "shared")).contains("value");
           assertThatThrownBy(() -> readTable(channel, "private"))
               .hasMessageContainingAll("PERMISSION_DENIED", "no right on table 'private'");
           MutateRowRequest write =
@@ -337,18 +384,13 @@ class SecureClusterTest {
     cluster.callGateway(
         "streamer",
         channel -> {
-          waitUntilReadable(channel, "streamed");
+          readTable(channel, "streamed");
           Iterator<ReadRowsResponse> responses = startRead(channel, "streamed");
           responses.next();
 
           cluster.executeAs("admin", "security revoke streamer").expectSuccess();
-          await()
-              .atMost(TIMEOUT)
-              .untilAsserted(
-                  () ->
-                      assertThatThrownBy(() -> readTable(channel, "streamed"))
-                          .hasMessageStartingWith("PERMISSION_DENIED"));
-
+          assertThatThrownBy(() -> readTable(channel, "streamed"))
+              .hasMessageStartingWith("PERMISSION_DENIED");
           assertThatThrownBy(() -> responses.forEachRemaining(_ -> {}))
               .hasMessageStartingWith("PERMISSION_DENIED");
         });
@@ -373,13 +415,6 @@ class SecureClusterTest {
     for (ProcessStatus process : cluster.getProcesses().listProcesses()) {
       assertThat(process.logFile()).content().contains("started").doesNotContain(keyLine);
     }
-  }
-
-  /** The gateway reads new rights by itself, and may be later than the other servers. */
-  private static String waitUntilReadable(Channel channel, String tableName) {
-    return await()
-        .ignoreException(StatusRuntimeException.class)
-        .until(() -> readTable(channel, tableName), _ -> true);
   }
 
   private static String readTable(Channel channel, String tableName) {

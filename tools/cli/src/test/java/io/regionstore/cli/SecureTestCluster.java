@@ -1,7 +1,5 @@
 package io.regionstore.cli;
 
-import static org.awaitility.Awaitility.await;
-
 import io.grpc.Channel;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
@@ -10,8 +8,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
-import io.regionstore.protocol.DataMethods;
-import io.regionstore.protocol.Empty;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
@@ -60,19 +56,6 @@ final class SecureTestCluster {
             directory.resolve("security").toString())
         .expectSuccess();
     executeAs("admin", "security grant " + clientName + " " + tableAndRights).expectSuccess();
-    for (Address seed : processes.getSeeds()) {
-      await()
-          .pollDelay(Duration.ZERO)
-          .atMost(TIMEOUT)
-          .until(
-              () ->
-                  !callAs(
-                          getClientDirectory(clientName),
-                          seed,
-                          DataMethods.GET_CLUSTER_INFO,
-                          Empty.getDefaultInstance())
-                      .isCompletedExceptionally());
-    }
   }
 
   CommandResult executeAs(String clientName, String commandLine) {

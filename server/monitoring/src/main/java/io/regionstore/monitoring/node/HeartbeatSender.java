@@ -10,7 +10,9 @@ import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Sends one node's heartbeats: periodically, and without delay when its status changes. Confined to
@@ -24,12 +26,18 @@ final class HeartbeatSender {
   private final EventLoop loop;
   private final NodeIdentity identity;
   private final Service service;
+  private final Supplier<OptionalLong> policyVersion;
   private final Consumer<NodeHeartbeat> receiver;
   private NodeHeartbeat lastHeartbeat = NodeHeartbeat.getDefaultInstance();
   private long lastSendNanos;
 
   HeartbeatSender(
-      EventLoop loop, NodeIdentity identity, Service service, Consumer<NodeHeartbeat> receiver) {
+      EventLoop loop,
+      NodeIdentity identity,
+      Service service,
+      Supplier<OptionalLong> policyVersion,
+      Consumer<NodeHeartbeat> receiver) {
+    this.policyVersion = policyVersion;
     this.loop = loop;
     this.identity = identity;
     this.service = service;
@@ -64,6 +72,7 @@ final class HeartbeatSender {
             .setSequenceNumber(lastHeartbeat.getSequenceNumber())
             .setUnreadyReason(NodeWaits.findUnreadyReason(service).orElse(""))
             .addAllAwaitedNodeNames(service.getAwaitedNodeNames());
+    policyVersion.get().ifPresent(heartbeat::setPolicyVersion);
     if (!heartbeat.build().equals(lastHeartbeat)
         || loop.getMonotonicNanos() - lastSendNanos >= HEARTBEAT_INTERVAL.toNanos()) {
       lastHeartbeat = heartbeat.setSequenceNumber(heartbeat.getSequenceNumber() + 1).build();

@@ -19,6 +19,8 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /** Starts the parts of this package that a role runs. Each method runs on the event loop. */
 public final class NodeServices {
@@ -33,11 +35,13 @@ public final class NodeServices {
       Transport transport,
       NodeIdentity identity,
       Service service,
+      Supplier<OptionalLong> policyVersion,
       List<Address> receivers) {
     new HeartbeatSender(
             loop,
             identity,
             service,
+            policyVersion,
             heartbeat -> HeartbeatSender.broadcastHeartbeat(transport, receivers, heartbeat))
         .start();
   }

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,6 +66,7 @@ abstract class NodeClusterFixture {
   private final Map<String, SimulatedDisk> disksByName = new HashMap<>();
   final Map<String, Master> mastersByName = new HashMap<>();
   final Map<String, ClusterHistory> historiesByName = new HashMap<>();
+  final Map<String, Long> policyVersionsByName = new HashMap<>();
   RegionStoreClient client;
   AsyncAdmin admin;
   private boolean hasQuorum = true;
@@ -125,6 +127,7 @@ abstract class NodeClusterFixture {
             .setAddress(address.toString())
             .build(),
         service,
+        () -> OptionalLong.of(policyVersionsByName.getOrDefault(nodeName, 0L)),
         role == NodeRole.GATEWAY
             ? List.of(Simulation.getDefaultAddress("master-1"))
             : NodeServices.listCoordinatorRpcAddresses(SETTINGS));

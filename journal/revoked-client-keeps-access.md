@@ -1,0 +1,21 @@
+# A revoked client kept its access through a paused or cut-off process
+
+An independent model tester paused a gateway during `security revoke`, which succeeded. The revoked client then emptied a table through it. The manual had the case of a partition as a caveat.
+
+**Cause.** The command stored the change and slept for 1.5 s.
+
+**Fix.** Each process reports in its heartbeat the version of the rights that it enforces, and a coordinator only once its copy is durable. A failed write of that copy is repeated.
+The command succeeds when every registered process reports the new version, is declared lost, or has no heartbeat and refuses connections. Otherwise it fails, and names the processes.
+
+- Masters record a new process up to a second late, so a process registers itself before its first read.
+- A gateway binds its port after its start. It reads the rights only then, because a refused connection counts as a stopped process.
+- A repeated `revoke` finds no grant. It waits for the present version before it says so.
+
+Grants that expire without the coordinators were rejected: reads and writes must continue without a quorum.
+
+**Cost.** While a machine is unreachable and not declared lost, `grant` and `revoke` take 21 s and fail, although they apply everywhere else.
+
+**What remains.** A cut-off process cannot be made to deny. A firewall that resets connections makes a process without heartbeats look stopped.
+
+**Test.** `SecureClusterTest.revocationFailsWhileAGatewayIsPaused` failed without the fix. That class had polled after each change of rights, which hid the bug, and now asserts at once.
+`NodePolicyEnforcersTest` has the cases with the default timeouts.

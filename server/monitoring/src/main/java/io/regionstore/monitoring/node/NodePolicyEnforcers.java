@@ -1,0 +1,142 @@
+package io.regionstore.monitoring.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRecord;
+import io.regionstore.protocol.NodeRole;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.AsyncLoops;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.security.PolicyEnforcers;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes the processes from the registry, and their policy versions from their heartbeats. A process
+ * without a heartbeat may be paused, so it counts until its port refuses connections or it is
+ * declared lost.
+ */
+public final class NodePolicyEnforcers implements PolicyEnforcers {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_CONCURRENT_PROBES = 256;
+
+  private final ProcessContext context;
+  private final EventLoop loop;
+  private final NodeIdentity identity;
+  private final NodeRegistry registry;
+
+  public NodePolicyEnforcers(ProcessContext context, NodeIdentity identity) {
+    this.context = context;
+    this.identity = identity;
+    loop = context.environment().getEventLoop();
+    registry = new NodeRegistry(context.coordinationStore());
+  }
+
+  @Override
+  public CompletableFuture<Void> registerProcess() {
+    return registry.updateRecords(
+        records -> {
+          var recordsByName = new TreeMap<String, NodeRecord>();
+          records.forEach(record -> recordsByName.put(record.getIdentity().getName(), record));
+          NodeRecord stored =
+              recordsByName.getOrDefault(identity.getName(), NodeRecord.getDefaultInstance());
+          recordsByName.put(
+              identity.getName(),
+              stored.toBuilder().setIdentity(identity).clearIsDeclaredLost().build());
+          return completedFuture(List.copyOf(recordsByName.values()));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitVersion(long policyVersion, Duration timeout) {
+    return pollVersions(policyVersion, loop.getMonotonicNanos() + timeout.toNanos());
+  }
+
+  private CompletableFuture<Void> pollVersions(long policyVersion, long deadlineNanos) {
+    return registry
+        .readRecords()
+        .thenCompose(
+            records ->
+                Liveness.fetchFromCoordinators(context)
+                    .thenCompose(liveness -> checkVersions(records, liveness, policyVersion)))
+        .exceptionallyCompose(
+            failure ->
+                loop.getMonotonicNanos() - deadlineNanos < 0
+                    ? Futures.sleep(loop, POLL_INTERVAL)
+                        .thenCompose(_ -> pollVersions(policyVersion, deadlineNanos))
+                    : Futures.fail(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "the rights are stored, but may not be enforced everywhere: "
+                            + Futures.unwrap(failure).getMessage()));
+  }
+
+  private CompletableFuture<Void> checkVersions(
+      List<NodeRecord> records, Liveness liveness, long policyVersion) {
+    var unconfirmedNames = new TreeSet<String>();
+    return AsyncLoops.forEach(
+            loop,
+            records,
+            MAX_CONCURRENT_PROBES,
+            record ->
+                confirmVersion(record, liveness, policyVersion)
+                    .thenAccept(
+                        isConfirmed -> {
+                          if (!isConfirmed) {
+                            unconfirmedNames.add(record.getIdentity().getName());
+                          }
+                        }))
+        .thenRun(
+            () -> {
+              if (!unconfirmedNames.isEmpty()) {
+                throw new StoreException(
+                    ErrorCode.UNAVAILABLE,
+                    "%s did not confirm them. Reconnect these processes, or stop them and run 'regionstore node declare-lost', and repeat the command"
+                        .formatted(unconfirmedNames));
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> confirmVersion(
+      NodeRecord record, Liveness liveness, long policyVersion) {
+    NodeIdentity node = record.getIdentity();
+    NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(node.getName());
+    if (heartbeat != null) {
+      return completedFuture(
+          heartbeat.hasPolicyVersion() && heartbeat.getPolicyVersion() >= policyVersion);
+    }
+    // A record without an address is that of a process that has never registered.
+    if (record.getIsDeclaredLost() || node.getAddress().isEmpty()) {
+      return completedFuture(true);
+    }
+    return liveness.isComplete() ? probeIsStopped(node) : completedFuture(false);
+  }
+
+  private CompletableFuture<Boolean> probeIsStopped(NodeIdentity node) {
+    Address address = Address.parse(node.getAddress());
+    return context
+        .transport()
+        .call(
+            node.getRole() == NodeRole.COORDINATOR
+                ? CoordinatorSettings.getRpcAddress(address)
+                : address,
+            DataMethods.GET_CLUSTER_INFO,
+            Empty.getDefaultInstance(),
+            PROBE_TIMEOUT)
+        .handle(
+            (_, failure) ->
+                failure != null && StoreException.getCode(failure) == ErrorCode.CONNECTION_REFUSED);
+  }
+}

@@ -1,0 +1,59 @@
+package io.regionstore.monitoring.node;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRole;
+import io.regionstore.runtime.Futures;
+import io.regionstore.simulation.SimulatedProcess;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class NodePolicyEnforcersTest extends NodeClusterFixture {
+  @Test
+  void namesRunningProcessWithOlderVersion() {
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 2L));
+    policyVersionsByName.put("region-server-2", 1L);
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+    assertThatThrownBy(() -> awaitVersion(2)).hasMessageContaining("[region-server-2]");
+  }
+
+  @Test
+  void waitsForPausedProcessUntilItIsDeclaredLostButNotForStoppedOne() {
+    processesByName.get("region-server-2").pause();
+    killNode("file-server-4");
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[region-server-2]");
+
+    await(admin.declareNodeLost("region-server-2"));
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @Test
+  void waitsForRegisteredProcessThatHasSentNoHeartbeat() {
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+    SimulatedProcess gateway = simulation.startProcess("gateway-1");
+    NodeIdentity identity =
+        NodeIdentity.newBuilder()
+            .setName("gateway-1")
+            .setRole(NodeRole.GATEWAY)
+            .setAddress(gateway.getAddress().toString())
+            .build();
+    await(new NodePolicyEnforcers(gateway.getContext(), identity).registerProcess());
+
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
+  }
+
+  private void awaitVersion(long policyVersion) {
+    ProcessContext context = processesByName.get("master-1").getContext();
+    var enforcers = new NodePolicyEnforcers(context, NodeIdentity.getDefaultInstance());
+    await(
+        Futures.invokeOn(
+            context.environment().getEventLoop(),
+            () -> enforcers.awaitVersion(policyVersion, Duration.ofSeconds(20))));
+  }
+}
