@@ -26,8 +26,9 @@ public final class ClusterMethods {
       defineMethod(212, "ReleaseRegion", ReleaseRegionRequest.parser(), Empty.parser());
   public static final RpcMethod<SplitAtKeyRequest, Empty> SPLIT_AT_KEY =
       defineMethod(213, "SplitAtKey", SplitAtKeyRequest.parser(), Empty.parser());
-  public static final RpcMethod<MaintainTableRequest, Empty> MAINTAIN_TABLE =
-      defineMethod(214, "MaintainTable", MaintainTableRequest.parser(), Empty.parser());
+  public static final RpcMethod<MaintainTableRequest, MaintainTableResponse> MAINTAIN_TABLE =
+      defineMethod(
+          214, "MaintainTable", MaintainTableRequest.parser(), MaintainTableResponse.parser());
   public static final RpcMethod<PrefetchRegionsRequest, Empty> PREFETCH_REGIONS =
       defineMethod(215, "PrefetchRegions", PrefetchRegionsRequest.parser(), Empty.parser());
   public static final RpcMethod<HandOverRequest, Empty> HAND_OVER =

@@ -5,7 +5,6 @@ import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.KeyRange;
-import io.regionstore.protocol.MaintainTableRequest;
 import io.regionstore.protocol.MoveRegionRequest;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SplitAtKeyRequest;
@@ -15,10 +14,8 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,7 +27,6 @@ import java.util.stream.Collectors;
 final class RegionAdmin {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration SPLIT_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration MAINTENANCE_TIMEOUT = Duration.ofHours(6);
 
   private final MasterTerm term;
   private final MetadataStore store;
@@ -64,21 +60,7 @@ final class RegionAdmin {
    * this call.
    */
   CompletableFuture<Void> flushRegions(long tableId) {
-    return term.retryFor(
-        RETRY_TIMEOUT,
-        () ->
-            readRegions(tableId)
-                .thenCompose(
-                    records -> maintainRegions(records, KeyRange.ALL, /* isCompaction= */ false)));
-  }
-
-  /** Asks each owner once to flush the table, whether or not the others can. */
-  CompletableFuture<Void> flushAvailableRegions(long tableId) {
-    MaintainTableRequest request = MaintainTableRequest.newBuilder().setTableId(tableId).build();
-    return Futures.awaitAll(
-        callOwners(state.getTableRegions(tableId), request).stream()
-            .map(Futures::awaitEnd)
-            .toList());
+    return maintainRegions(tableId, KeyRange.ALL, /* isCompaction= */ false);
   }
 
   CompletableFuture<Empty> splitRegion(SplitRegionRequest request) {
@@ -109,13 +91,8 @@ final class RegionAdmin {
       String tableName, KeyRange range, boolean isCompaction) {
     return store
         .read(() -> getTableId(tableName))
-        .thenCompose(
-            tableId ->
-                runToCompletion(
-                    () ->
-                        readRegions(tableId)
-                            .thenCompose(
-                                records -> maintainRegions(records, range, isCompaction))));
+        .thenCompose(tableId -> maintainRegions(tableId, range, isCompaction))
+        .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   /** Repeats {@code attempt} after transient failures, and then waits for the cluster map. */
@@ -148,63 +125,9 @@ final class RegionAdmin {
         .thenCompose(record -> reconciler.openRegions(List.of(record)));
   }
 
-  /**
-   * Has the owners of the {@code candidates} that overlap {@code range} do the work, and then any
-   * server that got one of them meanwhile.
-   */
   private CompletableFuture<Void> maintainRegions(
-      List<RegionRecord> candidates, KeyRange range, boolean isCompaction) {
-    List<RegionRecord> records =
-        candidates.stream().filter(record -> KeyRange.of(record).overlaps(range)).toList();
-    if (records.isEmpty()) {
-      return Futures.completedVoid();
-    }
-    long tableId = records.getFirst().getTableId();
-    MaintainTableRequest request =
-        MaintainTableRequest.newBuilder()
-            .setTableId(tableId)
-            .setStartKey(range.start())
-            .setEndKey(range.end())
-            .setIsCompaction(isCompaction)
-            .build();
-    return reconciler
-        .openRegions(records)
-        .thenCompose(_ -> Futures.awaitAll(callOwners(records, request)))
-        .thenCompose(_ -> readRegions(tableId))
-        .thenCompose(current -> term.computeInBackground(() -> selectMoved(records, current)))
-        .thenCompose(movedRecords -> maintainRegions(movedRecords, range, isCompaction));
-  }
-
-  private List<CompletableFuture<Empty>> callOwners(
-      Collection<RegionRecord> records, MaintainTableRequest request) {
-    return records.stream()
-        .map(RegionRecord::getOwnerId)
-        .distinct()
-        .map(
-            id ->
-                monitor.callServer(id, ClusterMethods.MAINTAIN_TABLE, request, MAINTENANCE_TIMEOUT))
-        .toList();
-  }
-
-  /** Returns the current records whose range has moved or merged, which ends its compaction. */
-  private static List<RegionRecord> selectMoved(
-      List<RegionRecord> oldRecords, List<RegionRecord> currentRecords) {
-    var oldRecordsByStartKey = new TreeMap<ByteString, RegionRecord>(KeyRange.KEY_ORDER);
-    oldRecords.forEach(record -> oldRecordsByStartKey.put(record.getStartKey(), record));
-    return currentRecords.stream()
-        .filter(
-            record -> {
-              // The last old record that can overlap it.
-              Map.Entry<ByteString, RegionRecord> old =
-                  record.getEndKey().isEmpty()
-                      ? oldRecordsByStartKey.lastEntry()
-                      : oldRecordsByStartKey.lowerEntry(record.getEndKey());
-              return old != null
-                  && KeyRange.of(old.getValue()).overlaps(KeyRange.of(record))
-                  && (old.getValue().getOwnerId() != record.getOwnerId()
-                      || !KeyRange.of(old.getValue()).encloses(KeyRange.of(record)));
-            })
-        .toList();
+      long tableId, KeyRange range, boolean isCompaction) {
+    return new TableMaintenance(term, store, monitor, tableId, isCompaction).maintainRange(range);
   }
 
   private CompletableFuture<List<RegionRecord>> readRegions(long tableId) {

@@ -60,7 +60,8 @@ final class UndoExpirer {
   }
 
   /**
-   * Returns whether too few failure domains will soon have space for the replicas of a new file.
+   * Returns whether too few failure domains will soon have space for the replicas of a new file. A
+   * server that is down keeps its space until it is declared lost.
    */
   static boolean isSpaceLow(List<FileServerSummary> servers) {
     return servers.stream()
@@ -70,8 +71,12 @@ final class UndoExpirer {
         && servers.stream()
                 .filter(
                     server ->
-                        server.state() == FileServerSummary.State.SERVING && !server.isSpaceLow())
-                .map(FileServerSummary::failureDomain)
+                        server.state() != FileServerSummary.State.DECOMMISSIONING
+                            && !server.isSpaceLow())
+                // The domain is unknown if the server has never responded to this process.
+                .map(
+                    server ->
+                        server.failureDomain().isEmpty() ? server.name() : server.failureDomain())
                 .distinct()
                 .count()
             < FileRecords.REPLICA_COUNT;

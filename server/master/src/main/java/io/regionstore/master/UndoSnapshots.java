@@ -11,8 +11,6 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Commits a change that destroys data together with a snapshot of the table.
@@ -22,12 +20,11 @@ import org.slf4j.LoggerFactory;
  * master or the next one does.
  */
 final class UndoSnapshots {
-  private static final Logger LOGGER = LoggerFactory.getLogger(UndoSnapshots.class);
+
   private static final String NAME_PREFIX = "undo-";
 
-  // Both together leave time for the copy within a client's default timeout of 30 s.
+  // Two flushes leave time for the copy within a client's default timeout of 30 s.
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(12);
-  private static final Duration PARTIAL_FLUSH_TIMEOUT = Duration.ofSeconds(5);
 
   private final MasterTerm term;
   private final MetadataStore store;
@@ -68,20 +65,25 @@ final class UndoSnapshots {
 
   /**
    * Commits {@code change} with a snapshot. No other change of the table's schema may run
-   * meanwhile.
+   * meanwhile. Fails with {@code UNAVAILABLE}, and changes nothing, unless every region is flushed.
    */
   <T> CompletableFuture<T> commitWithSnapshot(
       long tableId, PendingDrop drop, Function<MetadataEdit, T> change) {
-    return store
-        .update(edit -> setPendingDrop(tableId, drop, edit))
-        .thenCompose(_ -> tryFlush(tableId))
+    // A table that cannot be flushed fails here, before the mark rejects any write.
+    CompletableFuture<Void> initialFlush =
+        drop.equals(PendingDrop.getDefaultInstance())
+            ? Futures.completedVoid()
+            : flushTable(tableId);
+    return initialFlush
+        .thenCompose(_ -> store.update(edit -> setPendingDrop(tableId, drop, edit)))
+        .thenCompose(_ -> flushTable(tableId))
         .thenCompose(
-            isFlushed ->
+            _ ->
                 writer.writeSnapshot(
                     tableId,
                     (snapshot, edit) -> {
                       // Commit point: the snapshot and the change take effect together.
-                      addSnapshot(snapshot, drop, isFlushed, edit);
+                      addSnapshot(snapshot, drop, edit);
                       return change.apply(edit);
                     }))
         .exceptionallyCompose(
@@ -90,51 +92,31 @@ final class UndoSnapshots {
                     .thenCompose(_ -> failedFuture(failure)));
   }
 
-  private void addSnapshot(
-      SnapshotRecord.Builder snapshot, PendingDrop drop, boolean isFlushed, MetadataEdit edit) {
+  private void addSnapshot(SnapshotRecord.Builder snapshot, PendingDrop drop, MetadataEdit edit) {
     SnapshotSummary.Builder summary = snapshot.getSummaryBuilder();
     summary
         .setName(NAME_PREFIX + summary.getSnapshotId())
         .setCause(drop.getIsWholeTable() ? SnapshotSummary.Cause.DROP : SnapshotSummary.Cause.ALTER)
-        .setExpiryTimeMicros(expirer.computeExpiryTimeMicros())
-        .setIsIncomplete(!isFlushed);
+        .setExpiryTimeMicros(expirer.computeExpiryTimeMicros());
     edit.putRow(MetadataRows.of(snapshot.build()));
   }
 
-  /**
-   * Returns whether all regions were flushed. If not, the change goes ahead: a broken table must be
-   * droppable.
-   */
-  private CompletableFuture<Boolean> tryFlush(long tableId) {
-    return limitDuration(
+  private CompletableFuture<Void> flushTable(long tableId) {
+    String tableName = state.getTableById(tableId).getSchema().getName();
+    return term.applyTimeout(
             monitor.awaitMapPropagated().thenCompose(_ -> regionAdmin.flushRegions(tableId)),
-            FLUSH_TIMEOUT)
-        .thenApply(_ -> true)
-        .exceptionallyCompose(
-            failure -> {
-              if (!term.isActive()) {
-                return failedFuture(failure);
-              }
-              LOGGER.warn(
-                  "The undo snapshot of tableId={} may lack unflushed writes: {}",
-                  tableId,
-                  Futures.unwrap(failure).getMessage());
-              return limitDuration(
-                      regionAdmin.flushAvailableRegions(tableId), PARTIAL_FLUSH_TIMEOUT)
-                  .handle((_, _) -> false);
-            });
-  }
-
-  private CompletableFuture<Void> limitDuration(CompletableFuture<Void> flush, Duration timeout) {
-    CompletableFuture<Void> result = flush.copy();
-    term.schedule(
-        timeout,
-        () ->
-            result.completeExceptionally(
+            FLUSH_TIMEOUT,
+            () ->
                 new StoreException(
                     ErrorCode.UNAVAILABLE,
-                    "the flush timed out after " + timeout.toSeconds() + " s")));
-    return result;
+                    "its flush timed out after " + FLUSH_TIMEOUT.toSeconds() + " s"))
+        .exceptionallyCompose(
+            failure ->
+                Futures.fail(
+                    ErrorCode.UNAVAILABLE,
+                    ("table '%s' is unchanged, because its undo snapshot would be incomplete: %s. Retry when"
+                            + " all of its regions serve, or skip the snapshot with --purge (UndoMode.PURGE)")
+                        .formatted(tableName, Futures.unwrap(failure).getMessage())));
   }
 
   private void clearPendingDrop(long tableId, MetadataEdit edit) {

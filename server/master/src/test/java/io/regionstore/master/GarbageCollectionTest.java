@@ -57,8 +57,20 @@ class GarbageCollectionTest {
             .setRegionId(upper.getRegionId())
             .setServerName(upper.getServerName().equals("server-0") ? "server-1" : "server-0")
             .build());
+    long ownerId =
+        cluster.listMetadataRows().stream()
+            .map(MetadataRow::getRegion)
+            .filter(record -> record.getEndKey().equals(upper.getStartKey()))
+            .findAny()
+            .orElseThrow()
+            .getOwnerId();
     MaintainTableRequest compaction =
-        MaintainTableRequest.newBuilder().setTableId(tableId).setIsCompaction(true).build();
+        MaintainTableRequest.newBuilder()
+            .setServerId(ownerId)
+            .addRanges(MaintainTableRequest.Range.newBuilder().setEndKey(upper.getStartKey()))
+            .setTableId(tableId)
+            .setIsCompaction(true)
+            .build();
     cluster.await(
         cluster
             .client

@@ -16,7 +16,6 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.HeartbeatResponse;
-import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.OpenRegionsRequest;
@@ -133,14 +132,9 @@ public final class RegionServer implements Service {
         ClusterMethods.MERGE_HOSTED,
         (host, request) ->
             replyEmpty(host.mergeRegions(request.getFirstRegionId(), request.getSecondRegionId())));
-    serveOnHost(
+    transport.serve(
         ClusterMethods.MAINTAIN_TABLE,
-        (host, request) ->
-            replyEmpty(
-                host.maintainTable(
-                    request.getTableId(),
-                    new KeyRange(request.getStartKey(), request.getEndKey()),
-                    request.getIsCompaction())));
+        request -> getHost(request.getServerId()).maintainTable(request));
     serveBackupMethods(transport);
     joinCluster();
     return Futures.completedVoid();

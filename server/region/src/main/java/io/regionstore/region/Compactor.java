@@ -17,8 +17,10 @@ import io.regionstore.storage.CompactionPlan;
 import io.regionstore.storage.row.RetentionVersions;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -74,8 +76,12 @@ final class Compactor {
     return runningWeight / SMALL_JOBS_PER_SLOT;
   }
 
-  /** Rewrites every file of {@code regions}, with one large job at a time. */
-  CompletableFuture<Void> compactRegions(List<Region> regions) {
+  /**
+   * Rewrites every file of {@code regions}, with one large job at a time. Returns the regions for
+   * which all output was committed.
+   */
+  CompletableFuture<Set<Region>> compactRegions(List<Region> regions) {
+    Set<Region> compactedRegions = new HashSet<>();
     var trafficClasses =
         new ArrayList<>(Collections.nCopies(SMALL_JOBS_PER_SLOT, Futures.completedVoid()));
     for (int index = 0; index < regions.size(); index++) {
@@ -86,11 +92,19 @@ final class Compactor {
           trafficClassIndex,
           trafficClasses
               .get(trafficClassIndex)
-              .thenComposeAsync(_ -> compactAllFiles(region), host.environment().getEventLoop()));
+              .thenComposeAsync(_ -> compactAllFiles(region), host.environment().getEventLoop())
+              .thenRun(
+                  () -> {
+                    if (region.hasContinuousOwnership()) {
+                      compactedRegions.add(region);
+                    }
+                  }));
     }
     waiterCount++;
     host.scheduleChecks();
-    return Futures.awaitAll(trafficClasses).whenComplete((_, _) -> waiterCount--);
+    return Futures.awaitAll(trafficClasses)
+        .whenComplete((_, _) -> waiterCount--)
+        .thenApply(_ -> compactedRegions);
   }
 
   /** Rewrites every file of {@code region} or, if it has split, of its descendants. */
@@ -128,10 +142,9 @@ final class Compactor {
   /** Applies {@code action} to {@code region} or its descendants, once they can be compacted. */
   private CompletableFuture<Void> runWhenIdle(
       Region region, Function<Region, CompletableFuture<Void>> action) {
-    if (region.isClosed()) {
-      List<Region> descendants =
-          host.regions().listOverlapping(region.getTableId(), region.getRange());
-      return Futures.awaitAll(descendants.stream().map(it -> runWhenIdle(it, action)).toList());
+    if (!region.isOwned()) {
+      return Futures.awaitAll(
+          region.getDaughters().stream().map(it -> runWhenIdle(it, action)).toList());
     }
     Job conflictingJob =
         region.isOpening() ? region.getLastTransition() : region.getLastCompaction();

@@ -22,7 +22,7 @@ final class DeletedRowScheduler {
   private final Flusher flusher;
   private final Compactor compactor;
   private final RegionCursor cursor;
-  private CompletableFuture<Void> lastRewrite = Futures.completedVoid();
+  private CompletableFuture<?> lastRewrite = Futures.completedVoid();
 
   DeletedRowScheduler(HostContext host, Flusher flusher, Compactor compactor) {
     this.host = host;

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Decides when a host flushes, and truncates its log behind the flushes. */
@@ -33,7 +35,7 @@ final class FlushScheduler {
 
   private static final long MIN_BYTES_PER_SECOND = 48 << 20;
 
-  /** Regions of one table in key order: all of them if {@code freezesTable}. */
+  /** Regions of one table in key order: all idle ones if {@code freezesTable}. */
   private record TableFlush(List<Region> regions, boolean freezesTable) {
     long getTableId() {
       return regions.getFirst().getTableId();
@@ -50,6 +52,11 @@ final class FlushScheduler {
   private final long memoryThresholdBytes;
   private final long logMaxSizeBytes;
   private final int maxConcurrentFlushes;
+
+  /** The tables of this scheduler's running flushes. Other flushes delay only their own regions. */
+  private final Set<Long> flushingTableIds = new HashSet<>();
+
+  private int runningBatchCount;
   private long lastTableFlushNanos;
 
   /** A check visits every region, so a host with thousands of them skips intervals. */
@@ -99,13 +106,17 @@ final class FlushScheduler {
   /** Small tables share a job, so that they cost no more files and commits than small regions. */
   private void startFlushes() {
     List<List<Region>> tables =
-        host.regions().listTables().stream().filter(FlushScheduler::hasNoRunningFlush).toList();
+        host.regions().listTables().stream()
+            .filter(regions -> !flushingTableIds.contains(regions.getFirst().getTableId()))
+            .map(Flusher::selectIdleRegions)
+            .filter(regions -> !regions.isEmpty())
+            .toList();
     boolean isMemoryScarce =
-        flusher.getRunningCount() == 0 && host.engine().getMemtableBytes() > memoryThresholdBytes;
+        runningBatchCount == 0 && host.engine().getMemtableBytes() > memoryThresholdBytes;
     List<TableFlush> largestTables = isMemoryScarce ? selectLargestTables(tables) : List.of();
     List<TableFlush> flushes = largestTables.isEmpty() ? selectDueFlushes(tables) : largestTables;
     for (List<TableFlush> batch : FlushBatches.partition(flushes, TableFlush::sumUnflushedBytes)) {
-      if (flusher.getRunningCount() < maxConcurrentFlushes) {
+      if (runningBatchCount < maxConcurrentFlushes) {
         startBatch(batch);
       }
     }
@@ -167,12 +178,22 @@ final class FlushScheduler {
         flusher.freezeTable(flush.getTableId());
       }
     }
-    flushRegions(
-        batch.stream().flatMap(flush -> flush.regions.stream()),
-        FILL_RATE_FACTOR * 1e9 * fileBytes / fillNanos);
+    List<Long> tableIds = batch.stream().map(TableFlush::getTableId).toList();
+    flushingTableIds.addAll(tableIds);
+    runningBatchCount++;
+    Futures.logFailure(
+        flushRegions(
+                batch.stream().flatMap(flush -> flush.regions.stream()),
+                FILL_RATE_FACTOR * 1e9 * fileBytes / fillNanos)
+            .whenComplete(
+                (_, _) -> {
+                  tableIds.forEach(flushingTableIds::remove);
+                  runningBatchCount--;
+                }),
+        "A flush");
   }
 
-  private void flushRegions(Stream<Region> regions, double bytesPerSecond) {
+  private CompletableFuture<Void> flushRegions(Stream<Region> regions, double bytesPerSecond) {
     var throttle =
         new Throttle(
             host.environment().getEventLoop(),
@@ -180,9 +201,8 @@ final class FlushScheduler {
                 isFlushUrgent()
                     ? Double.POSITIVE_INFINITY
                     : Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond));
-    Futures.logFailure(
-        flusher.flushFrozenMemtables(regions.filter(Region::isOwned).toList(), throttle),
-        "A flush");
+    return Futures.invoke(
+        () -> flusher.flushFrozenMemtables(regions.filter(Region::isOwned).toList(), throttle));
   }
 
   /** Writes are rejected at twice the memory threshold, and at four times the log size. */
@@ -196,10 +216,6 @@ final class FlushScheduler {
   private static boolean hasUrgentFrozenMemtables(Region region) {
     return region.getFrozenMemtableCount() >= MAX_FROZEN_MEMTABLES
         || (region.getFrozenMemtableCount() > 0 && region.getRecord().getRedoPointsCount() > 1);
-  }
-
-  private static boolean hasNoRunningFlush(List<Region> regions) {
-    return regions.stream().noneMatch(region -> region.getLastFlush().isRunning());
   }
 
   private static long sumMemtableBytes(List<Region> regions) {

@@ -49,21 +49,57 @@ final class Flusher {
     return Futures.invoke(() -> flushWhenIdle(listRegions)).whenComplete((_, _) -> waiterCount--);
   }
 
+  /** Freezes once, after the flushes that are running now. Later ones cannot postpone that. */
   private CompletableFuture<Void> flushWhenIdle(Supplier<List<Region>> listRegions) {
-    List<Region> regions = listRegions.get();
-    for (Region region : regions) {
-      if (region.getLastFlush().isRunning()) {
-        return region.getLastFlush().awaitEnd().thenCompose(_ -> flushWhenIdle(listRegions));
-      }
-      if (!region.isOwned()) {
-        return Futures.fail(ErrorCode.UNAVAILABLE, region + " was lost");
-      }
+    return awaitRunningFlushes(listRegions.get())
+        .thenCompose(
+            _ -> {
+              List<Region> regions = listRegions.get();
+              for (Region region : regions) {
+                if (!region.isOwned()) {
+                  return Futures.fail(ErrorCode.UNAVAILABLE, region + " was lost");
+                }
+              }
+              if (regions.stream().anyMatch(Region::hasActiveRows)) {
+                freezeTable(regions.getFirst().getTableId());
+              }
+              return flushThroughLsn(listRegions, host.log().getLastLsn());
+            });
+  }
+
+  /** Any flush that starts after the freeze at {@code lsn} completes its regions. */
+  private CompletableFuture<Void> flushThroughLsn(Supplier<List<Region>> listRegions, long lsn) {
+    List<Region> regions =
+        listRegions.get().stream()
+            .filter(region -> region.isOwned() && region.getFrozenMemtableCount() > 0)
+            .filter(region -> region.hasUnflushedEntriesThrough(lsn))
+            .toList();
+    if (regions.isEmpty()) {
+      return Futures.completedVoid();
     }
-    if (regions.stream().anyMatch(Region::hasActiveRows)) {
-      freezeTable(regions.getFirst().getTableId());
-    }
-    return flushFrozenMemtables(
-        regions, Throttle.createUnlimited(host.environment().getEventLoop()));
+    CompletableFuture<Void> runningFlushes = awaitRunningFlushes(regions);
+    CompletableFuture<Void> newFlushes =
+        flushFrozenMemtables(
+            selectIdleRegions(regions),
+            Throttle.createUnlimited(host.environment().getEventLoop()));
+    return CompletableFuture.allOf(runningFlushes, newFlushes)
+        .thenCompose(_ -> flushThroughLsn(listRegions, lsn));
+  }
+
+  /** Completes when the flushes of {@code regions} that are running now have ended. */
+  static CompletableFuture<Void> awaitRunningFlushes(List<Region> regions) {
+    return Futures.awaitAll(
+        regions.stream()
+            .map(Region::getLastFlush)
+            .filter(Job::isRunning)
+            .distinct()
+            .map(Job::awaitEnd)
+            .toList());
+  }
+
+  /** Returns those of {@code regions} that have no flush running. */
+  static List<Region> selectIdleRegions(List<Region> regions) {
+    return regions.stream().filter(region -> !region.getLastFlush().isRunning()).toList();
   }
 
   /** Gives all regions of a table a new active memtable. */

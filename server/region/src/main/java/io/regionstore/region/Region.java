@@ -68,6 +68,9 @@ final class Region {
   private Job lastFlush = Job.createEnded();
   private Job lastCompaction = Job.createEnded();
 
+  /** Empty unless the region has split. */
+  private final List<Region> daughters = new ArrayList<>(0);
+
   /** When the region first rejected a request since it was last online. */
   private OptionalLong firstRejectionNanos = OptionalLong.empty();
 
@@ -103,7 +106,22 @@ final class Region {
     daughter.lastFlush = lastFlush;
     daughter.lastCompaction = lastCompaction;
     daughter.markOnline();
+    daughters.add(daughter);
     return daughter;
+  }
+
+  List<Region> getDaughters() {
+    return daughters;
+  }
+
+  /**
+   * Returns whether only splits have replaced this region and its descendants. A move, a merge or a
+   * loss discards the output of a running compaction.
+   */
+  boolean hasContinuousOwnership() {
+    return daughters.isEmpty()
+        ? isOwned()
+        : daughters.stream().allMatch(Region::hasContinuousOwnership);
   }
 
   /** Returns the online successor of two regions with no running flush. It pins what both do. */
@@ -351,6 +369,12 @@ final class Region {
       oldestLsn = Math.min(oldestLsn, frozen.firstLsn());
     }
     return oldestLsn;
+  }
+
+  /** Returns whether a memtable has entries through {@code lsn}, or from another host's log. */
+  boolean hasUnflushedEntriesThrough(long lsn) {
+    return getOldestUnflushedLsn() <= lsn
+        || frozenMemtables.stream().anyMatch(frozen -> frozen.firstLsn() == NO_LSN);
   }
 
   /** Returns the size of the keys and mutations in the memtables. */

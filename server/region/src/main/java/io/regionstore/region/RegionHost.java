@@ -20,6 +20,8 @@ import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.HandOverRequest;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MaintainTableRequest;
+import io.regionstore.protocol.MaintainTableResponse;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.RegionBoundary;
@@ -251,18 +253,9 @@ public final class RegionHost {
             "regions %d and %d are not both online here".formatted(lowerRegionId, upperRegionId));
   }
 
-  /** Flushes this host's regions that overlap {@code range}, and then compacts them if so asked. */
-  public CompletableFuture<Void> maintainTable(long tableId, KeyRange range, boolean isCompaction) {
-    List<Region> regions = host.regions().listOverlapping(tableId, range);
-    CompletableFuture<Void> work =
-        Futures.awaitAll(
-                regions.stream()
-                    .map(Region::getLastTransition)
-                    .distinct()
-                    .map(Job::awaitEnd)
-                    .toList())
-            .thenCompose(_ -> flusher.flushRange(tableId, range));
-    return isCompaction ? work.thenCompose(_ -> compactor.compactRegions(regions)) : work;
+  /** Flushes the ranges of {@code request}, and then compacts them if so asked. */
+  public CompletableFuture<MaintainTableResponse> maintainTable(MaintainTableRequest request) {
+    return new RangeMaintainer(host, request).maintainRanges(flusher, compactor);
   }
 
   /** Closes the regions of the tables that the {@link ClusterView} no longer knows. */

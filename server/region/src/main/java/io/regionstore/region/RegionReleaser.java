@@ -171,14 +171,13 @@ final class RegionReleaser {
   }
 
   private CompletableFuture<Void> flushOffline(List<Region> regions) {
-    for (Region region : regions) {
-      if (region.getLastFlush().isRunning()) {
-        // A flush of the whole table can take a second, which the regions must not spend offline.
-        return region.getLastFlush().awaitEnd().thenCompose(_ -> flushOffline(regions));
-      }
-    }
-    regions.forEach(Region::markOffline);
-    return flusher.flushRegions(() -> regions);
+    // A flush of the whole table can take a second, which the regions must not spend offline.
+    return Flusher.awaitRunningFlushes(regions)
+        .thenCompose(
+            _ -> {
+              regions.forEach(Region::markOffline);
+              return flusher.flushRegions(() -> regions);
+            });
   }
 
   /** Runs {@code step} on the moves to each target. Its failure ends only those moves. */

@@ -41,7 +41,7 @@ public final class RegionSettings {
       Setting.ofCount(
           "region.max-concurrent-flushes",
           "4",
-          "A server starts the flush of a further table only while it runs fewer flush jobs than this.");
+          "A server starts the flush of a further table only while it runs fewer automatic flushes than this.");
   public static final Setting<Integer> MAX_CONCURRENT_COMPACTIONS =
       Setting.ofCount(
           "region.max-concurrent-compactions",

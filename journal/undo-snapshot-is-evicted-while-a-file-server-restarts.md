@@ -1,0 +1,16 @@
+# An undo snapshot is dropped while a file server restarts
+
+**Found by** an independent model tester, on real processes.
+
+**How it showed.** One of four file servers was low on space, and another was killed and restarted. `table undrop` failed within a minute of the drop,
+although three failure domains had space throughout.
+
+**Cause.** A file server that did not serve counted as having no space, and eviction starts after 2 s.
+
+**Fix.** A file server that is down, or whose disk has failed, counts with its last reported space until it is declared lost or decommissioned. One that has not reported to this master counts as having space.
+
+**Cost.** During a long outage the remaining disks can fill up while undo snapshots stay. `snapshot drop` frees them.
+
+**What remains.** When fewer than three domains really have space, undo snapshots are still dropped early, as the manual says, however little that frees.
+
+**Test.** `UndoExpirerTest.countsSpaceOfFileServerThatIsDown` failed without the fix.

@@ -1,0 +1,19 @@
+# A drop goes ahead while regions are unavailable, and undrop loses their writes
+
+**Found by** design: the manual described it. An independent model tester showed it on real processes.
+
+**How it showed.** A table was dropped while its only region server was down. `table undrop` returned 100 of 1,000 rows.
+
+**Cause.** After 17 s without a complete flush, the drop committed with an incomplete snapshot, so that a broken table could be dropped.
+
+**Fix.** The drop or alteration fails with `UNAVAILABLE`, changes nothing, and names `--purge`. A drop also flushes once before it rejects writes.
+Otherwise each failing attempt would stop the writes to the table's healthy regions.
+
+Keeping the logs of unflushed regions in the snapshot would let the drop succeed. It was not tried: it needs a revocation of live owners, and a replay into clones.
+
+**Cost.** A drop flushes twice. A table with an unavailable region can only be purged, which the gateway and the client of 0.1.0 cannot request.
+
+**What remains.** An incomplete snapshot of an earlier version stays incomplete, and is listed as such.
+
+**Tests.** `MaintenanceProofTest.rejectsDropAndAlterationWithoutCompleteUndoSnapshot` failed without the fix. `UndoTest` had asserted the loss, and the fault tests skipped
+an incomplete or missing undo snapshot. They now report both, unless the undo period has passed or a disk was full.

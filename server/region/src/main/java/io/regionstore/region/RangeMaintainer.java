@@ -1,0 +1,101 @@
+package io.regionstore.region;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MaintainTableRequest;
+import io.regionstore.protocol.MaintainTableResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * One request of the master to flush or compact key ranges. The response confirms a range only if
+ * the work is committed for all of it, so an absent, opening or lost region never counts.
+ */
+final class RangeMaintainer {
+  private final HostContext host;
+  private final MaintainTableRequest request;
+  private final List<KeyRange> ranges;
+  private final long startLsn;
+
+  RangeMaintainer(HostContext host, MaintainTableRequest request) {
+    this.host = host;
+    this.request = request;
+    ranges =
+        request.getRangesList().stream()
+            .map(range -> new KeyRange(range.getStartKey(), range.getEndKey()))
+            .toList();
+    startLsn = host.log().getLastLsn();
+  }
+
+  CompletableFuture<MaintainTableResponse> maintainRanges(Flusher flusher, Compactor compactor) {
+    return flusher
+        .flushRegions(
+            () ->
+                ranges.stream()
+                    .map(this::listOpenRegions)
+                    .flatMap(List::stream)
+                    .distinct()
+                    .toList())
+        .thenApply(_ -> findFlushedRanges())
+        .thenCompose(
+            flushed ->
+                request.getIsCompaction()
+                    ? compactRanges(flushed, compactor)
+                    : completedFuture(List.copyOf(flushed.keySet())))
+        .thenApply(
+            indexes ->
+                MaintainTableResponse.newBuilder().addAllConfirmedRangeIndexes(indexes).build());
+  }
+
+  /** Returns, by range index, the regions of each range whose files hold all earlier writes. */
+  private Map<Integer, List<Region>> findFlushedRanges() {
+    var regionsByRangeIndex = new TreeMap<Integer, List<Region>>();
+    for (int index = 0; index < ranges.size(); index++) {
+      List<Region> regions = listOpenRegions(ranges.get(index));
+      if (coversRange(regions, ranges.get(index))
+          && regions.stream().noneMatch(region -> region.hasUnflushedEntriesThrough(startLsn))) {
+        regionsByRangeIndex.put(index, regions);
+      }
+    }
+    return regionsByRangeIndex;
+  }
+
+  /** Returns the indexes of the ranges in which every file was rewritten. */
+  private static CompletableFuture<List<Integer>> compactRanges(
+      Map<Integer, List<Region>> regionsByRangeIndex, Compactor compactor) {
+    return compactor
+        .compactRegions(
+            regionsByRangeIndex.values().stream().flatMap(List::stream).distinct().toList())
+        .thenApply(
+            compactedRegions ->
+                regionsByRangeIndex.entrySet().stream()
+                    .filter(entry -> compactedRegions.containsAll(entry.getValue()))
+                    .map(Map.Entry::getKey)
+                    .toList());
+  }
+
+  private List<Region> listOpenRegions(KeyRange range) {
+    return host.regions().listOverlapping(request.getTableId(), range).stream()
+        .filter(region -> region.isOwned() && !region.isOpening())
+        .toList();
+  }
+
+  /** {@code regions} are in key order. */
+  private static boolean coversRange(List<Region> regions, KeyRange range) {
+    return !regions.isEmpty()
+        && new KeyRange(regions.getFirst().getRange().start(), regions.getLast().getRange().end())
+            .encloses(range)
+        && IntStream.range(1, regions.size())
+            .allMatch(
+                index ->
+                    regions
+                        .get(index - 1)
+                        .getRange()
+                        .end()
+                        .equals(regions.get(index).getRange().start()));
+  }
+}
