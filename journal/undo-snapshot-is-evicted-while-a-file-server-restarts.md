@@ -7,7 +7,7 @@ although three failure domains had space throughout.
 
 **Cause.** A file server that did not serve counted as having no space, and eviction starts after 2 s.
 
-**Fix.** A file server that is down, or whose disk has failed, counts with its last reported space until it is declared lost or decommissioned. One that has not reported to this master counts as having space.
+**Fix.** A file server counts as having space unless it reports otherwise, is being decommissioned, or is declared lost.
 
 **Cost.** During a long outage the remaining disks can fill up while undo snapshots stay. `snapshot drop` frees them.
 

@@ -41,6 +41,7 @@ final class ActiveMaster {
   final SnapshotCollector snapshotCollector;
   private final MetadataStore store;
   private final MapPublisher publisher;
+  private final ServerRecovery recovery;
 
   /** Starts every component. None acts on the metadata before all have subscribed to it. */
   private ActiveMaster(
@@ -59,7 +60,7 @@ final class ActiveMaster {
     clock = new ClusterClock(term, store, clockVoters);
     monitor = new ServerMonitor(term, store, publisher, clock, clockVoters);
     var reconciler = new Reconciler(term, store, monitor, logService);
-    var recovery = new ServerRecovery(term, store, monitor, logService, reconciler);
+    recovery = new ServerRecovery(term, store, monitor, logService, reconciler);
     balancer = new Balancer(term, store.getState(), monitor);
     var splitResolver = new SplitResolver(term, store);
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
@@ -171,6 +172,9 @@ final class ActiveMaster {
     if (metadataRegion.getLogStallDuration().compareTo(timeout) > 0
         && 2 * monitor.listAssignableServers().size() > monitor.listJoinedServers().size()) {
       return Optional.of("its log is stalled while other logs progress");
+    }
+    if (recovery.isFenceBlockedByPartition(fileService.getLiveFileServerCount())) {
+      return Optional.of("it cannot fence a log, and reaches fewer file servers than most servers");
     }
     return monitor.areAllServersUnresponsive()
         ? Optional.of("it reaches no region server")

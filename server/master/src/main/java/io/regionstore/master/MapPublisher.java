@@ -59,7 +59,9 @@ final class MapPublisher {
     return map;
   }
 
-  /** Returns the version that last added or changed a table, or 0 if none has in this term. */
+  /**
+   * Returns the version that last added, changed or dropped a table, or 0 if none has in this term.
+   */
   long getLastSchemaChangeVersion() {
     return lastSchemaChangeVersion;
   }
@@ -146,7 +148,7 @@ final class MapPublisher {
     ClusterMapUpdate update =
         builder.setBaseVersion(map.getVersion()).setVersion(map.getVersion() + 1).build();
     map.applyUpdate(update);
-    if (update.getSchemasCount() > 0) {
+    if (update.getSchemasCount() + update.getDroppedTableIdsCount() > 0) {
       lastSchemaChangeVersion = update.getVersion();
     }
     history.addLast(

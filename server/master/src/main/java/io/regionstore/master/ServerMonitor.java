@@ -63,6 +63,7 @@ final class ServerMonitor {
   private final Duration heartbeatInterval;
   private final Duration heartbeatTimeout;
   private final FailureDetector detector;
+  private final ConnectivityDetector connectivity;
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
   private LongConsumer deathListener = _ -> {};
@@ -94,6 +95,7 @@ final class ServerMonitor {
     heartbeatTimeout = failureTimeout.multipliedBy(2);
     detector = new FailureDetector(heartbeatInterval, failureTimeout, term.getNowNanos());
     lastJoinNanos = term.getNowNanos();
+    connectivity = new ConnectivityDetector(term);
     replayPeriod = new ReplayPeriod(term::getNowNanos);
   }
 
@@ -103,6 +105,7 @@ final class ServerMonitor {
       detector.addUnresponsiveTime(
           server.getServerId(), probes.getUnresponsiveDuration(server.getServerId()));
     }
+    connectivity.startProbing();
     store.addListener(this::publishChanges);
     term.runPeriodically(heartbeatInterval, this::runHeartbeatRound);
     term.runInBackground(clock.awaitAvailable().thenRun(this::pushMap), "the first map update");
@@ -173,6 +176,7 @@ final class ServerMonitor {
     return listJoinedServers().stream()
         .filter(session -> !drainingAddresses.contains(session.record.getAddress()))
         .filter(session -> detector.isHealthy(session.getId()))
+        .filter(session -> !connectivity.isIsolated(session.getId()))
         .toList();
   }
 
@@ -360,6 +364,10 @@ final class ServerMonitor {
     detector
         .detectFailures(nowNanos)
         .forEach(verdict -> declareDead(verdict.peerId(), verdict.reason()));
+    connectivity
+        .detectFailures(listJoinedServers())
+        .forEach(
+            serverId -> declareDead(serverId, "it cannot call the coordinators or the master"));
     publisher.publishServers(
         sessionsById.values().stream().filter(this::mayBeServing).map(session -> session.record));
     for (ServerSession session : List.copyOf(sessionsById.values())) {
@@ -388,6 +396,7 @@ final class ServerMonitor {
     if (canSendTime(session)) {
       clock.attachTimes(builder, session.maxMonotonicLeadMicros);
       propagator.attachUpdate(session, builder);
+      builder.setMinLookupMapVersion(Math.max(1, publisher.getLastSchemaChangeVersion()));
     }
     HeartbeatRequest request = builder.build();
     Duration timeout = heartbeatTimeout;
@@ -434,6 +443,7 @@ final class ServerMonitor {
     session.isDraining |= response.getIsDraining();
     session.isNewProcess = response.getIsNewProcess();
     session.isWarmingUp = response.getIsWarmingUp();
+    session.isDisconnected = response.getIsDisconnected();
     if (!MapPropagator.hasLargeUpdate(request)) {
       session.latency.recordRoundTrip(nowNanos - sendNanos);
     }
@@ -452,6 +462,7 @@ final class ServerMonitor {
           session.load.advance(
               response.getRegionsList(), (nowNanos - session.lastReportNanos) / 1e9);
       session.lastReportNanos = nowNanos;
+      session.liveFileServerCount = response.getLiveFileServerCount();
       session.splits = response.getSplitsList();
       session.requests = response.getRequests();
       session.latency.recordReport(session.requests);

@@ -31,6 +31,11 @@ final class ServerRecovery {
   private static final Duration FENCE_WARNING_INTERVAL = Duration.ofSeconds(5);
   private static final Duration FENCE_RETRY_DELAY = Duration.ofMillis(500);
 
+  private static final Duration MIN_FENCE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A process probes five file servers a second, so its count of live ones lags by this each. */
+  private static final Duration FENCE_TIMEOUT_PER_FILE_SERVER = Duration.ofMillis(200);
+
   private final MasterTerm term;
   private final MetadataStore store;
   private final MetadataState state;
@@ -39,6 +44,7 @@ final class ServerRecovery {
   private final Reconciler reconciler;
   private final TakeoverScheduler scheduler;
   private final Map<Long, Long> startNanosByServerId = new HashMap<>();
+  private final Map<Long, Long> fenceStartNanosByLogId = new HashMap<>();
 
   ServerRecovery(
       MasterTerm term,
@@ -79,6 +85,27 @@ final class ServerRecovery {
         .toList();
   }
 
+  /**
+   * Returns whether a fence has timed out while most region servers reach more file servers than
+   * {@code liveFileServerCount}, which is this master's count.
+   */
+  boolean isFenceBlockedByPartition(int liveFileServerCount) {
+    long timeoutNanos =
+        MIN_FENCE_TIMEOUT
+            .plus(FENCE_TIMEOUT_PER_FILE_SERVER.multipliedBy(liveFileServerCount))
+            .toNanos();
+    if (fenceStartNanosByLogId.values().stream()
+        .noneMatch(startNanos -> term.getNowNanos() - startNanos > timeoutNanos)) {
+      return false;
+    }
+    List<ServerSession> servers = monitor.listJoinedServers();
+    return 2
+            * servers.stream()
+                .filter(server -> server.liveFileServerCount > liveFileServerCount)
+                .count()
+        > servers.size();
+  }
+
   /** Steps 1 to 5, unless they are in progress. */
   private void recoverServer(long serverId) {
     if (startNanosByServerId.putIfAbsent(serverId, term.getNowNanos()) == null) {
@@ -116,8 +143,13 @@ final class ServerRecovery {
    * return.
    */
   private CompletableFuture<Void> fenceLog(long logId) {
+    fenceStartNanosByLogId.putIfAbsent(logId, term.getNowNanos());
     return term.retryFor(FENCE_WARNING_INTERVAL, () -> logService.fenceLog(logId))
-        .thenRun(() -> monitor.recordFence(logId))
+        .thenRun(
+            () -> {
+              fenceStartNanosByLogId.remove(logId);
+              monitor.recordFence(logId);
+            })
         .exceptionallyCompose(
             failure -> {
               if (!term.isActive()) {

@@ -32,6 +32,8 @@ final class ServerSession {
   boolean isDraining;
   boolean isNewProcess;
   boolean isWarmingUp;
+  boolean isDisconnected;
+  int liveFileServerCount;
   long mapVersion;
 
   /** The last version that changed this server's regions, in a cluster too large for broadcasts. */

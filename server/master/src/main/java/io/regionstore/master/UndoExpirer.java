@@ -73,7 +73,7 @@ final class UndoExpirer {
                     server ->
                         server.state() != FileServerSummary.State.DECOMMISSIONING
                             && !server.isSpaceLow())
-                // The domain is unknown if the server has never responded to this process.
+                // The domain of an unreachable server is unknown.
                 .map(
                     server ->
                         server.failureDomain().isEmpty() ? server.name() : server.failureDomain())

@@ -9,6 +9,7 @@ import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.log.LogService;
 import io.regionstore.log.ReplicatedLogService;
 import io.regionstore.log.WriteAheadLog;
+import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMethods;
@@ -31,6 +32,7 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.OutageProbe;
 import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
@@ -62,6 +64,9 @@ public final class RegionServer implements Service {
   /** This many rows read or written in one report warm the JVM up by themselves. */
   private static final int MIN_WARMING_ROW_COUNT = 1_000;
 
+  /** A peer counts as unreachable once its probes have been unsuccessful for this long. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
   /** An incarnation of this server. */
   private sealed interface Membership {}
 
@@ -70,16 +75,28 @@ public final class RegionServer implements Service {
   /** The master has assigned an id, whose log is being created. */
   private record Joining(long serverId) implements Membership {}
 
-  private record Joined(WriteAheadLog log, RegionHost host) implements Membership {}
+  private record Joined(WriteAheadLog log, RegionHost host, OutageProbe barrierProbe)
+      implements Membership {
+    /** Without a quorum of its log's replicas, an incarnation cannot learn of its fence. */
+    boolean mayBeDeposed() {
+      return barrierProbe.hasOutageLongerThan(PROBE_TIMEOUT);
+    }
+  }
 
   private final ProcessContext process;
   private final FileServiceClient fileService;
   private final LogService logService;
   private final MasterConnection master;
   private final ClusterReplica cluster;
+  private final OutageProbe coordinationProbe;
+  private final OutageProbe masterProbe;
   private final String addressText;
   private final long startNanos;
   private Membership membership = new Unregistered();
+
+  /** The last incarnation whose map has had every schema change, or 0. */
+  private long lookupServerId;
+
   private boolean isRegistering;
   private boolean isDraining;
   private volatile boolean isWarmingUp;
@@ -92,6 +109,8 @@ public final class RegionServer implements Service {
     fileService = new FileServiceClient(process);
     logService = new ReplicatedLogService(process, fileService);
     master = new MasterConnection(process);
+    coordinationProbe = new OutageProbe(process.environment().getEventLoop());
+    masterProbe = new OutageProbe(process.environment().getEventLoop());
     cluster = new ClusterReplica(process.environment());
   }
 
@@ -137,6 +156,9 @@ public final class RegionServer implements Service {
         request -> getHost(request.getServerId()).maintainTable(request));
     serveBackupMethods(transport);
     joinCluster();
+    coordinationProbe.startProbing(
+        () -> !isDraining, new MasterRegistry(process.coordinationStore())::read);
+    masterProbe.startProbing(() -> !isDraining, master::probe);
     return Futures.completedVoid();
   }
 
@@ -254,8 +276,13 @@ public final class RegionServer implements Service {
 
   private void startHost(WriteAheadLog log) {
     LOGGER.info("Joined the cluster as incarnation {}", log.getLogId());
+    var barrierProbe = new OutageProbe(process.environment().getEventLoop());
+    barrierProbe.startProbing(() -> !log.awaitFenced().isDone(), log::awaitReadBarrier);
     membership =
-        new Joined(log, new RegionHost(process, log, logService, fileService, master, cluster));
+        new Joined(
+            log,
+            new RegionHost(process, log, logService, fileService, master, cluster),
+            barrierProbe);
     Futures.logFailure(
         log.awaitFenced()
             .thenRun(
@@ -276,6 +303,10 @@ public final class RegionServer implements Service {
           // The incarnation may have changed while a snapshot was loading.
           if (request.hasMapUpdate() && membership instanceof Joined current) {
             current.host.closeDroppedTables();
+          }
+          if (request.getMinLookupMapVersion() > 0
+              && cluster.getMapVersion() >= request.getMinLookupMapVersion()) {
+            lookupServerId = request.getServerId();
           }
           return createHeartbeatResponse(request, incarnation);
         });
@@ -303,6 +334,12 @@ public final class RegionServer implements Service {
                 incarnation.log.getStallDuration().toMillis() - graceMillis, 0, Integer.MAX_VALUE))
         .setTimeoutExtensionMillis((int) graceMillis)
         .setIsDraining(isDraining)
+        .setIsDisconnected(
+            !isDraining
+                && (coordinationProbe.hasOutageLongerThan(PROBE_TIMEOUT)
+                    || masterProbe.hasOutageLongerThan(PROBE_TIMEOUT)))
+        .setLiveFileServerCount(
+            request.getIsReportRequested() ? fileService.getLiveFileServerCount() : 0)
         .setIsNewProcess(isNewProcess)
         .setIsWarmingUp(isWarmingUp && isNewProcess)
         .setRequests(requests)
@@ -336,8 +373,20 @@ public final class RegionServer implements Service {
         && schema.getVersion() >= request.getMinSchemaVersionsOrDefault(tableId, 0);
   }
 
-  /** Only the master can say that a table does not exist. */
+  /**
+   * A response has every schema change that has returned: a change waits until this incarnation has
+   * it or is fenced, and the read barrier excludes the fence.
+   */
   private CompletableFuture<LocateResponse> locate(LocateRequest request) {
+    return membership instanceof Joined joined
+            && joined.log.getLogId() == lookupServerId
+            && !joined.mayBeDeposed()
+        ? joined.log.awaitReadBarrier().thenCompose(_ -> locateInMap(request))
+        : master.call(DataMethods.LOCATE, request);
+  }
+
+  /** Only the master can say that a table does not exist. */
+  private CompletableFuture<LocateResponse> locateInMap(LocateRequest request) {
     return cluster
         .locate(request)
         .map(CompletableFuture::completedFuture)
@@ -374,9 +423,16 @@ public final class RegionServer implements Service {
         .serve(
             method,
             request ->
-                membership instanceof Joined joined
-                    ? handler.apply(joined.host, request)
-                    : failedFuture(createJoiningException()));
+                switch (membership) {
+                  // Unlike a rejection for overload, this failure makes a client look the location
+                  // up.
+                  case Joined joined when joined.mayBeDeposed() ->
+                      Futures.fail(
+                          ErrorCode.UNAVAILABLE,
+                          process.name() + " reaches no quorum of its log's file servers");
+                  case Joined joined -> handler.apply(joined.host, request);
+                  default -> failedFuture(createJoiningException());
+                });
   }
 
   private long getNowNanos() {

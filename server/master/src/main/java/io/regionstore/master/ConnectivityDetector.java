@@ -1,0 +1,64 @@
+package io.regionstore.master;
+
+import io.regionstore.metadata.MasterRegistry;
+import io.regionstore.runtime.OutageProbe;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds the servers that respond to heartbeats but cannot call the coordinators or the master, and
+ * so can neither flush nor open a region. An outage that this master or most other processes share
+ * counts against no server, because new owners would have it too.
+ */
+final class ConnectivityDetector {
+  /** Longer than the reconnection of a process after a leader election among the coordinators. */
+  private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(6);
+
+  private static final Duration MAX_OWN_OUTAGE = Duration.ofSeconds(2);
+
+  private final MasterTerm term;
+  private final OutageProbe coordinationProbe;
+  private final AgeTracker isolationAges = new AgeTracker();
+  private Set<Long> isolatedIds = Set.of();
+
+  ConnectivityDetector(MasterTerm term) {
+    this.term = term;
+    coordinationProbe = new OutageProbe(term.getLoop());
+  }
+
+  void startProbing() {
+    coordinationProbe.startProbing(
+        term::isActive, new MasterRegistry(term.getContext().coordinationStore())::read);
+  }
+
+  boolean isIsolated(long serverId) {
+    return isolatedIds.contains(serverId);
+  }
+
+  /** Returns the ids of the {@code servers} that have been isolated for the timeout. */
+  List<Long> detectFailures(List<ServerSession> servers) {
+    List<ServerSession> connectedServers =
+        servers.stream().filter(server -> !server.isDisconnected).toList();
+    boolean isOutageShared =
+        coordinationProbe.hasOutageLongerThan(MAX_OWN_OUTAGE)
+            || connectedServers.isEmpty()
+            || 2 * countProcesses(connectedServers) < countProcesses(servers) - 1;
+    List<Long> serverIds =
+        servers.stream()
+            .filter(server -> server.isDisconnected && !isOutageShared)
+            .map(ServerSession::getId)
+            .toList();
+    isolatedIds = Set.copyOf(serverIds);
+    long nowNanos = term.getNowNanos();
+    isolationAges.setPresentIds(serverIds, nowNanos);
+    return serverIds.stream()
+        .filter(
+            serverId -> isolationAges.getAge(serverId, nowNanos).compareTo(ISOLATION_TIMEOUT) > 0)
+        .toList();
+  }
+
+  private static long countProcesses(List<ServerSession> servers) {
+    return servers.stream().map(server -> server.record.getAddress()).distinct().count();
+  }
+}
