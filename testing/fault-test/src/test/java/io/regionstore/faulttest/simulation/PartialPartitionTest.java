@@ -59,6 +59,7 @@ class PartialPartitionTest {
     script.put("a", "initial");
     partitionNode(owner, masters);
     partitionNode(owner, fileServers.subList(reachableFileServerCount, fileServers.size()));
+    script.simulation.getCoordination().partition(owner.getAddress());
     script.put("a", "pending");
     script.simulation.runFor(Duration.ofSeconds(5));
 
