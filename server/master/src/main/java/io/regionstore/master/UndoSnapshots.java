@@ -11,6 +11,7 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * Commits a change that destroys data together with a snapshot of the table.
@@ -23,8 +24,8 @@ final class UndoSnapshots {
 
   private static final String NAME_PREFIX = "undo-";
 
-  // Two flushes leave time for the copy within a client's default timeout of 30 s.
-  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(12);
+  // Two steps leave time for the copy within a client's default timeout of 30 s.
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(12);
 
   private final MasterTerm term;
   private final MetadataStore store;
@@ -69,14 +70,10 @@ final class UndoSnapshots {
    */
   <T> CompletableFuture<T> commitWithSnapshot(
       long tableId, PendingDrop drop, Function<MetadataEdit, T> change) {
-    // A table that cannot be flushed fails here, before the mark rejects any write.
-    CompletableFuture<Void> initialFlush =
-        drop.equals(PendingDrop.getDefaultInstance())
-            ? Futures.completedVoid()
-            : flushTable(tableId);
-    return initialFlush
+    // A table with an unavailable region fails here, before the mark rejects any write.
+    return runStep(tableId, regionAdmin::awaitTableServing)
         .thenCompose(_ -> store.update(edit -> setPendingDrop(tableId, drop, edit)))
-        .thenCompose(_ -> flushTable(tableId))
+        .thenCompose(_ -> runStep(tableId, regionAdmin::flushRegions))
         .thenCompose(
             _ ->
                 writer.writeSnapshot(
@@ -101,15 +98,17 @@ final class UndoSnapshots {
     edit.putRow(MetadataRows.of(snapshot.build()));
   }
 
-  private CompletableFuture<Void> flushTable(long tableId) {
+  /** Runs {@code step} once no server has an earlier schema. Any failure is retryable. */
+  private CompletableFuture<Void> runStep(
+      long tableId, LongFunction<CompletableFuture<Void>> step) {
     String tableName = state.getTableById(tableId).getSchema().getName();
     return term.applyTimeout(
-            monitor.awaitMapPropagated().thenCompose(_ -> regionAdmin.flushRegions(tableId)),
-            FLUSH_TIMEOUT,
+            monitor.awaitMapPropagated().thenCompose(_ -> step.apply(tableId)),
+            STEP_TIMEOUT,
             () ->
                 new StoreException(
                     ErrorCode.UNAVAILABLE,
-                    "its flush timed out after " + FLUSH_TIMEOUT.toSeconds() + " s"))
+                    "its regions were not flushed within " + STEP_TIMEOUT.toSeconds() + " s"))
         .exceptionallyCompose(
             failure ->
                 Futures.fail(
