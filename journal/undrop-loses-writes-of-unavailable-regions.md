@@ -17,4 +17,4 @@ If the regions serve but cannot flush, each attempt rejects writes for 12 s.
 **What remains.** An incomplete snapshot of an earlier version stays incomplete, and is listed as such.
 
 **Tests.** `MaintenanceProofTest.rejectsDropAndAlterationWithoutCompleteUndoSnapshot` failed without the fix. `UndoTest` had asserted the loss, and the fault tests skipped
-an incomplete or missing undo snapshot. They now report both, unless the undo period has passed or a disk was full.
+an incomplete or missing undo snapshot. They now undrop every table that they drop, and report a missing snapshot unless the undo period has passed or a disk was full.

@@ -53,6 +53,9 @@ public sealed interface Event {
    */
   record SnapshotScan(Interval time, RangeScan scan) implements Event {}
 
+  /** A dropped table had no undo snapshot. {@code time} starts with the request for the drop. */
+  record MissingUndoSnapshot(Interval time, String tableName) implements Event {}
+
   record ScannedRow(int key, RowState state) {}
 
   /** One snapshot of the table's regions. */

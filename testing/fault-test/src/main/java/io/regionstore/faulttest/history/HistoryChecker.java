@@ -58,6 +58,8 @@ public final class HistoryChecker {
     events.forEach(checker::checkEvent);
     BoundaryChecker.findViolations(events, settings.get(MasterSettings.MERGE_QUIET_TIME))
         .forEach(checker::addViolation);
+    UndoRules.findViolations(events, settings.get(MasterSettings.UNDO_PERIOD))
+        .forEach(checker::addViolation);
     checker.outageViolations.forEach(checker::addViolation);
     checker.operationsByKey.values().stream()
         .map(operations -> RowLinearizer.findViolation(operations, checker.expiryRules))
@@ -101,6 +103,7 @@ public final class HistoryChecker {
       case Event.SplitRequest _,
           Event.MergeRequest _,
           Event.Move _,
+          Event.MissingUndoSnapshot _,
           Event.Fault _,
           Event.WrongClocks _ -> {}
     }

@@ -60,8 +60,7 @@ final class SnapshotProbe {
     return admin
         .createSnapshot(tableName, name)
         .thenCompose(_ -> scanClone(name, history.measureSince(startNanos)))
-        .thenCompose(_ -> dropUnderWrites(name))
-        .thenCompose(acknowledgedCount -> checkUndrop(name, acknowledgedCount))
+        .thenCompose(_ -> checkUndrop(name))
         .thenCompose(_ -> removeClonesAndSnapshots());
   }
 
@@ -135,20 +134,25 @@ final class SnapshotProbe {
         .increment(COUNTER_KEY, RowFormat.DATA_FAMILY, RowFormat.COUNTER, 1);
   }
 
-  /** The undo snapshot may be gone, after a full disk or a step of cluster time. */
-  private CompletableFuture<Void> checkUndrop(String name, long acknowledgedCount) {
-    return admin
-        .listSnapshots()
+  /** {@link UndoRules} decides whether the undo snapshot may be gone. */
+  private CompletableFuture<Void> checkUndrop(String name) {
+    long startNanos = history.getNanos();
+    return dropUnderWrites(name)
         .thenCompose(
-            snapshots ->
-                snapshots.stream()
-                        .anyMatch(
-                            snapshot -> snapshot.tableName().equals(name) && snapshot.isComplete())
-                    ? ignoreNotFound(
-                        admin
-                            .undropTable(name)
-                            .thenCompose(_ -> checkCounter(name, acknowledgedCount)))
-                    : Futures.completedVoid());
+            acknowledgedCount ->
+                ignoreNotFound(
+                    admin
+                        .undropTable(name)
+                        .whenComplete(
+                            (_, failure) -> {
+                              if (failure != null
+                                  && StoreException.getCode(failure) == ErrorCode.NOT_FOUND) {
+                                history.add(
+                                    new Event.MissingUndoSnapshot(
+                                        history.measureSince(startNanos), name));
+                              }
+                            })
+                        .thenCompose(_ -> checkCounter(name, acknowledgedCount))));
   }
 
   private CompletableFuture<Void> checkCounter(String name, long acknowledgedCount) {

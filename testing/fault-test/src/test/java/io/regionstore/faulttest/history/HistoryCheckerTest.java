@@ -15,6 +15,7 @@ import io.regionstore.faulttest.history.Event.ScannedRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -48,6 +49,22 @@ class HistoryCheckerTest {
     assertThat(findInvariants(laterPut, emptySnapshot)).isEmpty();
     assertThat(findInvariants(FIRST_PUT, emptySnapshot)).containsExactly("LINEARIZABLE");
     assertThat(findInvariants(laterPut, snapshotWithRow)).containsExactly("LINEARIZABLE");
+  }
+
+  @Test
+  void allowsMissingUndoSnapshotOnlyAfterFullDiskOrUndoPeriod() {
+    Event missing = new Event.MissingUndoSnapshot(createInterval(2, 3), "table");
+    Event expired =
+        new Event.MissingUndoSnapshot(
+            new Event.Interval(0, Duration.ofHours(24).toNanos()), "table");
+    assertThat(
+            findInvariants(FIRST_PUT, missing, new Event.Fault(createInterval(1, 4), "kill", "a")))
+        .containsExactly("UNDO");
+    assertThat(
+            findInvariants(
+                FIRST_PUT, missing, new Event.Fault(createInterval(1, 4), "full-disk", "a")))
+        .isEmpty();
+    assertThat(findInvariants(FIRST_PUT, expired)).isEmpty();
   }
 
   @Test

@@ -168,7 +168,7 @@ final class ClusterRun {
 
   private Result execute(Consumer<ClusterRun> scenario) {
     startLoad();
-    faults = new FaultInjector(cluster, clientProcesses);
+    faults = new FaultInjector(cluster, clientProcesses, history);
     simulation.runFor(Duration.ofMillis(300));
     scenario.accept(this);
     isScenarioOver = true;

@@ -1,5 +1,8 @@
 package io.regionstore.faulttest.simulation;
 
+import io.regionstore.faulttest.history.Event;
+import io.regionstore.faulttest.history.History;
+import io.regionstore.faulttest.history.UndoRules;
 import io.regionstore.faulttest.simulation.Node.Role;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.EventLoop;
@@ -56,6 +59,7 @@ final class FaultInjector {
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
+  private final History history;
   private final SimulatedNetwork network;
   private final SimulatedCoordination coordination;
   private final RandomGenerator random;
@@ -69,7 +73,8 @@ final class FaultInjector {
   private int injectedCount;
 
   /** Faults apply to the servers, and network faults also to {@code clients}. */
-  FaultInjector(SimulatedCluster cluster, List<SimulatedProcess> clients) {
+  FaultInjector(SimulatedCluster cluster, List<SimulatedProcess> clients, History history) {
+    this.history = history;
     this.cluster = cluster;
     this.simulation = cluster.getSimulation();
     this.network = simulation.getNetwork();
@@ -268,7 +273,12 @@ final class FaultInjector {
   }
 
   private void fillDisk(SimulatedDisk disk) {
-    injectUntilEnd(() -> disk.setCapacityBytes(disk.getUsedBytes()), disk::removeCapacityLimit);
+    injectedCount++;
+    disk.setCapacityBytes(disk.getUsedBytes());
+    Duration duration = drawDuration();
+    schedule(duration, disk::removeCapacityLimit);
+    var time = new Event.Interval(history.getNanos(), history.getNanos() + duration.toNanos());
+    history.add(new Event.Fault(time, UndoRules.FULL_DISK_FAULT_KIND, "a file server"));
   }
 
   private void slowDown(SimulatedProcess process) {

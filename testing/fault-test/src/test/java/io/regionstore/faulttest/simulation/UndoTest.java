@@ -3,7 +3,9 @@ package io.regionstore.faulttest.simulation;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.SnapshotInfo;
 import io.regionstore.client.TableChange;
@@ -152,7 +154,7 @@ class UndoTest {
   }
 
   @Test
-  void dropsTableWithUnavailableRegionAndKeepsOtherRegions() {
+  void rejectsDropWhileRegionIsUnavailableAndServesOtherRegions() {
     script.splitAt("m");
     Node brokenServer = script.findOtherServer(script.findOwner("a"));
     script.moveRegion("z", brokenServer);
@@ -167,11 +169,19 @@ class UndoTest {
                     .or(NetworkRule.matchRequests(ClusterMethods.MAINTAIN_TABLE))
                     .and(message -> message.destination().equals(brokenServer.getAddress())));
 
-    script.await(script.admin.dropTable(TABLE));
+    CompletableFuture<Void> drop = script.admin.dropTable(TABLE);
+    script.simulation.runFor(Duration.ofSeconds(1));
+    script.simulation.await(
+        script.table.put("b", FAMILY, "q", "concurrent"), Duration.ofSeconds(1));
+    assertThatThrownBy(() -> script.await(drop))
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageContaining("--purge");
+    assertThat(listSnapshots()).isEmpty();
 
     outage.remove();
-    assertThat(listSnapshots()).extracting(SnapshotInfo::isComplete).containsExactly(false);
-    assertThat(restoreNewestSnapshot()).containsExactly("available");
+    script.await(script.admin.dropTable(TABLE));
+    assertThat(listSnapshots()).extracting(SnapshotInfo::isComplete).containsExactly(true);
+    assertThat(restoreNewestSnapshot()).containsExactly("available", "concurrent", "unavailable");
   }
 
   @Test
