@@ -8,6 +8,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeRecord;
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,9 +56,7 @@ final class LossDeclarer {
                         _ ->
                             inventory
                                 .findMember(nodeName)
-                                .map(
-                                    member ->
-                                        coordinatorAdmin.declareLost(member.address().toString()))
+                                .map(member -> declareCoordinatorLost(member.address()))
                                 .orElseGet(() -> storeDeclaration(nodeName, inventory))))
         .thenRun(() -> LOGGER.warn("an operator has declared {} lost", nodeName));
   }
@@ -88,6 +88,30 @@ final class LossDeclarer {
                       .formatted(nodeName, heartbeat.getIdentity().getAddress()));
               return checkNodeIsDown(nodeName, laterLiveness);
             });
+  }
+
+  /**
+   * The members forget a declaration when another process takes that position, so the registry gets
+   * it too. That needs the quorum for which the declaration may be a precondition, and is not
+   * awaited.
+   */
+  private CompletableFuture<Void> declareCoordinatorLost(Address address) {
+    Supplier<CompletableFuture<Void>> registryUpdate =
+        () ->
+            registry.updateRecords(
+                records ->
+                    completedFuture(
+                        markLost(
+                            NodeRegistry.getNameAt(address, records),
+                            records,
+                            /* isKnownElsewhere= */ true)));
+    return coordinatorAdmin
+        .declareLost(address.toString())
+        .thenRun(
+            () ->
+                Futures.logFailure(
+                    Futures.retry(context.environment(), Futures::isTransient, registryUpdate),
+                    "recording the loss of " + address));
   }
 
   /** Stores the declaration about any node but a coordinator, which requires a quorum. */
