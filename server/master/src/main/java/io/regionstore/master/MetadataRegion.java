@@ -177,6 +177,9 @@ final class MetadataRegion implements MetadataStorage {
     long maxRowBytes = Math.max(settings.get(StorageSettings.MAX_ROW_SIZE), MIN_ROW_LIMIT_BYTES);
     return context.withSettings(
         settings
+            // No command compacts this region, and a rejected write would stop every commit.
+            .withValue(RegionSettings.AUTOMATIC_COMPACTION, "true")
+            .withValue(RegionSettings.MAX_FILE_COUNT, Integer.toString(Integer.MAX_VALUE))
             .withValue(StorageSettings.MAX_ROW_SIZE, Long.toString(maxRowBytes))
             .withValue(RegionSettings.FLUSH_SIZE, Long.toString(flushSizeBytes))
             .withValue(StorageSettings.BLOCK_CACHE_SIZE, Long.toString(cacheBytes)));
