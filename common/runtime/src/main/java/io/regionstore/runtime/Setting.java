@@ -28,6 +28,23 @@ public record Setting<T>(
     return new Setting<>(key, defaultText, description, Units::parseSize);
   }
 
+  /** Returns a setting whose value is a number of bytes up to {@code maxBytes}. */
+  public static Setting<Long> ofSize(
+      String key, String defaultText, long maxBytes, String description) {
+    return new Setting<>(
+        key,
+        defaultText,
+        description,
+        text -> {
+          long sizeBytes = Units.parseSize(text);
+          if (sizeBytes > maxBytes) {
+            throw new IllegalArgumentException(
+                "expected at most %d bytes, got '%s'".formatted(maxBytes, text));
+          }
+          return sizeBytes;
+        });
+  }
+
   /** Returns a setting whose value is a duration, such as {@code 250ms}. */
   public static Setting<Duration> ofDuration(String key, String defaultText, String description) {
     return new Setting<>(key, defaultText, description, Units::parseDuration);

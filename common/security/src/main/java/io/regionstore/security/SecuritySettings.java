@@ -1,6 +1,7 @@
 package io.regionstore.security;
 
 import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.Units;
 import java.time.Duration;
 import java.util.List;
 
@@ -14,11 +15,12 @@ public final class SecuritySettings {
               + " host. `security.mode=tls` requires it. A relative path starts at the directory of"
               + " the configuration file.");
   public static final Setting<Duration> RIGHTS_REFRESH_INTERVAL =
-      Setting.ofDuration(
+      new Setting<>(
           "security.rights-refresh-interval",
           "1s",
           "How often each process reads the clients' rights from the coordinators, and so how long"
-              + " a grant or revocation takes. Each read costs the coordinators one transaction.");
+              + " a grant or revocation takes. Each read costs the coordinators one transaction.",
+          Units::parsePositiveDuration);
 
   public static final List<Setting<?>> ALL = List.of(CREDENTIAL, RIGHTS_REFRESH_INTERVAL);
 

@@ -8,7 +8,6 @@ import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
-import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.BackgroundQueue;
@@ -58,7 +57,6 @@ import java.util.stream.Stream;
 
 /** The log-structured {@link StorageEngine}. */
 public final class LsmStorageEngine implements StorageEngine {
-  private static final int MAX_BLOCK_BYTES = 16 << 20;
 
   /** A merge joins the rows of each series, which are read together. See journal/codecs.md. */
   private static final int MERGED_SERIES_BLOCK_FACTOR = 2;
@@ -81,7 +79,7 @@ public final class LsmStorageEngine implements StorageEngine {
 
   public LsmStorageEngine(Environment environment, FileAccess fileAccess, Settings settings) {
     long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
-    Limits.checkLength("setting " + StorageSettings.BLOCK_SIZE.key(), blockBytes, MAX_BLOCK_BYTES);
+
     var cache =
         new BlockCache(
             environment.getEventLoop(),

@@ -10,6 +10,9 @@ import java.util.List;
 public final class StorageSettings {
   private static final Duration MIN_DEDUPLICATION_RETENTION = Duration.ofMinutes(4);
 
+  /** A block, or a long scan page, must fit in one message. */
+  private static final int MAX_BUFFER_BYTES = 16 << 20;
+
   public static final Setting<Long> BLOCK_CACHE_SIZE =
       Setting.ofSize(
           "storage.block-cache-size",
@@ -31,7 +34,8 @@ public final class StorageSettings {
       Setting.ofSize(
           "storage.block-size",
           "8KiB",
-          "The uncompressed size of a store file block. Larger blocks compress better, and make"
+          MAX_BUFFER_BYTES,
+          "The uncompressed size of a store file block, at most 16MiB. Larger blocks compress better, and make"
               + " a cache miss cost more.");
 
   public static final Setting<Long> MAX_FILE_SIZE =
@@ -47,17 +51,18 @@ public final class StorageSettings {
           "The most bytes a second that a server's compactions write, plus 16 times what its flushes do. Below that, they drain their backlog over 20 s, and write at least an eighth of this value.");
 
   public static final Setting<Long> MAX_ROW_SIZE =
-      new Setting<>(
+      Setting.ofSize(
           "storage.max-row-size",
           "32MiB",
-          "The size of a row's cells above which a write to the row is rejected. Deletes still work. It is at most 64MiB. Add 16 bytes of heap for each byte above the default.",
-          StorageSettings::parseMaxRowSize);
+          Limits.MAX_ROW_BYTES,
+          "The size of a row's cells above which a write to the row is rejected. Deletes still work. It is at most 64MiB. Add 16 bytes of heap for each byte above the default.");
 
   public static final Setting<Long> SCAN_PAGE_SIZE =
       Setting.ofSize(
           "storage.scan-page-size",
           "256KiB",
-          "The size at which a scan page ends. It also bounds the rows that one page examines. A long scan of the Java client gets four times this size from a server that has no small requests.");
+          MAX_BUFFER_BYTES,
+          "The size at which a scan page ends, at most 16MiB. It also bounds the rows that one page examines. A long scan of the Java client gets four times this size from a server that has no small requests.");
 
   public static final Setting<Duration> DEDUPLICATION_RETENTION =
       new Setting<>(
@@ -79,15 +84,6 @@ public final class StorageSettings {
           DEDUPLICATION_RETENTION);
 
   private StorageSettings() {}
-
-  private static long parseMaxRowSize(String text) {
-    long sizeBytes = Units.parseSize(text);
-    if (sizeBytes > Limits.MAX_ROW_BYTES) {
-      throw new IllegalArgumentException(
-          "expected at most %d bytes, got '%s'".formatted(Limits.MAX_ROW_BYTES, text));
-    }
-    return sizeBytes;
-  }
 
   private static Duration parseDeduplicationRetention(String text) {
     Duration retention = Units.parseDuration(text);

@@ -134,11 +134,21 @@ record ClusterDefinition(
   }
 
   /**
-   * Returns these processes, which may have stored data, with all other values of {@code other}.
+   * Returns {@code other}, with those of these processes that may have stored data. If {@code
+   * other} has no process yet, the default ones remain too.
    */
   ClusterDefinition withLaunchOptionsOf(ClusterDefinition other) {
+    List<ProcessDefinition> keptProcesses =
+        processes.stream()
+            .filter(
+                process ->
+                    process.role().hasDataDirectory()
+                        || other.processes.contains(process)
+                        || (other.processes.isEmpty()
+                            && process.number() <= DEFAULT_COUNTS.getOrDefault(process.role(), 0)))
+            .toList();
     return new ClusterDefinition(
-        processes, other.settings, other.cpuList, other.mainClass, other.jvmOptions);
+        keptProcesses, other.settings, other.cpuList, other.mainClass, other.jvmOptions);
   }
 
   List<ProcessDefinition> getProcesses(Role role) {

@@ -43,6 +43,33 @@ class ClusterDefinitionTest {
   }
 
   @Test
+  void failedStartKeepsOnlyTheAddedProcessesThatMayHaveData() {
+    ClusterDefinition restored =
+        definition
+            .applyOptions(new ClusterOptions().setRegionServerCount(6).setFileServerCount(5))
+            .withLaunchOptionsOf(definition);
+
+    assertThat(restored.getProcesses(Role.REGION_SERVER)).hasSize(3);
+    assertThat(restored.getProcesses(Role.FILE_SERVER)).hasSize(5);
+    assertThat(restored.applyOptions(new ClusterOptions().setRegionServerCount(9)).processes())
+        .extracting(ProcessDefinition::port)
+        .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "storage.block-size, 64MiB",
+    "storage.scan-page-size, 1GiB",
+    "master.heartbeat-interval, 0s",
+    "master.failure-timeout, 0s",
+    "security.rights-refresh-interval, 0s"
+  })
+  void rejectsValueWithWhichAProcessCannotWork(String key, String value) {
+    assertThatThrownBy(() -> definition.applyOptions(new ClusterOptions().putSetting(key, value)))
+        .hasMessageContaining("invalid setting %s=%s: expected", key, value);
+  }
+
+  @Test
   void emptyValueRestoresDefault() {
     var options = new ClusterOptions().putSetting("server.log-level", "");
     assertThat(definition.applyOptions(options).settings().values()).isEmpty();
