@@ -46,6 +46,13 @@ public interface Disk {
     /** Fills {@code target} from {@code offset}, or stops at the end of the file. */
     void read(long offset, ByteBuffer target) throws IOException;
 
+    /**
+     * Returns a view of this file whose reads bypass any page cache. Closing this file closes it.
+     */
+    default DiskFile getUncachedView() {
+      return this;
+    }
+
     void write(long offset, ByteBuffer source) throws IOException;
 
     /** Shortens the file to {@code sizeBytes}, if it is longer. */

@@ -48,6 +48,9 @@ public interface FileService {
    */
   long importSealedRecord(long fileId, ByteString record);
 
+  /** Caches the records of those of {@code fileIds} that exist, so that reads need no catalog. */
+  CompletableFuture<Void> loadSealedRecords(Set<Long> fileIds);
+
   /** Deletes a file permanently. Succeeds if it is absent. */
   CompletableFuture<Void> deleteFile(long fileId);
 

@@ -22,6 +22,14 @@ public interface FileWriter {
   /** Returns whether a replica has failed or lags, and a new file would get a better set. */
   boolean shouldReplace();
 
+  /**
+   * Returns how many bytes of new writes fit on two replicas of a log segment. It may be negative.
+   */
+  long getAdmissibleBytes();
+
+  /** Returns whether an append to a log segment would fail for lack of disk space. */
+  boolean isDiskFull();
+
   /** Completes once every append is fsynced on two replicas and the catalog has the length. */
   CompletableFuture<Void> seal();
 

@@ -66,6 +66,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private final CompletableFuture<Void> fencedFuture = new CompletableFuture<>();
   private @Nullable LogFencedException closedFailure;
   private boolean isBarrierInFlight;
+  private boolean isAwaitingSpace;
   private long lastAppendLatencyNanos = Long.MAX_VALUE;
   private long lastResponseNanos;
 
@@ -173,6 +174,12 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   }
 
   @Override
+  public boolean isOutOfSpace() {
+    Segment current = segments.getCurrent();
+    return current != null && current.getWriter().getAdmissibleBytes() < batches.getPendingBytes();
+  }
+
+  @Override
   public long getAppendDelayNanos() {
     return batches.getOldestAgeNanos();
   }
@@ -241,6 +248,11 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
       Segment segment = getUsableSegment();
       // A due roll waits until the pipeline is empty, so that it repeats no entry.
       if (segment == null || (batches.getSentCount() > 0 && selectRollTarget().isPresent())) {
+        return;
+      }
+      // A rejected append would close the segment, which the read barriers still need.
+      isAwaitingSpace = segment.getWriter().isDiskFull();
+      if (isAwaitingSpace) {
         return;
       }
       ByteBuffer encoded = encoder.tryEncode(batches.finishNextBatch(segment.getFileId()));
@@ -342,7 +354,8 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     long maxBytes = segmentSizeBytes + dictionaries.getSegmentExtensionBytes();
     if (current == null
         || current.getDurableBytes() + batches.getSentBytes() >= maxBytes
-        || current.isExpired(loop.getMonotonicNanos())) {
+        || current.isExpired(loop.getMonotonicNanos())
+        || (segments.isReleased(current) && isOutOfSpace())) {
       return segments.selectSpare();
     }
     return current.isHealthy()
@@ -385,6 +398,9 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     }
     hasResponseSinceCheck = false;
     rollIfDue();
+    if (isAwaitingSpace) {
+      scheduleBatch(/* isContended= */ false);
+    }
   }
 
   private void handleStall() {

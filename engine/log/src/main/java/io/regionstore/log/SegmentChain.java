@@ -109,6 +109,11 @@ final class SegmentChain {
     }
   }
 
+  /** Returns whether {@code segment} has entries, none of which is still needed. */
+  boolean isReleased(Segment segment) {
+    return segment.getDurableBytes() > 0 && segment.getLastDurableLsn() <= releasedLsn;
+  }
+
   long getRetainedBytes() {
     long retainedBytes = 0;
     for (Segment segment : usedSegments) {

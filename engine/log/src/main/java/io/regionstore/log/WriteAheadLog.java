@@ -57,6 +57,9 @@ public interface WriteAheadLog {
    */
   Duration getStallDuration();
 
+  /** Returns whether the file servers have too little space for entries beyond the pending ones. */
+  boolean isOutOfSpace();
+
   /** Returns how long the oldest append that is not durable has waited, or 0. */
   long getAppendDelayNanos();
 

@@ -129,6 +129,11 @@ final class InMemoryFiles {
     }
 
     @Override
+    public CompletableFuture<Void> loadSealedRecords(Set<Long> fileIds) {
+      return Futures.completedVoid();
+    }
+
+    @Override
     public CompletableFuture<Void> deleteFile(long fileId) {
       return callRemotely(() -> Optional.ofNullable(filesById.remove(fileId)))
           .thenAccept(removed -> removed.ifPresent(file -> file.isFenced = true));
@@ -220,6 +225,16 @@ final class InMemoryFiles {
     public CompletableFuture<Void> confirmNotFenced() {
       barrierCount++;
       return callReplicas(() -> {});
+    }
+
+    @Override
+    public long getAdmissibleBytes() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isDiskFull() {
+      return false;
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.regionstore.master;
 
 import io.regionstore.fileservice.FileHealthReport;
-import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileService.FileSummary;
+import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.log.LogService;
 import io.regionstore.protocol.CheckReport;
@@ -14,6 +14,7 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.protocol.SplitInTransition;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.PeriodicTasks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ import java.util.stream.Collectors;
  */
 final class ConsistencyChecker {
   private static final Duration MAX_SETTLING_TIME = Duration.ofSeconds(30);
+  private static final Duration FULL_DISK_REPORT_DELAY = Duration.ofSeconds(5);
   private static final int MAX_REPORTED_VIOLATIONS = 1_000;
   private static final int MAX_GARBAGE_SAMPLE_COUNT = 10;
 
@@ -46,7 +48,7 @@ final class ConsistencyChecker {
   private final ServerRecovery recovery;
   private final SplitResolver splitResolver;
   private final MergeCoordinator merges;
-  private final FileService fileService;
+  private final FileServiceClient fileService;
   private final LogService logService;
   private final FileRepairer repairer;
 
@@ -57,7 +59,7 @@ final class ConsistencyChecker {
       ServerRecovery recovery,
       SplitResolver splitResolver,
       MergeCoordinator merges,
-      FileService fileService,
+      FileServiceClient fileService,
       LogService logService,
       FileRepairer repairer) {
     this.term = term;
@@ -72,6 +74,29 @@ final class ConsistencyChecker {
   }
 
   CompletableFuture<CheckReport> checkCluster() {
+    CompletableFuture<CheckReport> report = checkInvariants();
+    PeriodicTasks.repeatAtInterval(
+        term.getLoop(),
+        FULL_DISK_REPORT_DELAY,
+        () -> !report.isDone() && term.isActive(),
+        () -> reportFullDisks(report));
+    return report;
+  }
+
+  /** The check waits for the metadata to be durable, which full disks prevent indefinitely. */
+  private void reportFullDisks(CompletableFuture<CheckReport> report) {
+    List<String> serverNames = fileService.listServersBlockingMetadata();
+    if (!serverNames.isEmpty()) {
+      report.complete(
+          CheckReport.newBuilder()
+              .addViolations(
+                  "AVAILABLE: the disks of %s are too full for the metadata log, so the other invariants and the counts are not verified"
+                      .formatted(serverNames))
+              .build());
+    }
+  }
+
+  private CompletableFuture<CheckReport> checkInvariants() {
     return store
         .read(this::takeSnapshot)
         .thenCompose(

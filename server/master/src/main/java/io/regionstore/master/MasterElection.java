@@ -165,7 +165,7 @@ final class MasterElection {
 
   /** The term inherits the standby's file service, and so need not discover the file servers. */
   private CompletableFuture<Void> succeedLeader(Optional<MasterRecord> leader) {
-    var fileService = new FileServiceClient(context);
+    var fileService = new FileServiceClient(context, /* isMetadata= */ true);
     long termNumber = leader.map(MasterRecord::getTerm).orElse(0L) + 1;
     return awaitFailure(leader, fileService)
         .thenCompose(

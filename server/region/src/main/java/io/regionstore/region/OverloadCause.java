@@ -9,6 +9,7 @@ enum OverloadCause {
   PENDING_READS("too many reads are waiting for the log"),
   LOG_DELAY("the log is too slow for the request's timeout"),
   LOG_BACKLOG("the file servers are not keeping up with the log"),
+  DISK_FULL("the file servers' disks are full; see file-server.reserved-space"),
   MEMTABLE_MEMORY("the memtables exceed region.memtable-memory"),
   LOG_SIZE("flushes are not keeping up with region.log-max-size"),
   FILE_COUNT("the region has more than region.max-file-count files");

@@ -38,10 +38,14 @@ final class RegionAcceptor {
     this.commitQueue = commitQueue;
   }
 
-  /** Warms the cache for the regions of {@code records}. The future never fails. */
+  /**
+   * Warms the cache for the regions of {@code records}. Fails only if the records of their files
+   * cannot be loaded, without which no read would succeed here.
+   */
   CompletableFuture<Void> prefetchRegions(List<RegionRecord> records) {
     return Futures.awaitEnd(Futures.awaitAll(records.stream().map(opener::prefetchFiles).toList()))
-        .acceptEither(Futures.sleep(host.environment().getEventLoop(), MAX_PREFETCH_WAIT), _ -> {});
+        .acceptEither(Futures.sleep(host.environment().getEventLoop(), MAX_PREFETCH_WAIT), _ -> {})
+        .runAfterBoth(opener.loadFileRecords(records), () -> {});
   }
 
   /** Completes when the regions serve here, and fails if they never will by this request. */

@@ -133,6 +133,7 @@ public final class RegionHost {
     opener =
         new RegionOpener(
             host,
+            fileService,
             commitQueue,
             new LogReplayer(host, logService, flusher, jobCommitter),
             flusher,

@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.fileservice.FileService;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,7 @@ final class RegionOpener {
   private static final int MAX_PREFETCHES_DURING_REPLAY = 8;
 
   private final HostContext host;
+  private final FileService fileService;
   private final CommitQueue commitQueue;
   private final LogReplayer replayer;
   private final Flusher flusher;
@@ -42,11 +45,13 @@ final class RegionOpener {
 
   RegionOpener(
       HostContext host,
+      FileService fileService,
       CommitQueue commitQueue,
       LogReplayer replayer,
       Flusher flusher,
       HeldRejections heldRejections) {
     this.host = host;
+    this.fileService = fileService;
     this.commitQueue = commitQueue;
     this.replayer = replayer;
     this.flusher = flusher;
@@ -109,7 +114,22 @@ final class RegionOpener {
       LOGGER.info("Opened {} regions", regions.size());
       regions.forEach(Region::markOnline);
       heldRejections.releaseAll();
+      Futures.logFailure(
+          Futures.retry(
+              host.environment(),
+              failure -> host.isRunning() && Futures.isTransient(failure),
+              () -> loadFileRecords(regions.stream().map(Region::getRecord).toList())),
+          "Loading the file records of opened regions");
     }
+  }
+
+  /** Loads what reads of the regions' files would otherwise request from the coordinators. */
+  CompletableFuture<Void> loadFileRecords(List<RegionRecord> records) {
+    return fileService.loadSealedRecords(
+        records.stream()
+            .flatMap(record -> record.getFilesList().stream())
+            .map(FileReference::getFileId)
+            .collect(Collectors.toSet()));
   }
 
   /** Loads the indexes of a region's newest files. */

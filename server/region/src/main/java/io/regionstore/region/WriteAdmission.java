@@ -50,6 +50,9 @@ final class WriteAdmission {
   }
 
   private @Nullable Rejection checkLimits(double share) {
+    if (host.log().isOutOfSpace()) {
+      return Rejections.createOverloaded(OverloadCause.DISK_FULL);
+    }
     if (host.log().getPendingBytes() > share * maxPendingLogBytes) {
       return Rejections.createOverloaded(OverloadCause.LOG_BACKLOG);
     }

@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,7 @@ public final class FileServiceClient implements FileService {
   private static final int MAX_CLOSED_WRITER_COUNT = 1024;
 
   private final ProcessContext context;
+  private final boolean isMetadata;
   private final Environment environment;
   private final Catalog catalog;
   private final SealedFileCache cache;
@@ -66,6 +69,12 @@ public final class FileServiceClient implements FileService {
 
   /** Starts to look for file servers. May be called on any thread. */
   public FileServiceClient(ProcessContext context) {
+    this(context, /* isMetadata= */ false);
+  }
+
+  /** With {@code isMetadata}, logs may use the space that file servers reserve for the master. */
+  public FileServiceClient(ProcessContext context, boolean isMetadata) {
+    this.isMetadata = isMetadata;
     this.context = context;
     this.environment = context.environment();
     this.catalog = new Catalog(context.coordinationStore());
@@ -162,6 +171,11 @@ public final class FileServiceClient implements FileService {
   }
 
   @Override
+  public CompletableFuture<Void> loadSealedRecords(Set<Long> fileIds) {
+    return cache.loadFiles(fileIds);
+  }
+
+  @Override
   public CompletableFuture<Void> deleteFile(long fileId) {
     fenceOwnWriter(fileId);
     finalLengthsByFileId.remove(fileId);
@@ -212,6 +226,29 @@ public final class FileServiceClient implements FileService {
         .filter(server -> !server.isDeclaredLost())
         .map(FileServerSummary::fromServer)
         .toList();
+  }
+
+  /**
+   * Returns the servers that are too full for the metadata log, unless two failure domains have
+   * space.
+   */
+  public List<String> listServersBlockingMetadata() {
+    Map<Boolean, List<RemoteServer>> serversByAcceptance =
+        directory.getServers().stream()
+            .filter(RemoteServer::isOperational)
+            .collect(
+                Collectors.partitioningBy(
+                    it -> it.estimateLogSpace().acceptsAppends(/* isMetadata= */ true)));
+    long domainCount =
+        requireNonNull(serversByAcceptance.get(true)).stream()
+            .map(RemoteServer::getFailureDomain)
+            .distinct()
+            .count();
+    return domainCount >= FileRecords.WRITE_QUORUM
+        ? List.of()
+        : requireNonNull(serversByAcceptance.get(false)).stream()
+            .map(RemoteServer::getName)
+            .toList();
   }
 
   /** Completes once {@link #listFileServers} has the address of every registered file server. */
@@ -298,7 +335,8 @@ public final class FileServiceClient implements FileService {
             }
           }
         };
-    var writer = new ReplicatedFileWriter(context, directory, fileId, kind, servers, listener);
+    var writer =
+        new ReplicatedFileWriter(context, directory, fileId, kind, isMetadata, servers, listener);
     openWriters.put(fileId, writer);
     return writer
         .createReplicas(servers, expectedLength)

@@ -8,6 +8,7 @@ import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.disk.LogSpace;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
@@ -27,6 +28,7 @@ public final class RemoteServer {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration WRITE_PENALTY = Duration.ofSeconds(5);
   private static final Duration READ_PENALTY = Duration.ofSeconds(2);
+  private static final int PROBES_PER_FREE_SPACE = 32;
 
   /** Less than the time in which the loss of a machine is detected. */
   private static final Duration RECENT_RESPONSE_AGE = Duration.ofMillis(500);
@@ -50,6 +52,7 @@ public final class RemoteServer {
   private long readPenaltyEndNanos;
   private boolean isUnresponsiveSinceReadFailure;
   private long bulkResponseCount;
+  private long appendedBytesSinceProbe;
   private boolean isDeclaredLost;
 
   public RemoteServer(ProcessContext context, Catalog catalog, String name) {
@@ -146,6 +149,24 @@ public final class RemoteServer {
     isUnresponsiveSinceReadFailure = true;
   }
 
+  /**
+   * Returns the space of the last status less this client's appends, or no limit without a status.
+   */
+  LogSpace estimateLogSpace() {
+    return status == null
+        ? new LogSpace(Long.MAX_VALUE, 0)
+        : new LogSpace(
+            status.getFreeLogBytes() - appendedBytesSinceProbe, status.getReservedBytes());
+  }
+
+  /** Probes more often as the disk fills, because other clients use the same space. */
+  void reportAppend(int byteCount) {
+    appendedBytesSinceProbe += byteCount;
+    if (appendedBytesSinceProbe > estimateLogSpace().getAdmissibleBytes() / PROBES_PER_FREE_SPACE) {
+      Futures.logFailure(probeStatus(), "probing " + name);
+    }
+  }
+
   void reportBulkResponse() {
     bulkResponseCount++;
   }
@@ -237,6 +258,7 @@ public final class RemoteServer {
       writePenaltyEndNanos = lastResponsiveNanos;
     }
     status = newStatus;
+    appendedBytesSinceProbe = 0;
     isDeclaredLost &= !isOperational();
   }
 }

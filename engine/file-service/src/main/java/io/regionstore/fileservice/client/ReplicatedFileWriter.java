@@ -70,6 +70,8 @@ final class ReplicatedFileWriter implements FileWriter {
 
   private final long fileId;
   private final FileKind kind;
+  private final boolean isMetadata;
+  private final List<RemoteServer> listedServers;
   private final ServerDirectory directory;
   private final boolean wasPlacedLocally;
   private final Listener listener;
@@ -96,11 +98,15 @@ final class ReplicatedFileWriter implements FileWriter {
       ServerDirectory directory,
       long fileId,
       FileKind kind,
+      boolean isMetadata,
       List<ServerStatus> servers,
       Listener listener) {
     EventLoop loop = context.environment().getEventLoop();
     this.fileId = fileId;
     this.kind = kind;
+    this.isMetadata = isMetadata;
+    this.listedServers =
+        servers.stream().map(it -> directory.getServer(it.getServerName())).toList();
     this.directory = directory;
     this.wasPlacedLocally = servers.stream().anyMatch(directory::isLocal);
     this.listener = listener;
@@ -130,6 +136,7 @@ final class ReplicatedFileWriter implements FileWriter {
               .setDiskEpoch(statuses.next().getDiskEpoch())
               .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
               .setExpectedLength(expectedLength)
+              .setIsMetadata(isMetadata)
               .build();
       calls.add(callReplica(replica, methods.create(), request));
     }
@@ -187,6 +194,30 @@ final class ReplicatedFileWriter implements FileWriter {
     long healthyCount = replicas.stream().filter(replica -> replica.isHealthy(kind)).count();
     return healthyCount < FileRecords.REPLICA_COUNT
         && directory.countHealthyDomains(kind) > Math.max(healthyCount, 1);
+  }
+
+  @Override
+  public long getAdmissibleBytes() {
+    if (isMetadata) {
+      return Long.MAX_VALUE;
+    }
+    long largest = Long.MIN_VALUE;
+    long secondLargest = Long.MIN_VALUE;
+    for (RemoteServer server : listedServers) {
+      long admissibleBytes = server.estimateLogSpace().getAdmissibleBytes();
+      secondLargest = Math.max(secondLargest, Math.min(largest, admissibleBytes));
+      largest = Math.max(largest, admissibleBytes);
+    }
+    return secondLargest;
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    int acceptingCount = 0;
+    for (RemoteServer server : listedServers) {
+      acceptingCount += server.estimateLogSpace().acceptsAppends(isMetadata) ? 1 : 0;
+    }
+    return acceptingCount < FileRecords.WRITE_QUORUM;
   }
 
   /** Runs for every log commit, where streams would cost a lean server 2% of its time. */
@@ -329,6 +360,7 @@ final class ReplicatedFileWriter implements FileWriter {
     for (ReplicaStream replica : List.copyOf(replicas)) {
       var request = new AppendRequest(fileId, replica.getIncarnation(), offset, bytes, checksum);
       CompletableFuture<NoContent> call = replica.call(methods.append(), request);
+      replica.getServer().reportAppend((int) (endOffset - offset));
       if (kind == FileKind.STORE_FILE) {
         replica.getServer().getStoreFilePacer().trackAppend((int) (endOffset - offset), call);
       }

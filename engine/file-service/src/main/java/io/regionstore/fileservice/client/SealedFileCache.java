@@ -38,7 +38,7 @@ public final class SealedFileCache {
   private static final int RECORDS_PER_READ = 128;
   private static final int MAX_INTERNED_LOCATION_COUNT = 10_000;
 
-  /** The bound in a client that never lists the catalog. One that does keeps every record. */
+  /** The bound on the records beyond those that are listed, preloaded or retained. */
   private static final int MIN_CAPACITY = 100_000;
 
   private final EventLoop loop;
@@ -51,6 +51,8 @@ public final class SealedFileCache {
 
   /** Concurrent listings of an empty cache would each read every record. */
   private final TaskLimiter listings = new TaskLimiter(1);
+
+  private final TaskLimiter preloads = new TaskLimiter(1);
 
   /** Lets other work run between buckets, whose listings arrive together. */
   private final TaskLimiter cacheLookups;
@@ -104,6 +106,17 @@ public final class SealedFileCache {
     return load;
   }
 
+  /** Reads the records of {@code fileIds} that are not cached, and evicts none for them. */
+  CompletableFuture<Void> loadFiles(Set<Long> fileIds) {
+    return fileIds.stream().allMatch(sealedFiles::containsKey)
+        ? Futures.completedVoid()
+        : preloads.submit(
+            () -> {
+              capacity = Math.max(capacity, MIN_CAPACITY + sealedFiles.size() + fileIds.size());
+              return loadInto(new HashMap<>(), List.copyOf(fileIds));
+            });
+  }
+
   /** Keeps {@code file} if it is sealed. */
   public void putFile(long fileId, FileRecord file) {
     if (file.hasSealedLength()) {
@@ -127,6 +140,7 @@ public final class SealedFileCache {
    * suffice, because a file is sealed before its user knows it.
    */
   void retainFiles(Set<Long> usedFileIds) {
+    capacity = Math.max(capacity, MIN_CAPACITY + usedFileIds.size());
     sealedFiles.keySet().removeIf(id -> unusedFileIds.contains(id) && !usedFileIds.contains(id));
     unusedFileIds = new HashSet<>(sealedFiles.keySet());
     usedFileIds.forEach(unusedFileIds::remove);

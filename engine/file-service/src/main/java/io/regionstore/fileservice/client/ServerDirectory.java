@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -127,10 +128,21 @@ public final class ServerDirectory {
    * Returns the servers of a new file: a copyset, or else what is left of three failure domains.
    */
   List<ServerStatus> chooseReplicaSet(FileKind kind) {
-    return countHealthyDomains(kind) < FileRecords.REPLICA_COUNT
-        ? chooseServers(
-            kind, FileRecords.REPLICA_COUNT, List.of(), Comparator.comparing(it -> !it.isLocal()))
-        : getPlacement(kind).chooseReplicaSet(listHealthyServers(kind), this::isLocal);
+    if (countHealthyDomains(kind) >= FileRecords.REPLICA_COUNT) {
+      return getPlacement(kind).chooseReplicaSet(listHealthyServers(kind), this::isLocal);
+    }
+    List<ServerStatus> servers =
+        chooseServers(
+            kind, FileRecords.REPLICA_COUNT, List.of(), Comparator.comparing(it -> !it.isLocal()));
+    if (kind == FileKind.STORE_FILE || servers.size() >= FileRecords.WRITE_QUORUM) {
+      return servers;
+    }
+    // Read barriers and the metadata log need a segment on full disks too.
+    return chooseEligibleServers(
+        status -> !status.getIsDecommissioning() && !FileRecords.hasFailedDisk(status),
+        FileRecords.REPLICA_COUNT,
+        List.of(),
+        Comparator.comparingLong(it -> -it.estimateLogSpace().freeBytes()));
   }
 
   boolean isLocal(ServerStatus status) {
@@ -154,6 +166,14 @@ public final class ServerDirectory {
    */
   public List<ServerStatus> chooseServers(
       FileKind kind, int maxCount, List<RemoteServer> peers, Comparator<RemoteServer> preference) {
+    return chooseEligibleServers(status -> acceptsKind(status, kind), maxCount, peers, preference);
+  }
+
+  private List<ServerStatus> chooseEligibleServers(
+      Predicate<ServerStatus> isEligible,
+      int maxCount,
+      List<RemoteServer> peers,
+      Comparator<RemoteServer> preference) {
     var candidates = new ArrayList<>(serversByName.values());
     candidates.removeAll(peers);
     Collections.shuffle(candidates, context.environment().getRandom());
@@ -164,7 +184,8 @@ public final class ServerDirectory {
     for (RemoteServer candidate : candidates) {
       ServerStatus status = candidate.getStatus().orElse(ServerStatus.getDefaultInstance());
       if (chosen.size() < maxCount
-          && acceptsKind(status, kind)
+          && candidate.isResponsive()
+          && isEligible.test(status)
           && usedDomains.add(status.getFailureDomain())) {
         chosen.add(status);
       }

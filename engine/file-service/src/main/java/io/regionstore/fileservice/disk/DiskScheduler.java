@@ -89,7 +89,14 @@ public final class DiskScheduler {
   public <T> CompletableFuture<T> access(
       Priority priority, ReplicaFile file, ReplicaFile.PageOperation<T> operation) {
     trackOpenFile(file);
-    return call(priority, () -> file.access(operation));
+    // The scrubber must verify the disk, and not a cached copy of it.
+    return call(
+        priority,
+        () ->
+            file.access(
+                pages ->
+                    operation.apply(
+                        priority == Priority.BULK_READ ? pages.getUncachedView() : pages)));
   }
 
   public CompletableFuture<Void> runOnFile(Priority priority, ReplicaFile file, PageAction action) {

@@ -8,6 +8,7 @@ import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,6 +16,9 @@ import java.util.concurrent.CompletableFuture;
  * event loop.
  */
 public final class DiskSpace {
+  /** With less free space, a failed write indicates a full disk, which must still serve calls. */
+  private static final long MIN_FREE_BYTES = 1 << 20;
+
   private final Disk dataDisk;
   private final Disk journalDisk;
   private final DiskScheduler scheduler;
@@ -55,12 +59,30 @@ public final class DiskSpace {
   }
 
   public boolean hasSpace(boolean isLogSegment) {
-    return getFreeBytes(isLogSegment) >= (isLogSegment ? reservedBytes / 4 : reservedBytes);
+    return isLogSegment ? getLogSpace().getAdmissibleBytes() >= 0 : freeDataBytes >= reservedBytes;
+  }
+
+  public LogSpace getLogSpace() {
+    return new LogSpace(getFreeBytes(true), reservedBytes);
+  }
+
+  /** Runs {@code write}, and returns false instead of throwing if {@code disk} is full. Blocks. */
+  public static boolean writeUnlessFull(Disk disk, DiskScheduler.DiskAction write)
+      throws IOException {
+    try {
+      write.run();
+      return true;
+    } catch (IOException exception) {
+      if (disk.getFreeBytes() >= MIN_FREE_BYTES) {
+        throw exception;
+      }
+      return false;
+    }
   }
 
   /** Accounts for a write of {@code byteCount}, or throws if a disk is too full for it. */
-  public void claimSpace(boolean isLogSegment, long byteCount) {
-    if (!hasSpace(isLogSegment)) {
+  public void claimSpace(boolean isLogSegment, boolean isMetadata, long byteCount) {
+    if (isLogSegment ? !getLogSpace().acceptsAppends(isMetadata) : !hasSpace(false)) {
       long freeBytes = getFreeBytes(isLogSegment);
       throw new StoreException(
           ErrorCode.UNAVAILABLE,

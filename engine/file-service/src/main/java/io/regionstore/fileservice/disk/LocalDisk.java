@@ -206,6 +206,11 @@ public final class LocalDisk implements Disk, Closeable {
     }
 
     @Override
+    public DiskFile getUncachedView() {
+      return new LocalFile(directChannel, directChannel);
+    }
+
+    @Override
     public void write(long offset, ByteBuffer source) throws IOException {
       long position = offset;
       while (source.hasRemaining()) {

@@ -114,6 +114,10 @@ public record ReplicaPages(Disk disk, DiskFile file, long fileId) {
     return new Extent(endOffset, pageIndex + 1, true);
   }
 
+  ReplicaPages getUncachedView() {
+    return new ReplicaPages(disk, file.getUncachedView(), fileId);
+  }
+
   public void writeSummary(Extent extent) throws IOException {
     writeEmptyPage(new Page(fileId, SUMMARY_PAGE_INDEX, extent.pageCount(), extent.length(), 0));
   }
@@ -138,6 +142,18 @@ public record ReplicaPages(Disk disk, DiskFile file, long fileId) {
 
   /** Finds the extent of a replica that an earlier incarnation wrote, and makes it durable. */
   public Extent recoverExtent() throws IOException {
+    Extent extent = findDurableExtent();
+    int filePageCount = getFilePageCount();
+    // A tail without a page of this file is the rest of a recycled one, which must be erased.
+    if (!extent.isDamaged()
+        && filePageCount > extent.pageCount()
+        && visitPages(extent.pageCount(), filePageCount, (_, _) -> {}) == 0) {
+      truncateAfter(extent);
+    }
+    return extent;
+  }
+
+  private Extent findDurableExtent() throws IOException {
     Page summary = readSummary();
     if (summary != null && readPage(summary.syncedPageCount()) == null) {
       int pageCount = summary.syncedPageCount();
@@ -146,7 +162,11 @@ public record ReplicaPages(Disk disk, DiskFile file, long fileId) {
     Extent extent = scanExtent();
     // A killed process may have left its last commit unsynced.
     file.sync();
-    return extent.isDamaged() ? extent : syncSummary(extent);
+    if (!extent.isDamaged()) {
+      // The summary only saves a scan, and a full disk must still respond to fences and reads.
+      DiskSpace.writeUnlessFull(disk, () -> syncSummary(extent));
+    }
+    return extent;
   }
 
   /** Returns verified content from within {@code extent}, or throws {@code CORRUPTED}. */

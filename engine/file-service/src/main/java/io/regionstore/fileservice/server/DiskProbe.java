@@ -1,6 +1,6 @@
 package io.regionstore.fileservice.server;
 
-import io.regionstore.fileservice.disk.DiskScheduler;
+import io.regionstore.fileservice.disk.DiskSpace;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
@@ -19,11 +19,6 @@ final class DiskProbe {
   private static final String FILE_NAME = "probe";
   private static final long PAGE_FILE_ID = -2;
 
-  /**
-   * With less free space, a failed write indicates a full disk, which must still serve deletions.
-   */
-  private static final long MIN_FREE_BYTES = 1 << 20;
-
   private final Disk disk;
 
   /** The number that this process last synced, or 0. Owned by the running probe. */
@@ -34,7 +29,7 @@ final class DiskProbe {
   }
 
   void probeDisk() throws IOException {
-    if (syncedSequence == 0 && !writeUnlessFull(() -> disk.createFile(FILE_NAME))) {
+    if (syncedSequence == 0 && !DiskSpace.writeUnlessFull(disk, () -> disk.createFile(FILE_NAME))) {
       return;
     }
     try (DiskFile file = disk.openFile(FILE_NAME)) {
@@ -42,7 +37,8 @@ final class DiskProbe {
       ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES);
       new Page(PAGE_FILE_ID, 0, 0, sequence, 0).encode(buffer, 0);
       boolean isSynced =
-          writeUnlessFull(
+          DiskSpace.writeUnlessFull(
+              disk,
               () -> {
                 file.write(0, buffer);
                 file.sync();
@@ -66,18 +62,5 @@ final class DiskProbe {
               .formatted(sequence, syncedSequence));
     }
     return sequence;
-  }
-
-  /** Runs {@code write}, and returns false instead of throwing if the disk is full. */
-  private boolean writeUnlessFull(DiskScheduler.DiskAction write) throws IOException {
-    try {
-      write.run();
-      return true;
-    } catch (IOException exception) {
-      if (disk.getFreeBytes() >= MIN_FREE_BYTES) {
-        throw exception;
-      }
-      return false;
-    }
   }
 }

@@ -39,6 +39,8 @@ final class FileReplica extends Replica {
   /** The commit that has not started yet, which new appends join. */
   private @Nullable PendingCommit pendingCommit;
 
+  private boolean isRetired;
+
   private record PendingCommit(List<ByteBuffer> chunks, CompletableFuture<Void> acknowledgement) {}
 
   private FileReplica(
@@ -156,6 +158,20 @@ final class FileReplica extends Replica {
         });
   }
 
+  /**
+   * Frees what is left of a recycled disk file, which {@link #finish} may never be called to do.
+   */
+  CompletableFuture<Void> truncateTail() {
+    return writeQueue.submit(
+        () -> {
+          Extent committed = requireNonNull(extent);
+          return isRetired || committed.isDamaged()
+              ? Futures.completedVoid()
+              : scheduler.runOnFile(
+                  Priority.CLEANUP, file, pages -> pages.truncateAfter(committed));
+        });
+  }
+
   @Override
   CompletableFuture<Extent> loadExtent(Priority priority) {
     return extent != null ? completedFuture(extent) : loadExtentAfterWrites(priority);
@@ -190,6 +206,7 @@ final class FileReplica extends Replica {
   @Override
   CompletableFuture<Optional<FileReplica>> retire() {
     fence();
+    isRetired = true;
     return writeQueue
         .submit(() -> scheduler.retireFile(Priority.CLEANUP, file))
         .thenApply(_ -> Optional.of(this));

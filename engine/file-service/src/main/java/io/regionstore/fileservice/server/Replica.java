@@ -34,6 +34,7 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
   private final long fileId;
   private final boolean isLogSegment;
   private State state;
+  private boolean isMetadata;
 
   /** The offset of the writer's next append. */
   private long acceptedLength;
@@ -79,6 +80,15 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
   /** Returns whether this incarnation created the replica for a log's writer. */
   final boolean isLogSegment() {
     return isLogSegment;
+  }
+
+  /** Returns whether the writer is a master, whose log may use the last of the disk's space. */
+  final boolean isMetadata() {
+    return isMetadata;
+  }
+
+  final void setIsMetadata(boolean isMetadata) {
+    this.isMetadata = isMetadata;
   }
 
   /** Throws unless the writer may be acknowledged. */

@@ -146,7 +146,7 @@ final class ReplicaCopier {
       offset += length;
       CompletableFuture<Void> permit = Futures.completedVoid();
       if (!request.getIsRecovery()) {
-        store.getSpace().claimSpace(false, length);
+        store.getSpace().claimSpace(/* isLogSegment= */ false, /* isMetadata= */ false, length);
         permit = receiveThrottle.awaitPermit(length);
       }
       return permit

@@ -114,8 +114,14 @@ final class ReplicaService {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, "fileId=%d is in use or is not positive".formatted(fileId));
     }
-    store.getSpace().claimSpace(request.getIsLogSegment(), Page.BYTES);
-    return store.createForWriter(fileId, request.getIsLogSegment(), request.getExpectedLength());
+    // An empty log segment takes no space, and read barriers need one on a full disk too.
+    if (!request.getIsLogSegment()) {
+      store.getSpace().claimSpace(/* isLogSegment= */ false, request.getIsMetadata(), Page.BYTES);
+    }
+    CompletableFuture<Void> creation =
+        store.createForWriter(fileId, request.getIsLogSegment(), request.getExpectedLength());
+    store.getReplica(fileId).setIsMetadata(request.getIsMetadata());
+    return creation;
   }
 
   private CompletableFuture<Void> append(AppendRequest request) {
@@ -128,7 +134,7 @@ final class ReplicaService {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "the disk is overloaded: queuedBytes=" + queuedBytes);
     }
-    store.getSpace().claimSpace(replica.isLogSegment(), length);
+    store.getSpace().claimSpace(replica.isLogSegment(), replica.isMetadata(), length);
     ByteBuf bytes = request.retainBytes();
     queuedBytes += length;
     return Futures.invoke(() -> replica.append(request.offset(), bytes.nioBuffer()))
@@ -249,6 +255,8 @@ final class ReplicaService {
         .setIsSpaceLow(store.getSpace().isNearlyFull())
         .setIsDecommissioning(isDecommissioning)
         .setDiskFailure(diskFailure.orElse(""))
+        .setFreeLogBytes(store.getSpace().getLogSpace().freeBytes())
+        .setReservedBytes(store.getSpace().getLogSpace().reservedBytes())
         .setReplicaCount(store.getReplicaCount())
         .setFreeBytes(store.getSpace().getFreeDataBytes())
         .build();

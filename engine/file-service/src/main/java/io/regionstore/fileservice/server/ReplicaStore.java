@@ -13,6 +13,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas of one file server: their creation, replacement and deletion. */
 final class ReplicaStore {
+  /** Bounds how long a replica that is never finished keeps the bytes of a deleted file. */
+  private static final Duration RECYCLED_TAIL_TIMEOUT = Duration.ofMinutes(2);
+
   private final EventLoop loop;
   private final Disk disk;
   private final DiskScheduler scheduler;
@@ -112,6 +116,11 @@ final class ReplicaStore {
     replicas.put(fileId, replica);
     // What a store file leaves unused is freed when it is finished.
     String recycledName = recycledFiles.takeFile(expectedLength + expectedLength / 8);
+    if (recycledName != null) {
+      loop.schedule(
+          RECYCLED_TAIL_TIMEOUT,
+          () -> Futures.logFailure(replica.truncateTail(), "truncating " + name));
+    }
     return replica.createOnDisk(
         () -> RecycledFiles.createDurableFile(disk, name.toString(), recycledName));
   }

@@ -10,8 +10,12 @@ import io.regionstore.fileservice.FileWriter;
 import io.regionstore.fileservice.SimulatedFileCluster;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.simulation.NetworkRule;
+import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreFileRecyclingTest {
   private static final int DELETED_BYTES = 3 << 20;
@@ -71,6 +75,30 @@ class StoreFileRecyclingTest {
     cluster.runForSeconds(1);
 
     assertThat(node.disk.getUsedBytes()).isLessThan(100_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesDeletedBytesIfFinishIsLost(boolean restartsServer) {
+    byte[] deletedBytes = Arrays.copyOfRange(createContent(1, DELETED_BYTES), 2_000_000, 2_000_032);
+    cluster
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchRequests(FileMethods.STORE_FILE_WRITER.finish()));
+    FileWriter writer = createFile(DELETED_BYTES);
+    byte[] content = createContent(2, 100_000);
+    cluster.append(writer, content, 0, content.length);
+    cluster.await(writer.seal());
+    cluster.runForSeconds(1);
+    assertThat(node.disk.listFilesContaining(deletedBytes)).hasSize(1);
+
+    if (restartsServer) {
+      node.restartAfter(() -> {});
+    }
+    cluster.runForSeconds(125);
+
+    assertThat(node.disk.listFilesContaining(deletedBytes)).isEmpty();
+    cluster.assertReplica(client, node, writer.getFileId(), content);
   }
 
   @Test

@@ -1,0 +1,127 @@
+package io.regionstore.faulttest.simulation;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.AsyncTable;
+import io.regionstore.client.Scan;
+import io.regionstore.client.UndoMode;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Full disks reject writes, and nothing else. */
+class FullFileServersTest {
+  private static final int VALUE_BYTES = 100_000;
+
+  private final ScriptedCluster script =
+      new ScriptedCluster(
+          1,
+          ScriptedCluster.defineTable(),
+          Map.of(
+              "file-server.reserved-space",
+              "16MiB",
+              "file-server.journal-file-size",
+              "1MiB",
+              "log.segment-size",
+              "64MiB",
+              "region.log-max-size",
+              "256MiB",
+              "region.memtable-memory",
+              "256MiB"));
+
+  @BeforeEach
+  void writeFirstRow() {
+    script.put("first", "value");
+    script.await(script.admin.flushTable(TABLE));
+  }
+
+  @Test
+  void servesReadsAndPurgeAfterWritesHaveFilledDisks() {
+    setFreeBytes(12 << 20);
+    script.simulation.runFor(Duration.ofSeconds(2));
+    List<CompletableFuture<?>> writes =
+        IntStream.range(0, 200)
+            .<CompletableFuture<?>>mapToObj(
+                index -> script.table.put("row-" + index, FAMILY, "q", createValue()))
+            .toList();
+    script.simulation.runFor(Duration.ofSeconds(60));
+    long acknowledgedCount =
+        writes.stream().filter(write -> !write.isCompletedExceptionally()).count();
+
+    assertThat(acknowledgedCount).isBetween(1L, 199L);
+    assertThat(script.scanKeys(Scan.ALL)).hasSize((int) acknowledgedCount + 1);
+    assertThat(writes)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .anySatisfy(
+            write -> assertThat(write.exceptionNow()).hasMessageContaining("disks are full"));
+    assertCheckAndPurgeSucceed();
+    script.await(script.admin.createTable(ScriptedCluster.defineTable()));
+    AsyncTable newTable = script.createClient().getAsyncTable(TABLE);
+    for (int index = 0; index < 30; index++) {
+      script.await(newTable.put("row-" + index, FAMILY, "q", createValue()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesReadsAndPurgeWithOnlyMetadataReserveLeft(boolean restartsCluster) {
+    setFreeBytes(1536 << 10);
+
+    script.simulation.runFor(Duration.ofSeconds(15));
+
+    if (restartsCluster) {
+      script.cluster.getNodes().forEach(node -> node.getProcess().kill());
+      script.cluster.getNodes().forEach(Node::start);
+    }
+
+    assertThat(script.get("first")).contains("value");
+    assertCheckAndPurgeSucceed();
+  }
+
+  @Test
+  void servesReadsAndCheckWhileAdmittedWriteHasNoSpace() {
+    setFreeBytes(0);
+    String value = Stream.generate(this::createValue).limit(10).collect(Collectors.joining());
+    CompletableFuture<?> write = script.table.put("large", FAMILY, "q", value);
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(script.get("first")).contains("value");
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .startsWith("AVAILABLE: the disks of");
+    assertThat(write).isNotDone();
+    setFreeBytes(1 << 30);
+    script.await(write);
+  }
+
+  private void assertCheckAndPurgeSucceed() {
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
+    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
+  }
+
+  private void setFreeBytes(long freeBytes) {
+    script
+        .cluster
+        .getNodes(Node.Role.FILE_SERVER)
+        .forEach(
+            node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + freeBytes));
+  }
+
+  private String createValue() {
+    byte[] bytes = new byte[VALUE_BYTES];
+    script.simulation.getRandom().nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+}
