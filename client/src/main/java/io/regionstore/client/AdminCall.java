@@ -10,4 +10,15 @@ interface AdminCall<R> {
 
   /** Ends the call with a failure, unless it has ended. */
   void fail(ErrorCode code, String message);
+
+  /**
+   * Fails the call if its caller no longer waits at {@code nowNanos}, and returns whether it did.
+   */
+  default boolean failIfAbandoned(CallerScope scope, long nowNanos) {
+    String reason = scope.findEndReason(nowNanos);
+    if (reason != null) {
+      fail(ErrorCode.UNAVAILABLE, reason);
+    }
+    return reason != null;
+  }
 }

@@ -21,6 +21,7 @@ final class AnyServerCall<Q, R> implements AdminCall<R> {
 
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final ClientContext context;
+  private final CallerScope scope;
   private final boolean isWrite;
   private final RpcMethod<Q, R> method;
   private final Q request;
@@ -28,10 +29,18 @@ final class AnyServerCall<Q, R> implements AdminCall<R> {
   private boolean isAmbiguous;
   private String retryCause;
 
-  AnyServerCall(ClientContext context, boolean isWrite, RpcMethod<Q, R> method, Q request) {
+  AnyServerCall(
+      ClientContext context,
+      CallerScope scope,
+      boolean isWrite,
+      RpcMethod<Q, R> method,
+      Q request) {
     this.context = context;
+    this.scope =
+        scope.withDeadlineAfter(
+            context.options.operationTimeout(), context.loop.getMonotonicNanos());
     this.isWrite = isWrite;
-    this.method = method;
+    this.method = isWrite ? method.withStrictTimeout() : method;
     this.request = request;
     this.retryCause = "no response from " + context.directory.listServers();
   }
@@ -67,12 +76,14 @@ final class AnyServerCall<Q, R> implements AdminCall<R> {
   }
 
   private void sendAttempt(Address server) {
-    if (result.isDone()) {
+    long nowNanos = context.loop.getMonotonicNanos();
+    if (result.isDone() || failIfAbandoned(scope, nowNanos)) {
       return;
     }
     isAttemptOutstanding = true;
     Futures.handleOutcome(
-        context.transport.call(server, method, request, ATTEMPT_TIMEOUT),
+        context.transport.call(
+            server, method, request, scope.limitTimeout(ATTEMPT_TIMEOUT, nowNanos)),
         result::complete,
         failure -> {
           isAttemptOutstanding = false;

@@ -2,14 +2,22 @@ package io.regionstore.client;
 
 import io.regionstore.protocol.SnapshotPage;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The asynchronous administrative operations. Thread-safe. They follow a master failover, and their
- * futures behave as those of {@link AsyncTable} do.
+ * futures behave as those of {@link AsyncTable} do. A change of a table applies to the table that
+ * it first finds, and never to a later one of the same name.
  */
 public interface AsyncAdmin {
+  /**
+   * Returns a view with one deadline for all its calls, {@code timeout} from now. No request is
+   * sent after it, and no server starts a change after it.
+   */
+  AsyncAdmin withDeadlineAfter(Duration timeout);
+
   /** Creates a table with one region more than {@code splitKeys} has keys. */
   CompletableFuture<TableDefinition> createTable(
       TableDefinition definition, List<byte[]> splitKeys);

@@ -16,17 +16,17 @@ import java.util.function.Supplier;
  * <p>Operations ride out splits, moves and failovers, and a retry never applies twice. Futures fail
  * with a {@link RegionStoreException}. They complete on the client's event loop, so a dependent
  * action must not block. Operations that are outstanding at the same time have no defined order.
- * Cancelling the future of a mutation, batch, check-and-mutate or update ends its retries, and
- * leaves its outcome unknown.
+ * Completing a returned future, as {@code cancel} and {@code orTimeout} do, ends the operation's
+ * retries, and leaves the outcome of a write unknown.
  */
 public interface AsyncTable {
   String getName();
 
   /**
    * Returns a view of this table with one deadline for all its operations except those of bulk
-   * writers, {@code timeout} from now. No attempt is sent after it, and servers discard the
-   * attempts that are still queued then. {@link ClientOptions#operationTimeout} still applies, and
-   * only it bounds when a future completes.
+   * writers, {@code timeout} from now. No attempt is sent after it, and no server starts a write
+   * after it. {@link ClientOptions#operationTimeout} still applies, and only it bounds when a
+   * future completes.
    */
   AsyncTable withDeadlineAfter(Duration timeout);
 
@@ -88,7 +88,7 @@ public interface AsyncTable {
 
   /** Reads the selected cells of a row. The result is empty if there are none. */
   default CompletableFuture<Optional<Row>> get(byte[] key, Selection selection) {
-    return getAll(List.of(key), selection).thenApply(rows -> rows.get(0));
+    return mapResult(getAll(List.of(key), selection), rows -> rows.get(0));
   }
 
   default CompletableFuture<Optional<Row>> get(byte[] key) {
@@ -166,9 +166,16 @@ public interface AsyncTable {
   /** Runs an update of one column. Cancelling the result also cancels the update. */
   private <T> CompletableFuture<T> updateCell(
       Supplier<RowUpdate> updateFactory, Function<Cell, T> decoder) {
-    CompletableFuture<Row> write = Futures.invoke(() -> update(updateFactory.get()));
-    CompletableFuture<T> result = write.thenApply(row -> decoder.apply(row.getCells().get(0)));
-    Futures.handleOutcome(result, value -> {}, failure -> write.cancel(false));
+    return mapResult(
+        Futures.invoke(() -> update(updateFactory.get())),
+        row -> decoder.apply(row.getCells().get(0)));
+  }
+
+  /** As {@code thenApply}, and completing the returned future cancels {@code operation}. */
+  private static <S, T> CompletableFuture<T> mapResult(
+      CompletableFuture<S> operation, Function<S, T> mapper) {
+    CompletableFuture<T> result = operation.thenApply(mapper);
+    Futures.handleOutcome(result, (value, failure) -> operation.cancel(false));
     return result;
   }
 }

@@ -37,18 +37,24 @@ final class BlockingCaller {
       Supplier<CompletableFuture<T>> operation,
       Function<String, RegionStoreException> createInterruptFailure) {
     checkMayBlock();
-    try {
-      return operation.get().get();
-    } catch (InterruptedException interrupt) {
-      Thread.currentThread().interrupt();
-      throw createInterruptFailure.apply("the thread was interrupted while it waited");
-    } catch (ExecutionException failure) {
-      if (failure.getCause() instanceof RegionStoreException cause) {
-        throw cause.copyWithMessage(String.valueOf(cause.getMessage()));
+    CompletableFuture<T> result = operation.get();
+    while (true) {
+      try {
+        return result.get();
+      } catch (InterruptedException interrupt) {
+        Thread.currentThread().interrupt();
+        // Ends the retries. An outcome that has arrived first stands, since nothing reports it
+        // again.
+        result.completeExceptionally(
+            createInterruptFailure.apply("the thread was interrupted while it waited"));
+      } catch (ExecutionException failure) {
+        if (failure.getCause() instanceof RegionStoreException cause) {
+          throw cause.copyWithMessage(String.valueOf(cause.getMessage()));
+        }
+        throw failure.getCause() instanceof RuntimeException defect
+            ? defect
+            : new IllegalStateException(failure);
       }
-      throw failure.getCause() instanceof RuntimeException defect
-          ? defect
-          : new IllegalStateException(failure);
     }
   }
 }

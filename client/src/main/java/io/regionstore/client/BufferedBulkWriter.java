@@ -3,6 +3,7 @@ package io.regionstore.client;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.client.TableWriter.RowWrite;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,8 +117,15 @@ final class BufferedBulkWriter implements BulkWriter {
       if (context.tryExecute(() -> startFlush(result))) {
         return result;
       }
+      if (bufferedBytes > 0) {
+        // A loop that is stopping rejects new tasks before it has run its last ones.
+        return failedFuture(
+            Failures.createFailure(
+                /* mayHaveTakenEffect= */ true,
+                ErrorCode.UNAVAILABLE,
+                ClientContext.CLOSED_MESSAGE));
+      }
     }
-    // The client failed every outstanding row before it stopped its loop.
     completeFlush(result);
     return result;
   }
@@ -181,7 +189,7 @@ final class BufferedBulkWriter implements BulkWriter {
     try {
       listener.accept(failure);
       return true;
-    } catch (RuntimeException listenerFailure) {
+    } catch (Throwable listenerFailure) {
       return false;
     }
   }
@@ -205,15 +213,22 @@ final class BufferedBulkWriter implements BulkWriter {
     }
   }
 
+  /**
+   * A {@code result} that its caller has already completed leaves the failures to the next flush.
+   */
   private void completeFlush(CompletableFuture<Void> result) {
-    CompletableFuture<Void> outcome = Futures.completedVoid();
+    RegionStoreException summary;
     synchronized (lock) {
-      if (unreportedFailure != null) {
-        outcome = failedFuture(unreportedFailure.summarize(unreportedFailureCount));
+      summary =
+          unreportedFailure == null ? null : unreportedFailure.summarize(unreportedFailureCount);
+    }
+    if (summary == null) {
+      Futures.forward(Futures.completedVoid(), result);
+    } else if (result.completeExceptionally(summary)) {
+      synchronized (lock) {
         unreportedFailure = null;
         unreportedFailureCount = 0;
       }
     }
-    Futures.forward(outcome, result);
   }
 }

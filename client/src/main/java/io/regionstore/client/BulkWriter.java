@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
  * Streams mutations to a table with bounded memory. Thread-safe.
  *
  * <p>Mutations of one row take effect in the order in which they were added, across any retries. If
- * one fails, those that wait behind it are rejected.
+ * one fails, those that wait behind it are rejected, and later ones wait until it can no longer be
+ * applied.
  */
 public interface BulkWriter extends AutoCloseable {
   /** The default bound on the bytes that have been added and not yet acknowledged. */
@@ -23,7 +24,8 @@ public interface BulkWriter extends AutoCloseable {
 
   /**
    * Completes when every mutation that was added before this call has an outcome. Without a failure
-   * listener, fails if a row has failed that no earlier flush has reported.
+   * listener, fails if a row has failed that no earlier flush has reported. A flush that was
+   * cancelled, timed out or was interrupted has reported none.
    */
   CompletableFuture<Void> flushAsync();
 

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -135,7 +136,9 @@ final class CallTracker {
               context.timing.getAttemptTimeout(
                   call.operations.get(0).startNanos, call.deadlineNanos);
           Futures.handleOutcome(
-              context.transport.call(server, method, request, timeout),
+              call.isWrite
+                  ? sendWrite(call, method, request, timeout)
+                  : context.transport.call(server, method, request, timeout),
               response -> {
                 serverCalls.unresponsiveSinceNanos = context.loop.getMonotonicNanos();
                 router.unreachableServers.recordResponse(server);
@@ -196,6 +199,23 @@ final class CallTracker {
                     && context.timing.getElapsedNanos(serverCalls.unresponsiveSinceNanos)
                         > WINDOW_RETENTION.toNanos());
     List.copyOf(callsByServer.values()).forEach(this::checkNextCalls);
+  }
+
+  /** A request has one timeout, which must not exceed the deadline of any of its callers. */
+  private <Q, R> CompletableFuture<R> sendWrite(
+      Call<?> call, RpcMethod<Q, R> method, Q request, Duration maxTimeout) {
+    long nowNanos = context.loop.getMonotonicNanos();
+    long deadlineNanos = nowNanos + maxTimeout.toNanos();
+    for (Operation operation : call.operations) {
+      deadlineNanos = operation.scope.limitDeadline(deadlineNanos);
+    }
+    long timeoutNanos = deadlineNanos - nowNanos;
+    CompletableFuture<R> response =
+        context.transport.call(
+            call.server, method.withStrictTimeout(), request, Duration.ofNanos(timeoutNanos));
+    long expiryNanos = context.loop.getMonotonicNanos() + timeoutNanos;
+    call.operations.forEach(operation -> operation.extendAttemptExpiry(expiryNanos));
+    return response;
   }
 
   /** Continues in round-robin order, so that the cost does not grow with the backlog. */

@@ -1,18 +1,54 @@
 package io.regionstore.client;
 
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** How long a caller waits for its operations, within the client's operation timeout. */
 record CallerScope(OptionalLong deadlineNanos, BooleanSupplier cancellation) {
   static final CallerScope UNLIMITED = new CallerScope(OptionalLong.empty(), () -> false);
 
-  CallerScope withDeadline(long newDeadlineNanos) {
+  CallerScope withDeadlineAfter(Duration timeout, long nowNanos) {
+    long newDeadlineNanos =
+        nowNanos + Math.min(Long.MAX_VALUE / 2, Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
     return new CallerScope(OptionalLong.of(limitDeadline(newDeadlineNanos)), cancellation);
   }
 
-  CallerScope withCancellation(BooleanSupplier newCancellation) {
-    return new CallerScope(deadlineNanos, newCancellation);
+  /**
+   * Starts {@code call} in a scope that is cancelled once the returned future is done, also by the
+   * caller's {@code cancel} or {@code orTimeout}.
+   */
+  <T> CompletableFuture<T> startCall(Function<CallerScope, CompletableFuture<T>> call) {
+    var result = new CompletableFuture<T>();
+    Futures.forward(
+        Futures.invoke(() -> call.apply(new CallerScope(deadlineNanos, result::isDone))), result);
+    return result;
+  }
+
+  /** Returns why nothing may be sent for the caller at {@code nowNanos}, or null. */
+  @Nullable String findEndReason(long nowNanos) {
+    if (cancellation.getAsBoolean()) {
+      return "the call was cancelled";
+    }
+    return deadlineNanos.isPresent() && nowNanos - deadlineNanos.getAsLong() >= 0
+        ? "the call's deadline has passed"
+        : null;
+  }
+
+  /**
+   * Returns {@code timeout}, or the time from {@code nowNanos} to the deadline if that is shorter.
+   */
+  Duration limitTimeout(Duration timeout, long nowNanos) {
+    return deadlineNanos.isEmpty()
+        ? timeout
+        : Collections.min(List.of(timeout, Duration.ofNanos(deadlineNanos.getAsLong() - nowNanos)));
   }
 
   /** Returns the earlier of this scope's deadline and {@code otherNanos}. */

@@ -23,11 +23,15 @@ final class CheckCall implements AdminCall<CheckResult> {
   private final ClientContext context;
   private final MasterCall<Empty, CheckReport> masterCall;
 
-  CheckCall(ClientContext context) {
+  CheckCall(ClientContext context, CallerScope scope) {
     this.context = context;
     this.masterCall =
         new MasterCall<>(
-            context, MasterCall.Kind.LONG_READ, AdminMethods.CHECK, Empty.getDefaultInstance());
+            context,
+            scope,
+            MasterCall.Kind.LONG_READ,
+            AdminMethods.CHECK,
+            Empty.getDefaultInstance());
   }
 
   @Override

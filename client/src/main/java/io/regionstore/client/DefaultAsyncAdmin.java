@@ -22,13 +22,16 @@ import io.regionstore.protocol.SplitRegionRequest;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -38,13 +41,32 @@ import java.util.function.Supplier;
 final class DefaultAsyncAdmin implements AsyncAdmin {
   private static final Empty NO_ARGUMENTS = Empty.getDefaultInstance();
 
+  /** Ends an abandoned call that only waits. A call also checks its scope before each attempt. */
+  private static final Duration SCOPE_CHECK_INTERVAL = Duration.ofMillis(100);
+
   private final ClientContext context;
+  private final CallerScope scope;
 
   // Confined to the event loop.
-  private final Set<AdminCall<?>> outstandingCalls = new LinkedHashSet<>();
+  private final Set<AdminCall<?>> outstandingCalls;
 
   DefaultAsyncAdmin(ClientContext context) {
+    this(context, CallerScope.UNLIMITED, new LinkedHashSet<>());
+  }
+
+  private DefaultAsyncAdmin(
+      ClientContext context, CallerScope scope, Set<AdminCall<?>> outstandingCalls) {
     this.context = context;
+    this.scope = scope;
+    this.outstandingCalls = outstandingCalls;
+  }
+
+  @Override
+  public AsyncAdmin withDeadlineAfter(Duration timeout) {
+    return new DefaultAsyncAdmin(
+        context,
+        scope.withDeadlineAfter(timeout, context.loop.getMonotonicNanos()),
+        outstandingCalls);
   }
 
   @Override
@@ -52,15 +74,16 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
       TableDefinition definition, List<byte[]> splitKeys) {
     CreateTableRequest.Builder request =
         CreateTableRequest.newBuilder().setSchema(AdminMessages.encodeTable(definition));
-    return Futures.invoke(
-            () -> {
-              splitKeys.forEach(key -> request.addSplitKeys(encodeKey(key)));
-              return submitCall(
+    return startCall(
+        admin -> {
+          splitKeys.forEach(key -> request.addSplitKeys(encodeKey(key)));
+          return admin
+              .submitCall(
                   Kind.WRITE,
                   AdminMethods.CREATE_TABLE,
-                  () -> request.setRequestId(context.random.nextLong()).build());
-            })
-        .thenApply(AdminMessages::decodeTable);
+                  () -> request.setRequestId(context.random.nextLong()).build())
+              .thenApply(AdminMessages::decodeTable);
+        });
   }
 
   @Override
@@ -71,69 +94,90 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
             .setTableName(tableName)
             .setIsPurge(undoMode == UndoMode.PURGE);
     changes.forEach(change -> AdminMessages.addChange(request, change));
-    return submitCall(
-            Kind.LONG_WRITE,
-            AdminMethods.ALTER_TABLE,
-            () -> request.setRequestId(context.random.nextLong()).build())
-        .thenApply(AdminMessages::decodeTable);
+    return startCall(
+        admin ->
+            admin
+                .changeTable(
+                    Kind.LONG_WRITE,
+                    AdminMethods.ALTER_TABLE,
+                    tableName,
+                    tableId ->
+                        request.setTableId(tableId).setRequestId(context.random.nextLong()).build())
+                .thenApply(AdminMessages::decodeTable));
   }
 
   @Override
   public CompletableFuture<Void> dropTable(String tableName, UndoMode undoMode) {
-    return callForTable(Kind.READ, AdminMethods.DESCRIBE_TABLE, tableName)
-        .thenApply(
-            schema ->
-                DropTableRequest.newBuilder()
-                    .setTableId(schema.getTableId())
-                    .setIsPurge(undoMode == UndoMode.PURGE)
-                    .setTableName(tableName)
-                    .build())
-        .thenCompose(request -> submitCall(Kind.LONG_WRITE, AdminMethods.DROP_TABLE, () -> request))
-        .thenAccept(unused -> {});
+    var request =
+        DropTableRequest.newBuilder()
+            .setIsPurge(undoMode == UndoMode.PURGE)
+            .setTableName(tableName);
+    return startVoidCall(
+        admin ->
+            admin.changeTable(
+                Kind.LONG_WRITE,
+                AdminMethods.DROP_TABLE,
+                tableName,
+                tableId -> request.setTableId(tableId).build()));
   }
 
   @Override
   public CompletableFuture<TableDefinition> undropTable(String tableName) {
-    return findNewestSnapshot(
-            snapshot ->
-                snapshot.cause() == SnapshotInfo.Cause.DROP
-                    && snapshot.tableName().equals(tableName),
-            "no dropped table '"
-                + tableName
-                + "' has an undo snapshot; it may have been purged, or its snapshot may have expired")
-        .thenCompose(handle -> submitClone(handle, tableName, /* dropsSnapshot= */ true));
+    return startCall(
+        admin ->
+            admin
+                .findNewestSnapshot(
+                    snapshot ->
+                        snapshot.cause() == SnapshotInfo.Cause.DROP
+                            && snapshot.tableName().equals(tableName),
+                    "no dropped table '"
+                        + tableName
+                        + "' has an undo snapshot; it may have been purged, or its snapshot may have expired")
+                .thenCompose(
+                    handle -> admin.submitClone(handle, tableName, /* dropsSnapshot= */ true)));
   }
 
   @Override
   public CompletableFuture<SnapshotInfo> createSnapshot(String tableName, String snapshotName) {
     var request =
         CreateSnapshotRequest.newBuilder().setTableName(tableName).setSnapshotName(snapshotName);
-    return submitCall(
-            Kind.LONG_WRITE,
-            AdminMethods.CREATE_SNAPSHOT,
-            () -> request.setRequestId(context.random.nextLong()).build())
-        .thenApply(AdminMessages::decodeSnapshot);
+    return startCall(
+        admin ->
+            admin
+                .changeTable(
+                    Kind.LONG_WRITE,
+                    AdminMethods.CREATE_SNAPSHOT,
+                    tableName,
+                    tableId ->
+                        request.setTableId(tableId).setRequestId(context.random.nextLong()).build())
+                .thenApply(AdminMessages::decodeSnapshot));
   }
 
   @Override
   public CompletableFuture<TableDefinition> cloneSnapshot(
       String snapshotName, String newTableName) {
-    return findSnapshot(snapshotName)
-        .thenCompose(handle -> submitClone(handle, newTableName, /* dropsSnapshot= */ false));
+    return startCall(
+        admin ->
+            admin
+                .findSnapshot(snapshotName)
+                .thenCompose(
+                    handle -> admin.submitClone(handle, newTableName, /* dropsSnapshot= */ false)));
   }
 
   @Override
   public CompletableFuture<List<SnapshotInfo>> listSnapshots() {
-    return submitCall(Kind.READ, AdminMethods.LIST_SNAPSHOTS, () -> NO_ARGUMENTS)
-        .thenApply(
-            list -> list.getSnapshotsList().stream().map(AdminMessages::decodeSnapshot).toList());
+    return startCall(DefaultAsyncAdmin::fetchSnapshots);
   }
 
   @Override
   public CompletableFuture<Void> dropSnapshot(String snapshotName) {
-    return findSnapshot(snapshotName)
-        .thenCompose(handle -> submitCall(Kind.WRITE, AdminMethods.DROP_SNAPSHOT, () -> handle))
-        .thenAccept(unused -> {});
+    return startVoidCall(
+        admin ->
+            admin
+                .findSnapshot(snapshotName)
+                .thenCompose(
+                    handle ->
+                        admin.submitCall(Kind.WRITE, AdminMethods.DROP_SNAPSHOT, () -> handle)));
   }
 
   @Override
@@ -142,48 +186,70 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
         ReadSnapshotRequest.newBuilder()
             .setSnapshot(AdminMessages.encodeHandle(snapshot))
             .setStartIndex(startIndex);
-    return submitCall(Kind.READ, AdminMethods.READ_SNAPSHOT, request::build);
+    return startRead(AdminMethods.READ_SNAPSHOT, request.build(), Function.identity());
   }
 
   @Override
   public CompletableFuture<BackupInfo> createBackup(
       String tableName, Path directory, BackupOptions options) {
-    return submitCall(
-        () ->
-            new BackupCreation(
-                context, new BackupSession(context, this), tableName, directory, options));
+    return startCall(
+        admin ->
+            admin.submitCall(
+                () ->
+                    new BackupCreation(
+                        context,
+                        new BackupSession(context, admin),
+                        tableName,
+                        directory,
+                        options)));
   }
 
   @Override
   public CompletableFuture<List<BackupInfo>> verifyBackups(Path directory, BackupOptions options) {
-    return submitCall(() -> new BackupVerification(context, directory, options));
+    return startCall(
+        admin -> admin.submitCall(() -> new BackupVerification(context, directory, options)));
   }
 
   @Override
   public CompletableFuture<BackupInfo> restoreBackup(
       Path directory, String newTableName, BackupOptions options) {
-    return submitCall(
-        () ->
-            new BackupRestore(
-                context, new BackupSession(context, this), directory, newTableName, options));
+    return startCall(
+        admin ->
+            admin.submitCall(
+                () ->
+                    new BackupRestore(
+                        context,
+                        new BackupSession(context, admin),
+                        directory,
+                        newTableName,
+                        options)));
   }
 
   @Override
   public CompletableFuture<List<TableDefinition>> listTables() {
-    return submitCall(Kind.READ, AdminMethods.LIST_TABLES, () -> NO_ARGUMENTS)
-        .thenApply(list -> list.getSchemasList().stream().map(AdminMessages::decodeTable).toList());
+    return startRead(
+        AdminMethods.LIST_TABLES,
+        NO_ARGUMENTS,
+        list -> list.getSchemasList().stream().map(AdminMessages::decodeTable).toList());
   }
 
   @Override
   public CompletableFuture<TableDefinition> describeTable(String tableName) {
-    return callForTable(Kind.READ, AdminMethods.DESCRIBE_TABLE, tableName)
-        .thenApply(AdminMessages::decodeTable);
+    return startRead(
+        AdminMethods.DESCRIBE_TABLE,
+        buildTableRequest(tableName).build(),
+        AdminMessages::decodeTable);
   }
 
   @Override
   public CompletableFuture<Void> flushTable(String tableName) {
-    return callForTable(Kind.LONG_WRITE, AdminMethods.FLUSH_TABLE, tableName)
-        .thenAccept(unused -> {});
+    return startVoidCall(
+        admin ->
+            admin.changeTable(
+                Kind.LONG_WRITE,
+                AdminMethods.FLUSH_TABLE,
+                tableName,
+                tableId -> buildTableRequest(tableName).setTableId(tableId).build()));
   }
 
   @Override
@@ -193,42 +259,49 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   @Override
   public CompletableFuture<Void> compactRange(String tableName, byte[] startKey, byte[] endKey) {
-    return Futures.invoke(
-            () -> {
-              KeyRange range = Arguments.copyRange(startKey, endKey);
-              var request =
-                  CompactTableRequest.newBuilder()
-                      .setTableName(tableName)
-                      .setStartKey(range.start())
-                      .setEndKey(range.end());
-              return submitCall(Kind.LONG_WRITE, AdminMethods.COMPACT_TABLE, request::build);
-            })
-        .thenAccept(unused -> {});
+    return startVoidCall(
+        admin -> {
+          KeyRange range = Arguments.copyRange(startKey, endKey);
+          var request =
+              CompactTableRequest.newBuilder()
+                  .setTableName(tableName)
+                  .setStartKey(range.start())
+                  .setEndKey(range.end());
+          return admin.changeTable(
+              Kind.LONG_WRITE,
+              AdminMethods.COMPACT_TABLE,
+              tableName,
+              tableId -> request.setTableId(tableId).build());
+        });
   }
 
   @Override
   public CompletableFuture<List<RegionInfo>> listRegions(String tableName) {
-    return callForTable(Kind.READ, AdminMethods.LIST_REGIONS, tableName)
-        .thenApply(
-            list -> list.getRegionsList().stream().map(AdminMessages::decodeRegion).toList());
+    return startRead(
+        AdminMethods.LIST_REGIONS,
+        buildTableRequest(tableName).build(),
+        list -> list.getRegionsList().stream().map(AdminMessages::decodeRegion).toList());
   }
 
   @Override
   public CompletableFuture<Void> splitRegion(String tableName, byte[] key) {
-    return Futures.invoke(
-            () -> {
-              var request =
-                  SplitRegionRequest.newBuilder().setTableName(tableName).setKey(encodeKey(key));
-              return submitCall(Kind.WRITE, AdminMethods.SPLIT_REGION, request::build);
-            })
-        .thenAccept(unused -> {});
+    return startVoidCall(
+        admin -> {
+          var request =
+              SplitRegionRequest.newBuilder().setTableName(tableName).setKey(encodeKey(key));
+          return admin.changeTable(
+              Kind.WRITE,
+              AdminMethods.SPLIT_REGION,
+              tableName,
+              tableId -> request.setTableId(tableId).build());
+        });
   }
 
   @Override
   public CompletableFuture<Void> moveRegion(long regionId, String serverName) {
     var request = MoveRegionRequest.newBuilder().setRegionId(regionId).setServerName(serverName);
-    return submitCall(Kind.WRITE, AdminMethods.MOVE_REGION, request::build)
-        .thenAccept(unused -> {});
+    return startVoidCall(
+        admin -> admin.submitCall(Kind.WRITE, AdminMethods.MOVE_REGION, request::build));
   }
 
   @Override
@@ -237,44 +310,81 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
         MergeRegionsRequest.newBuilder()
             .setFirstRegionId(firstRegionId)
             .setSecondRegionId(secondRegionId);
-    return submitCall(Kind.WRITE, AdminMethods.MERGE_REGIONS, request::build)
-        .thenAccept(unused -> {});
+    return startVoidCall(
+        admin -> admin.submitCall(Kind.WRITE, AdminMethods.MERGE_REGIONS, request::build));
   }
 
   @Override
   public CompletableFuture<ClusterSummary> getClusterStatus() {
-    return submitCall(Kind.READ, AdminMethods.GET_CLUSTER_STATUS, () -> NO_ARGUMENTS)
-        .thenApply(AdminMessages::decodeClusterStatus);
+    return startRead(
+        AdminMethods.GET_CLUSTER_STATUS, NO_ARGUMENTS, AdminMessages::decodeClusterStatus);
   }
 
   @Override
   public CompletableFuture<CheckResult> checkCluster() {
-    return submitCall(() -> new CheckCall(context));
+    return startCall(admin -> admin.submitCall(() -> new CheckCall(context, admin.scope)));
   }
 
   @Override
   public CompletableFuture<List<NodeInfo>> listNodes() {
-    return submitCall(
-            () ->
-                new AnyServerCall<>(
-                    context, /* isWrite= */ false, AdminMethods.LIST_NODES, NO_ARGUMENTS))
-        .thenApply(list -> list.getNodesList().stream().map(AdminMessages::decodeNode).toList());
+    return startCall(
+        admin ->
+            admin
+                .submitCall(
+                    () ->
+                        new AnyServerCall<>(
+                            context,
+                            admin.scope,
+                            /* isWrite= */ false,
+                            AdminMethods.LIST_NODES,
+                            NO_ARGUMENTS))
+                .thenApply(
+                    list -> list.getNodesList().stream().map(AdminMessages::decodeNode).toList()));
   }
 
   @Override
   public CompletableFuture<Void> declareNodeLost(String nodeName) {
     DeclareNodeLostRequest request = DeclareNodeLostRequest.newBuilder().setName(nodeName).build();
-    return submitCall(
-            () ->
-                new AnyServerCall<>(
-                    context, /* isWrite= */ true, AdminMethods.DECLARE_NODE_LOST, request))
-        .thenAccept(unused -> {});
+    return startVoidCall(
+        admin ->
+            admin.submitCall(
+                () ->
+                    new AnyServerCall<>(
+                        context,
+                        admin.scope,
+                        /* isWrite= */ true,
+                        AdminMethods.DECLARE_NODE_LOST,
+                        request)));
   }
 
   /** Runs on the event loop. */
   void abortCalls() {
     List.copyOf(outstandingCalls)
         .forEach(call -> call.fail(ErrorCode.UNAVAILABLE, ClientContext.CLOSED_MESSAGE));
+  }
+
+  /** Passes {@code steps} a view that sends nothing once the returned future is done. */
+  private <R> CompletableFuture<R> startCall(
+      Function<DefaultAsyncAdmin, CompletableFuture<R>> steps) {
+    return scope.startCall(
+        callScope -> steps.apply(new DefaultAsyncAdmin(context, callScope, outstandingCalls)));
+  }
+
+  private CompletableFuture<Void> startVoidCall(
+      Function<DefaultAsyncAdmin, CompletableFuture<Empty>> steps) {
+    return startCall(admin -> steps.apply(admin).thenAccept(unused -> {}));
+  }
+
+  private <Q, R, T> CompletableFuture<T> startRead(
+      RpcMethod<Q, R> method, Q request, Function<R, T> decoder) {
+    return startCall(
+        admin -> admin.submitCall(Kind.READ, method, () -> request).thenApply(decoder));
+  }
+
+  private CompletableFuture<List<SnapshotInfo>> fetchSnapshots() {
+    return submitCall(Kind.READ, AdminMethods.LIST_SNAPSHOTS, () -> NO_ARGUMENTS)
+        .thenApply(
+            list -> list.getSnapshotsList().stream().map(AdminMessages::decodeSnapshot).toList());
   }
 
   private CompletableFuture<SnapshotHandle> findSnapshot(String snapshotName) {
@@ -285,7 +395,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   private CompletableFuture<SnapshotHandle> findNewestSnapshot(
       Predicate<SnapshotInfo> filter, String notFoundMessage) {
-    return listSnapshots()
+    return fetchSnapshots()
         .thenApply(
             snapshots ->
                 snapshots.stream()
@@ -316,15 +426,22 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
     return UnsafeByteOperations.unsafeWrap(Arguments.copyKey(key));
   }
 
-  private <R> CompletableFuture<R> callForTable(
-      Kind kind, RpcMethod<TableRequest, R> method, String tableName) {
-    return submitCall(kind, method, TableRequest.newBuilder().setTableName(tableName)::build);
+  private static TableRequest.Builder buildTableRequest(String tableName) {
+    return TableRequest.newBuilder().setTableName(tableName);
+  }
+
+  /** Resolves the table's id first, so that no attempt changes a later table of the same name. */
+  private <Q, R> CompletableFuture<R> changeTable(
+      Kind kind, RpcMethod<Q, R> method, String tableName, LongFunction<Q> requestFactory) {
+    return submitCall(Kind.READ, AdminMethods.DESCRIBE_TABLE, buildTableRequest(tableName)::build)
+        .thenCompose(
+            schema -> submitCall(kind, method, () -> requestFactory.apply(schema.getTableId())));
   }
 
   /** Calls {@code requestFactory} once, on the event loop. */
   <Q, R> CompletableFuture<R> submitCall(
       Kind kind, RpcMethod<Q, R> method, Supplier<Q> requestFactory) {
-    return submitCall(() -> new MasterCall<>(context, kind, method, requestFactory.get()));
+    return submitCall(() -> new MasterCall<>(context, scope, kind, method, requestFactory.get()));
   }
 
   private <R> CompletableFuture<R> submitCall(Supplier<AdminCall<R>> callFactory) {
@@ -333,6 +450,11 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
         () -> {
           AdminCall<R> call = callFactory.get();
           outstandingCalls.add(call);
+          PeriodicTasks.repeatAtInterval(
+              context.loop,
+              SCOPE_CHECK_INTERVAL,
+              () -> outstandingCalls.contains(call),
+              () -> call.failIfAbandoned(scope, context.loop.getMonotonicNanos()));
           return call.start().whenComplete((response, failure) -> outstandingCalls.remove(call));
         });
   }

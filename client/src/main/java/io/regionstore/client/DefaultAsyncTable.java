@@ -10,10 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Takes snapshots of the arguments on the caller's thread, and starts operations on the loop. */
 final class DefaultAsyncTable implements AsyncTable {
@@ -41,10 +42,8 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public AsyncTable withDeadlineAfter(Duration timeout) {
-    long timeoutNanos =
-        Math.min(Long.MAX_VALUE / 2, Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
     return new DefaultAsyncTable(
-        this, tableScope.withDeadline(context.loop.getMonotonicNanos() + timeoutNanos));
+        this, tableScope.withDeadlineAfter(timeout, context.loop.getMonotonicNanos()));
   }
 
   @Override
@@ -55,7 +54,7 @@ final class DefaultAsyncTable implements AsyncTable {
   @Override
   public CompletableFuture<Void> mutate(RowMutation mutation) {
     MutationSnapshot snapshot = mutation.takeSnapshot();
-    return submitWrite(snapshot.estimateHeapBytes(), scope -> startWrite(snapshot, scope));
+    return submitOperation(snapshot.estimateHeapBytes(), scope -> startWrite(snapshot, scope));
   }
 
   @Override
@@ -67,19 +66,16 @@ final class DefaultAsyncTable implements AsyncTable {
       snapshots.add(snapshot);
       sizeBytes += snapshot.estimateHeapBytes();
     }
-    var result = new CompletableFuture<BatchResult>();
-    Futures.forward(
-        context
-            .submit(
-                sizeBytes,
-                () -> startBatch(snapshots, tableScope.withCancellation(result::isCancelled)))
-            .exceptionallyCompose(
-                failure ->
-                    failure instanceof RequestRefusedException rejection
-                        ? completedFuture(BatchWrite.rejectAll(snapshots, rejection))
-                        : failedFuture(failure)),
-        result);
-    return result;
+    long payloadBytes = sizeBytes;
+    return tableScope.startCall(
+        scope ->
+            context
+                .submit(payloadBytes, () -> startBatch(snapshots, scope))
+                .exceptionallyCompose(
+                    failure ->
+                        failure instanceof RequestRefusedException rejection
+                            ? completedFuture(BatchWrite.rejectAll(snapshots, rejection))
+                            : failedFuture(failure)));
   }
 
   @Override
@@ -87,7 +83,7 @@ final class DefaultAsyncTable implements AsyncTable {
     return Futures.invoke(
         () -> {
           KeyRange range = Arguments.copyRange(startKey, endKey);
-          return submitWrite(
+          return submitOperation(
               ClientContext.OPERATION_OVERHEAD_BYTES,
               scope -> RangeDeletion.start(router, range, scope));
         });
@@ -109,9 +105,9 @@ final class DefaultAsyncTable implements AsyncTable {
     return Futures.invoke(
         () -> {
           List<byte[]> copies = keys.stream().map(Arguments::copyKey).toList();
-          return context.submit(
+          return submitOperation(
               (long) copies.size() * ClientContext.OPERATION_OVERHEAD_BYTES,
-              () -> MultiGet.start(router, copies, selection, tableScope));
+              scope -> MultiGet.start(router, copies, selection, scope));
         });
   }
 
@@ -120,7 +116,7 @@ final class DefaultAsyncTable implements AsyncTable {
       Condition condition, RowMutation ifTrue, RowMutation ifFalse) {
     MutationSnapshot trueSnapshot = ifTrue.takeSnapshot();
     MutationSnapshot falseSnapshot = ifFalse.takeSnapshot();
-    return submitWrite(
+    return submitOperation(
         trueSnapshot.estimateHeapBytes() + falseSnapshot.estimateHeapBytes(),
         scope ->
             UpdateOperation.startCheckAndMutate(
@@ -129,7 +125,7 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public CompletableFuture<Row> update(RowUpdate update) {
-    return submitWrite(
+    return submitOperation(
         update.getPayloadBytes(),
         scope -> UpdateOperation.startReadModifyWrite(router, update, scope));
   }
@@ -142,51 +138,47 @@ final class DefaultAsyncTable implements AsyncTable {
   @Override
   public PageReader newPageReader(Scan scan) {
     var cursor = new ScanCursor(router, scan, tableScope);
-    return () -> context.submit(0, cursor::readPage);
+    return new PageBuffer<>(context, cursor::readPage, /* prefetches= */ false)::takePage;
   }
 
   @Override
   public CompletableFuture<List<Row>> scanToList(Scan scan) {
     var rows = new ArrayList<Row>();
-    return consumePages(scan, rows::addAll).thenApply(unused -> rows);
+    return consumePages(scan, rows::addAll, () -> rows);
   }
 
   @Override
   public CompletableFuture<List<List<Row>>> scanAll(List<Scan> scans) {
-    return submitScans(scans, copies -> MultiScan.readAllRows(router, copies, tableScope));
+    return submitScans(scans, (copies, scope) -> MultiScan.readAllRows(router, copies, scope));
   }
 
   @Override
   public CompletableFuture<List<ScanPage>> readFirstPages(List<Scan> scans, int maxPageBytes) {
     return submitScans(
-        scans, copies -> MultiScan.readFirstPages(router, copies, maxPageBytes, tableScope));
+        scans, (copies, scope) -> MultiScan.readFirstPages(router, copies, maxPageBytes, scope));
   }
 
   @Override
   public CompletableFuture<Long> countRows(Scan scan) {
     var rowCount = new AtomicLong();
     return consumePages(
-            scan.withSelection(scan.selection.withKeysOnly()),
-            page -> rowCount.addAndGet(page.size()))
-        .thenApply(unused -> rowCount.get());
+        scan.withSelection(scan.selection.withKeysOnly()),
+        page -> rowCount.addAndGet(page.size()),
+        rowCount::get);
   }
 
   private <T> CompletableFuture<T> submitScans(
-      List<Scan> scans, Function<List<Scan>, CompletableFuture<T>> action) {
+      List<Scan> scans, BiFunction<List<Scan>, CallerScope, CompletableFuture<T>> action) {
     List<Scan> copies = List.copyOf(scans);
-    return context.submit(
-        (long) copies.size() * ClientContext.OPERATION_OVERHEAD_BYTES, () -> action.apply(copies));
+    return submitOperation(
+        (long) copies.size() * ClientContext.OPERATION_OVERHEAD_BYTES,
+        scope -> action.apply(copies, scope));
   }
 
-  /** Submits {@code action}, whose argument tells whether the returned future is cancelled. */
-  private <T> CompletableFuture<T> submitWrite(
+  /** Submits {@code action}, whose argument tells whether the returned future is done. */
+  private <T> CompletableFuture<T> submitOperation(
       long payloadBytes, Function<CallerScope, CompletableFuture<T>> action) {
-    var result = new CompletableFuture<T>();
-    Futures.forward(
-        context.submit(
-            payloadBytes, () -> action.apply(tableScope.withCancellation(result::isCancelled))),
-        result);
-    return result;
+    return tableScope.startCall(scope -> context.submit(payloadBytes, () -> action.apply(scope)));
   }
 
   private CompletableFuture<BatchResult> startBatch(
@@ -211,15 +203,17 @@ final class DefaultAsyncTable implements AsyncTable {
     return result;
   }
 
-  private CompletableFuture<Void> consumePages(Scan scan, Consumer<List<Row>> consumer) {
-    var cursor = new ScanCursor(router, scan, tableScope);
-    return context.submit(
+  private <T> CompletableFuture<T> consumePages(
+      Scan scan, Consumer<List<Row>> consumer, Supplier<T> resultSupplier) {
+    return submitOperation(
         0,
-        () ->
-            cursor.readPagesWhile(
-                page -> {
-                  consumer.accept(page);
-                  return true;
-                }));
+        scope ->
+            new ScanCursor(router, scan, scope)
+                .readPagesWhile(
+                    page -> {
+                      consumer.accept(page);
+                      return true;
+                    })
+                .thenApply(unused -> resultSupplier.get()));
   }
 }

@@ -45,6 +45,7 @@ final class MasterCall<Q, R> implements AdminCall<R> {
   private final CompletableFuture<R> result = new CompletableFuture<>();
 
   private final ClientContext context;
+  private final CallerScope scope;
   private final Kind kind;
   private final RpcMethod<Q, R> method;
   private final Q request;
@@ -52,16 +53,21 @@ final class MasterCall<Q, R> implements AdminCall<R> {
   private final Set<String> awaitedMasters = new LinkedHashSet<>();
   private EventLoop.ScheduledTask deadlineTimer = () -> {};
   private EventLoop.ScheduledTask pollTimer = () -> {};
+  private long deadlineNanos;
   private boolean isAmbiguous;
   private String retryCause;
 
-  /** When the present series of attempts that failed with {@code UNAVAILABLE} began to fail. */
+  /** When the present series of attempts at {@link #failingMaster} began to fail. */
   private @Nullable Long unavailableSinceNanos;
 
-  MasterCall(ClientContext context, Kind kind, RpcMethod<Q, R> method, Q request) {
+  private String failingMaster = "";
+
+  MasterCall(
+      ClientContext context, CallerScope scope, Kind kind, RpcMethod<Q, R> method, Q request) {
     this.context = context;
+    this.scope = scope;
     this.kind = kind;
-    this.method = method;
+    this.method = kind.isWrite ? method.withStrictTimeout() : method;
     this.request = request;
     this.startNanos = context.loop.getMonotonicNanos();
     this.retryCause = "no active master is known from " + context.directory.listServers();
@@ -88,6 +94,7 @@ final class MasterCall<Q, R> implements AdminCall<R> {
       timeout = Collections.min(List.of(timeout, getRemainingAdminTimeout()));
     }
     deadlineTimer.cancel();
+    deadlineNanos = context.loop.getMonotonicNanos() + timeout.toNanos();
     deadlineTimer = context.loop.schedule(timeout, this::failWithTimeout);
   }
 
@@ -149,10 +156,22 @@ final class MasterCall<Q, R> implements AdminCall<R> {
   }
 
   private void sendAttempt(String master) {
+    long nowNanos = context.loop.getMonotonicNanos();
+    if (failIfAbandoned(scope, nowNanos)) {
+      return;
+    }
+    // After a pause of this process, a response can precede the deadline timer.
+    if (nowNanos - deadlineNanos >= 0) {
+      failWithTimeout();
+      return;
+    }
     Duration timeout =
-        kind.isLong ? getRemainingAdminTimeout() : context.timing.getAttemptTimeout(startNanos);
+        kind.isLong
+            ? getRemainingAdminTimeout()
+            : context.timing.getAttemptTimeout(startNanos, deadlineNanos);
     CompletableFuture<R> attempt =
-        context.transport.call(Address.parse(master), method, request, timeout);
+        context.transport.call(
+            Address.parse(master), method, request, scope.limitTimeout(timeout, nowNanos));
     awaitedMasters.add(master);
     Futures.handleOutcome(
         attempt,
@@ -170,7 +189,8 @@ final class MasterCall<Q, R> implements AdminCall<R> {
     retryCause = Failures.getMessage(failure);
     if (!Failures.isRetryable(failure)) {
       fail(code, retryCause);
-    } else if (measureUnavailableNanos(code) >= context.options.operationTimeout().toNanos()) {
+    } else if (measureUnavailableNanos(master, code)
+        >= context.options.operationTimeout().toNanos()) {
       failWithTimeout();
     } else {
       schedulePoll();
@@ -181,12 +201,13 @@ final class MasterCall<Q, R> implements AdminCall<R> {
    * A master that fails each attempt slowly would otherwise renew a long request's deadline
    * forever.
    */
-  private long measureUnavailableNanos(ErrorCode code) {
-    if (code != ErrorCode.UNAVAILABLE) {
+  private long measureUnavailableNanos(String master, ErrorCode code) {
+    if (code != ErrorCode.UNAVAILABLE && code != ErrorCode.OUTCOME_UNKNOWN) {
       unavailableSinceNanos = null;
       return 0;
     }
-    if (unavailableSinceNanos == null) {
+    if (unavailableSinceNanos == null || !master.equals(failingMaster)) {
+      failingMaster = master;
       unavailableSinceNanos = context.loop.getMonotonicNanos();
     }
     return context.timing.getElapsedNanos(unavailableSinceNanos);

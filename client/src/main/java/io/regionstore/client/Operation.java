@@ -21,6 +21,9 @@ abstract class Operation {
   long deadlineNanos;
   boolean isFinished;
 
+  /** The time after which no server starts an attempt of this write. */
+  long attemptExpiryNanos;
+
   /** The call whose response decides the present attempt, if one is queued or outstanding. */
   @Nullable Call<?> call;
 
@@ -78,6 +81,10 @@ abstract class Operation {
 
   final boolean mayHaveTakenEffect() {
     return isWrite() && (isAmbiguous || (call != null && call.isSent));
+  }
+
+  final void extendAttemptExpiry(long expiryNanos) {
+    attemptExpiryNanos += Math.max(0, expiryNanos - attemptExpiryNanos);
   }
 
   /** Returns the id that all attempts share. The first attempt generates it. */

@@ -6,8 +6,11 @@ import io.regionstore.client.TableWriter.OutcomeListener;
 import io.regionstore.client.TableWriter.RowWrite;
 import io.regionstore.runtime.ErrorCode;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +18,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the mutations of each key in order, by starting one only after the one before it has been
  * acknowledged or found invalid. Sending them together would not do: a server may reject one and
- * apply the next.
+ * apply the next. After an unknown outcome, a later mutation waits until every attempt has expired.
  */
 final class RowSequencer implements OutcomeListener {
+  /** Covers 0.1% of drift between the monotonic clocks during a minute, and rounded timeouts. */
+  private static final long EXPIRY_MARGIN_NANOS = Duration.ofMillis(100).toNanos();
+
   private final TableWriter writer;
   private final OutcomeListener listener;
   private final CallerScope scope;
   private final Map<ByteBuffer, RowWrite> lastWritesByKey = new HashMap<>();
+
+  /** When the attempts with an unknown outcome expire, in the order of their failures. */
+  private final Map<ByteBuffer, Long> expiryNanosByKey = new LinkedHashMap<>();
 
   /** The successors that may start. The first stays here while it starts. */
   private final Queue<RowWrite> startableWrites = new ArrayDeque<>();
@@ -36,6 +45,7 @@ final class RowSequencer implements OutcomeListener {
     RowWrite write = writer.createWrite(mutation, index, this, scope);
     RowWrite predecessor = lastWritesByKey.put(ByteBuffer.wrap(write.key), write);
     if (predecessor == null) {
+      write.notBeforeNanos = findExpiryNanos(write.key);
       write.start();
     } else {
       write.enqueueAfter(predecessor);
@@ -45,6 +55,11 @@ final class RowSequencer implements OutcomeListener {
   @Override
   public void handleOutcome(RowWrite write, @Nullable RegionStoreException failure) {
     RowWrite successor = write.successor;
+    if (failure instanceof OutcomeUnknownException) {
+      expiryNanosByKey.remove(ByteBuffer.wrap(write.key));
+      expiryNanosByKey.put(
+          ByteBuffer.wrap(write.key), write.attemptExpiryNanos + EXPIRY_MARGIN_NANOS);
+    }
     // After any other failure, the write may arrive late or be repeated, behind its successors.
     boolean mayContinue = failure == null || failure.getCode() == ErrorCode.INVALID_ARGUMENT;
     if (successor == null || !mayContinue) {
@@ -55,10 +70,23 @@ final class RowSequencer implements OutcomeListener {
       return;
     }
     if (mayContinue) {
+      successor.notBeforeNanos = write.notBeforeNanos;
       startSuccessor(successor);
     } else {
       failSuccessors(successor, requireNonNull(failure));
     }
+  }
+
+  private @Nullable Long findExpiryNanos(byte[] key) {
+    if (expiryNanosByKey.isEmpty()) {
+      return null;
+    }
+    long nowNanos = writer.getNowNanos();
+    Iterator<Long> expiries = expiryNanosByKey.values().iterator();
+    while (expiries.hasNext() && nowNanos - expiries.next() >= 0) {
+      expiries.remove();
+    }
+    return expiryNanosByKey.get(ByteBuffer.wrap(key));
   }
 
   /** An invalid write can fail within its start, so recursion could overflow the stack. */

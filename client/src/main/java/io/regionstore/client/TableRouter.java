@@ -50,6 +50,7 @@ final class TableRouter {
   void start(Operation operation) {
     operation.startNanos = context.loop.getMonotonicNanos();
     operation.deadlineNanos = getDeadlineNanos(operation.startNanos, operation.scope);
+    operation.attemptExpiryNanos = operation.startNanos;
     unfinishedOperations.add(operation);
     RequestRefusedException rejection = operation.isWrite() ? null : admission.checkRead(operation);
     if (rejection == null) {

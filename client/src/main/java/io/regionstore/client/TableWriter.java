@@ -11,6 +11,7 @@ import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
 import io.regionstore.rpc.Address;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class TableWriter {
 
     /** The next mutation of the same key, which {@link RowSequencer} holds back. */
     @Nullable RowWrite successor;
+
+    /** The time before which no attempt is sent, since an earlier mutation may still be applied. */
+    @Nullable Long notBeforeNanos;
 
     private final OutcomeListener listener;
     private @Nullable ByteBuffer encodedMutations;
@@ -68,6 +72,13 @@ final class TableWriter {
         throw new InvalidRequestException(
             "the mutation of row '" + ByteText.format(key) + "' has no changes");
       }
+      long delayNanos =
+          notBeforeNanos == null ? 0 : -router.context.timing.getElapsedNanos(notBeforeNanos);
+      if (delayNanos > 0) {
+        retryCause = "an earlier mutation of the same row has an unknown outcome";
+        router.context.loop.schedule(Duration.ofNanos(delayNanos), () -> router.route(this));
+        return;
+      }
       encodedMutations = schema.encodeMutations(mutation);
       grouper.add(schema, owner, this, key.length + encodedMutations.limit() + ENTRY_HEADER_BYTES);
     }
@@ -89,6 +100,10 @@ final class TableWriter {
     this.grouper =
         new RequestGrouper<>(
             router.context.loop, this::sendRequest, router.calls::getWriteLingerNanos);
+  }
+
+  long getNowNanos() {
+    return router.context.loop.getMonotonicNanos();
   }
 
   RowWrite createWrite(

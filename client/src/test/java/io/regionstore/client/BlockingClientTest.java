@@ -46,6 +46,24 @@ class BlockingClientTest {
   }
 
   @Test
+  void interruptedFlushConsumesNoFailure() {
+    var released = new CompletableFuture<Boolean>();
+    BulkWriter writer =
+        table.newBulkWriter(
+            1 << 20,
+            failure -> {
+              released.join();
+              throw failure.cause();
+            });
+    writer.add(RowMutation.create("row").setCell("unknown", "q", "value"));
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(writer::flush).isInstanceOf(OutcomeUnknownException.class);
+    assertThat(Thread.interrupted()).isTrue();
+    released.complete(true);
+    assertThatThrownBy(writer::close).hasMessageContaining("1 row(s) failed");
+  }
+
+  @Test
   void iteratesAndStreamsRows() {
     assertThat(table.scan(Scan.ALL)).hasSize(LoopbackServer.SCAN_ROW_COUNT);
     assertThat(table.scanToStream(Scan.ALL).skip(3).findFirst().orElseThrow().getKey())

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.regionstore.client.FakeCluster.DeduplicationRecord;
 import io.regionstore.client.FakeCluster.Region;
+import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.CheckAndMutate;
@@ -61,6 +62,7 @@ final class FakeServer {
     serve(DataMethods.UPDATE, this::updateRow);
     serve(DataMethods.GET, this::getRows);
     serve(DataMethods.SCAN, this::scanPage);
+    serve(AdminMethods.DESCRIBE_TABLE, _ -> cluster.schema);
   }
 
   <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, R> handler) {

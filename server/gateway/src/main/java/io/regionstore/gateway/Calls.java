@@ -1,11 +1,15 @@
 package io.regionstore.gateway;
 
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.regionstore.runtime.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Connects futures to gRPC calls. Its methods are called from the handler of a call. */
@@ -33,6 +37,14 @@ final class Calls {
 
   static void sendFailure(StreamObserver<?> observer, Throwable failure) {
     observer.onError(Statuses.convertFailure(failure).asRuntimeException());
+  }
+
+  /** Returns {@code target}, or its view with the remaining time if the caller has a deadline. */
+  static <T> T applyDeadline(T target, BiFunction<T, Duration, T> viewFactory) {
+    Deadline deadline = Context.current().getDeadline();
+    return deadline == null
+        ? target
+        : viewFactory.apply(target, Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS)));
   }
 
   /** Ends the retries of {@code write} at the caller's deadline, or when the caller disconnects. */

@@ -18,17 +18,13 @@ import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
-import io.grpc.Context;
-import io.grpc.Deadline;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Condition;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.RowMutation;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** The service {@code google.bigtable.v2.Bigtable}. Inherited methods return UNIMPLEMENTED. */
 final class DataService extends BigtableGrpc.BigtableImplBase {
@@ -134,9 +130,6 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
   /** Returns a view with the deadline of the current gRPC call. */
   private AsyncTable getTable(String resourceName) {
     AsyncTable table = client.getAsyncTable(ResourceNames.parseTableName(resourceName));
-    Deadline deadline = Context.current().getDeadline();
-    return deadline == null
-        ? table
-        : table.withDeadlineAfter(Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS)));
+    return Calls.applyDeadline(table, AsyncTable::withDeadlineAfter);
   }
 }

@@ -26,6 +26,7 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.security.ClientRights;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -39,11 +40,9 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
   private static final String CONSISTENCY_TOKEN_PREFIX = "consistent:";
 
   private final RegionStoreClient client;
-  private final AsyncAdmin admin;
 
   TableAdminService(RegionStoreClient client) {
     this.client = client;
-    this.admin = client.getAsyncAdmin();
   }
 
   @Override
@@ -58,13 +57,13 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
     sendTable(
         observer,
         resourceName,
-        tableName ->
+        (admin, tableName) ->
             admin.createTable(TableMessages.decodeTable(tableName, request.getTable()), splitKeys));
   }
 
   @Override
   public void getTable(GetTableRequest request, StreamObserver<Table> observer) {
-    sendTable(observer, request.getName(), admin::describeTable);
+    sendTable(observer, request.getName(), AsyncAdmin::describeTable);
   }
 
   @Override
@@ -73,7 +72,7 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
     sendTable(
         observer,
         request.getName(),
-        tableName -> admin.alterTable(tableName, TableMessages.decodeChanges(request)));
+        (admin, tableName) -> admin.alterTable(tableName, TableMessages.decodeChanges(request)));
   }
 
   @Override
@@ -83,8 +82,7 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
         () -> {
           ResourceNames.checkInstanceName(request.getParent());
           ClientRights rights = AccessInterceptor.getCurrentRights();
-          return admin
-              .listTables()
+          return callAdmin(AsyncAdmin::listTables)
               .thenApply(
                   tables ->
                       tables.stream().filter(table -> rights.isVisible(table.name())).toList())
@@ -97,8 +95,7 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
     Calls.sendResponse(
         observer,
         () ->
-            admin
-                .dropTable(ResourceNames.parseTableName(request.getName()))
+            callAdmin(admin -> admin.dropTable(ResourceNames.parseTableName(request.getName())))
                 .thenApply(_ -> Empty.getDefaultInstance()));
   }
 
@@ -113,7 +110,10 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
           checkArgument(
               request.getDeleteAllDataFromTable() || !request.getRowKeyPrefix().isEmpty(),
               "expected a non-empty row_key_prefix, or delete_all_data_from_table");
-          AsyncTable table = client.getAsyncTable(ResourceNames.parseTableName(request.getName()));
+          AsyncTable table =
+              Calls.applyDeadline(
+                  client.getAsyncTable(ResourceNames.parseTableName(request.getName())),
+                  AsyncTable::withDeadlineAfter);
           return Calls.cancelWithCall(table.deletePrefix(request.getRowKeyPrefix().toByteArray()))
               .thenApply(_ -> Empty.getDefaultInstance());
         });
@@ -151,21 +151,27 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
   }
 
   private CompletableFuture<String> getConsistencyToken(String resourceName) {
-    return admin
-        .describeTable(ResourceNames.parseTableName(resourceName))
+    return callAdmin(admin -> admin.describeTable(ResourceNames.parseTableName(resourceName)))
         .thenApply(table -> CONSISTENCY_TOKEN_PREFIX + table.name());
   }
 
+  /**
+   * Sends nothing for {@code action} after the caller's deadline, or once the caller disconnects.
+   */
+  private <T> CompletableFuture<T> callAdmin(Function<AsyncAdmin, CompletableFuture<T>> action) {
+    return Calls.cancelWithCall(
+        action.apply(Calls.applyDeadline(client.getAsyncAdmin(), AsyncAdmin::withDeadlineAfter)));
+  }
+
   /** Responds with the result of {@code action}, which takes the name of the table. */
-  private static void sendTable(
+  private void sendTable(
       StreamObserver<Table> observer,
       String resourceName,
-      Function<String, CompletableFuture<TableDefinition>> action) {
+      BiFunction<AsyncAdmin, String, CompletableFuture<TableDefinition>> action) {
     Calls.sendResponse(
         observer,
         () ->
-            action
-                .apply(ResourceNames.parseTableName(resourceName))
+            callAdmin(admin -> action.apply(admin, ResourceNames.parseTableName(resourceName)))
                 .thenApply(table -> TableMessages.encodeTable(resourceName, table)));
   }
 }

@@ -95,7 +95,7 @@ final class WriteHandler {
   /** Applies {@code request} without queueing or slicing it. */
   CompletableFuture<WriteResponse> writeImmediately(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
-    return runner.runImmediately(new Batch(request, /* isBulk= */ false, () -> false));
+    return runner.runImmediately(new Batch(request, /* isBulk= */ false, () -> false, () -> false));
   }
 
   void markOperationsCompleted(CompletedOperations completed) {
@@ -155,7 +155,14 @@ final class WriteHandler {
         isBulk,
         request::length,
         this::createRejection,
-        new Batch(request, isBulk, runner::isStepBudgetSpent));
+        new Batch(
+            request,
+            isBulk,
+            runner::isStepBudgetSpent,
+            () ->
+                trace
+                    .getCaller()
+                    .isExpired(host.environment().getEventLoop().getMonotonicNanos())));
   }
 
   private WriteResponse createRejection(Rejection rejection) {
@@ -217,6 +224,7 @@ final class WriteHandler {
     private final WriteRequest request;
     private final boolean isBulk;
     private final BooleanSupplier shouldYield;
+    private final BooleanSupplier isExpired;
     private final BitSet appliedRows = new BitSet();
 
     // The state of the current pass.
@@ -225,10 +233,15 @@ final class WriteHandler {
     private int nextIndex;
     private int nextOffset;
 
-    Batch(WriteRequest request, boolean isBulk, BooleanSupplier shouldYield) {
+    Batch(
+        WriteRequest request,
+        boolean isBulk,
+        BooleanSupplier shouldYield,
+        BooleanSupplier isExpired) {
       this.isBulk = isBulk;
       this.request = request;
       this.shouldYield = shouldYield;
+      this.isExpired = isExpired;
     }
 
     @Override
@@ -277,6 +290,10 @@ final class WriteHandler {
           isBulk && runner.isContended()
               ? admission.checkHostForYieldingWrite()
               : admission.checkHost();
+      if (isExpired.getAsBoolean()) {
+        // The client may have sent later mutations of the remaining rows.
+        hostRejection = Rejections.createOverloaded(OverloadCause.DEADLINE);
+      }
       entry.reset(request.entries(), nextOffset, request.length() - nextOffset);
       lookahead.reset(request.entries(), nextOffset, request.length() - nextOffset);
       Memtable memtable =

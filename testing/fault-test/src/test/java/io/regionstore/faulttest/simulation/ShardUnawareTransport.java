@@ -1,5 +1,6 @@
 package io.regionstore.faulttest.simulation;
 
+import io.grpc.CallOptions;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.rpc.Address;
@@ -9,13 +10,16 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Makes a client behave as one of version 0.1, which ignores the shard index of a location. */
+/**
+ * Makes a client behave as one of version 0.1, which ignores the shard index of a location, and
+ * sends no call options.
+ */
 record ShardUnawareTransport(Transport delegate) implements Transport {
   @Override
   public <Q, R> CompletableFuture<R> call(
       Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
     return delegate
-        .call(address.withShardIndex(0), method, request, timeout)
+        .call(address.withShardIndex(0), method.withOptions(CallOptions.DEFAULT), request, timeout)
         .thenApply(ShardUnawareTransport::clearShardIndexes);
   }
 
