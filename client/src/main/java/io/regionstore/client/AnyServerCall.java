@@ -69,7 +69,7 @@ final class AnyServerCall<Q, R> implements AdminCall<R> {
   private void chooseServer() {
     if (!result.isDone()) {
       Futures.handleOutcome(
-          context.directory.findResponsiveServer(),
+          context.directory.findResponsiveServer(isWrite),
           server -> sendAttempt(server),
           failure -> handleFailure(failure));
     }

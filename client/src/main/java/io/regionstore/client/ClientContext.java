@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.rpc.ClusterTransport;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
@@ -26,7 +27,7 @@ final class ClientContext {
   final Environment environment;
   final EventLoop loop;
   final RandomGenerator random;
-  final Transport transport;
+  final ClusterTransport transport;
   final ClientOptions options;
   final RetryTiming timing;
   final OperationIdGenerator operationIds;
@@ -44,11 +45,11 @@ final class ClientContext {
     this.environment = environment;
     this.loop = environment.getEventLoop();
     this.random = environment.getRandom();
-    this.transport = transport;
+    this.transport = new ClusterTransport(transport);
     this.options = options;
     this.timing = new RetryTiming(loop, random);
     this.operationIds = new OperationIdGenerator(loop, random);
-    this.directory = new ServerDirectory(loop, random, transport, options);
+    this.directory = new ServerDirectory(loop, random, this.transport, options);
     this.submissions = new SubmissionQueue(this);
   }
 

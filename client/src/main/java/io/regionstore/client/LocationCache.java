@@ -79,6 +79,17 @@ final class LocationCache {
     return intervalsByStartKey.higherKey(key);
   }
 
+  /** Returns whether any key of {@code location} is cached with a higher epoch. */
+  boolean hasHigherEpoch(RegionLocation location) {
+    byte[] firstKey =
+        findInterval(location.getStartKey().toByteArray(), /* isReverse= */ false).startKey();
+    Map<byte[], Interval> overlapping =
+        location.getEndKey().isEmpty()
+            ? intervalsByStartKey.tailMap(firstKey)
+            : intervalsByStartKey.subMap(firstKey, location.getEndKey().toByteArray());
+    return overlapping.values().stream().anyMatch(cached -> cached.epoch() > location.getEpoch());
+  }
+
   /** Adopts {@code location} wherever it is newer, and returns whether that changed anything. */
   boolean addLocation(RegionLocation location) {
     var added =

@@ -109,7 +109,16 @@ final class MasterCall<Q, R> implements AdminCall<R> {
             .formatted(
                 method.name(),
                 TimeUnit.NANOSECONDS.toMillis(context.timing.getElapsedNanos(startNanos)),
-                awaitedMasters.isEmpty() ? retryCause : "no response from " + awaitedMasters));
+                describeWait()));
+  }
+
+  private String describeWait() {
+    if (awaitedMasters.isEmpty()) {
+      return retryCause;
+    }
+    return "no response from "
+        + awaitedMasters
+        + (failingMaster.isEmpty() ? "" : "; " + retryCause);
   }
 
   private void pollMaster() {

@@ -8,8 +8,8 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.NodeWaitList;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.ClusterTransport;
 import io.regionstore.rpc.RpcMethod;
-import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -42,7 +42,7 @@ final class ServerDirectory {
 
   private final EventLoop loop;
   private final RandomGenerator random;
-  private final Transport transport;
+  private final ClusterTransport transport;
   private final ClientOptions options;
   private final List<Address> lookupServers = new ArrayList<>();
   private final Map<Address, Long> demotionEndNanosByServer = new LinkedHashMap<>();
@@ -51,7 +51,7 @@ final class ServerDirectory {
   private boolean hasReachedCluster;
 
   ServerDirectory(
-      EventLoop loop, RandomGenerator random, Transport transport, ClientOptions options) {
+      EventLoop loop, RandomGenerator random, ClusterTransport transport, ClientOptions options) {
     this.loop = loop;
     this.random = random;
     this.transport = transport;
@@ -80,15 +80,28 @@ final class ServerDirectory {
     return latestRefresh;
   }
 
-  /** Returns a random master or region server that has just responded. */
-  CompletableFuture<Address> findResponsiveServer() {
+  /**
+   * Returns a random master or region server that has just responded. With {@code isForWrite}, it
+   * must be a seed or confirm the cluster id.
+   */
+  CompletableFuture<Address> findResponsiveServer(boolean isForWrite) {
     return callAnyServer(
         shuffle(listServers()),
         (server, timeout) ->
             transport
                 .call(server, DataMethods.GET_CLUSTER_INFO, Empty.getDefaultInstance(), timeout)
                 .thenApply(this::adoptClusterInfo)
-                .thenApply(unused -> server));
+                .thenApply(
+                    info -> {
+                      if (isForWrite
+                          && info.getClusterId() != transport.getClusterId()
+                          && !options.seeds().contains(server)) {
+                        throw new StoreException(
+                            ErrorCode.UNAVAILABLE,
+                            "the server is not a seed, and has not read its cluster id");
+                      }
+                      return server;
+                    }));
   }
 
   CompletableFuture<NodeWaitList> fetchNodeWaits() {
@@ -110,6 +123,20 @@ final class ServerDirectory {
                 StoreException.getCode(failure) == ErrorCode.UNAVAILABLE
                     ? callAnyServer(options.seeds(), DataMethods.LOCATE, request)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Asks the active master, whose response is never stale. */
+  CompletableFuture<LocateResponse> locateAtMaster(LocateRequest request) {
+    return fetchClusterInfo()
+        .thenCompose(
+            info ->
+                info.getMasterAddress().isEmpty()
+                    ? Futures.fail(ErrorCode.UNAVAILABLE, "no active master is known")
+                    : transport.call(
+                        Address.parse(info.getMasterAddress()),
+                        DataMethods.LOCATE,
+                        request,
+                        CALL_TIMEOUT));
   }
 
   /** Switches to another server after a response that did not help, since its map may be stale. */
@@ -134,6 +161,7 @@ final class ServerDirectory {
   }
 
   private ClusterInfo adoptClusterInfo(ClusterInfo info) {
+    transport.adoptClusterId(info.getClusterId());
     hasReachedCluster = true;
     if (info.getRegionServerAddressesCount() > 0) {
       lookupServers.clear();

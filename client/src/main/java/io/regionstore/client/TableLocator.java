@@ -42,6 +42,9 @@ final class TableLocator {
   /** After this long without a lookup, the backoff starts from zero again. */
   private static final long BACKOFF_RESET_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** How long responses must stay older than the cache before the master is asked. */
+  private static final long ROLLBACK_CHECK_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final ClientContext context;
   private final TableRouter router;
   private final NavigableMap<byte[], List<Operation>> waitersByIntervalStart =
@@ -64,6 +67,9 @@ final class TableLocator {
   private OptionalLong backoffStartNanos = OptionalLong.empty();
 
   private long lastLookupEndNanos;
+
+  /** When a response was first older than the cache, since the last change or rollback check. */
+  private OptionalLong olderSinceNanos = OptionalLong.empty();
 
   TableLocator(ClientContext context, TableRouter router) {
     this.context = context;
@@ -155,7 +161,15 @@ final class TableLocator {
     }
     long sentNanos = context.loop.getMonotonicNanos();
     Futures.handleOutcome(
-        context.directory.locate(request).thenApply(response -> adoptResponse(response, sentNanos)),
+        context
+            .directory
+            .locate(request)
+            .thenApply(
+                response -> {
+                  boolean hasChanged = adoptResponse(response, sentNanos);
+                  detectRollback(request, response);
+                  return hasChanged;
+                }),
         hasChanged -> {
           routeWaiters(finishLookup(intervalStart, hasChanged));
           startQueuedRefreshes();
@@ -193,6 +207,7 @@ final class TableLocator {
     lastLookupEndNanos = context.loop.getMonotonicNanos();
     if (hasChanged) {
       backoffStartNanos = OptionalLong.empty();
+      olderSinceNanos = OptionalLong.empty();
     } else {
       backoffStartNanos = OptionalLong.of(backoffStartNanos.orElse(lastLookupEndNanos));
       context.directory.rotateLookupServer();
@@ -203,15 +218,10 @@ final class TableLocator {
 
   /** Returns whether {@code response} changed the schema or the cache. */
   private boolean adoptResponse(LocateResponse response, long sentNanos) {
+    context.transport.adoptClusterId(response.getClusterId());
     context.operationIds.observeClusterTime(response.getClusterTimeMicros());
     TableSchema received = response.getSchema();
-    // Table ids rise, so a lower one is a dropped table that a stale server still knows.
-    int order =
-        schema == null
-            ? 1
-            : received.getTableId() != schema.getTableId()
-                ? Long.compareUnsigned(received.getTableId(), schema.getTableId())
-                : Integer.compareUnsigned(received.getVersion(), schema.getVersion());
+    int order = compareWithSchema(received);
     if (order >= 0 && (schema == null || sentNanos - schemaConfirmedNanos > 0)) {
       schemaConfirmedNanos = sentNanos;
     }
@@ -226,6 +236,49 @@ final class TableLocator {
       hasChanged |= addLocation(location);
     }
     return hasChanged;
+  }
+
+  /** Table ids rise, so a lower one is a dropped table that a stale server still knows. */
+  private int compareWithSchema(TableSchema received) {
+    if (schema == null) {
+      return 1;
+    }
+    return received.getTableId() != schema.getTableId()
+        ? Long.compareUnsigned(received.getTableId(), schema.getTableId())
+        : Integer.compareUnsigned(received.getVersion(), schema.getVersion());
+  }
+
+  private boolean isOlderThanCache(LocateResponse response) {
+    return compareWithSchema(response.getSchema()) < 0
+        || response.getLocationsList().stream().anyMatch(cache::hasHigherEpoch);
+  }
+
+  /**
+   * Epochs, versions and table ids fall when a cluster returns to a copy of its directories. Only
+   * the master's response tells that from a stale server.
+   */
+  @SuppressWarnings("ReferenceEquality") // Each schema version has one instance.
+  private void detectRollback(LocateRequest request, LocateResponse response) {
+    if (!isOlderThanCache(response)) {
+      return;
+    }
+    long nowNanos = context.loop.getMonotonicNanos();
+    olderSinceNanos = OptionalLong.of(olderSinceNanos.orElse(nowNanos));
+    if (nowNanos - olderSinceNanos.getAsLong() < ROLLBACK_CHECK_DELAY_NANOS) {
+      return;
+    }
+    olderSinceNanos = OptionalLong.empty();
+    Schema checkedSchema = schema;
+    Futures.handleOutcome(
+        context.directory.locateAtMaster(request),
+        current -> {
+          if (schema == checkedSchema && isOlderThanCache(current)) {
+            schema = null;
+            cache = new LocationCache();
+            adoptResponse(current, nowNanos);
+          }
+        },
+        failure -> {}); // Further old responses repeat the check.
   }
 
   private void handleFailure(List<Operation> waiters, Throwable failure, long sentNanos) {

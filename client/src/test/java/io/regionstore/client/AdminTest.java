@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class AdminTest extends SimulatedClientTest {
   private AsyncAdmin admin;
@@ -110,8 +112,9 @@ class AdminTest extends SimulatedClientTest {
         .hasMessageContaining("no active master");
   }
 
-  @Test
-  void checkTimesOutWhileMasterKeepsFailingSlowly() {
+  @ParameterizedTest
+  @EnumSource(names = {"UNAVAILABLE", "OUTCOME_UNKNOWN"})
+  void checkTimesOutWhileMasterKeepsFailingSlowly(ErrorCode code) {
     var context = firstServer.process.getContext();
     context
         .transport()
@@ -119,7 +122,7 @@ class AdminTest extends SimulatedClientTest {
             AdminMethods.CHECK,
             _ ->
                 Futures.sleep(context.environment().getEventLoop(), Duration.ofSeconds(5))
-                    .thenCompose(_ -> Futures.fail(ErrorCode.UNAVAILABLE, "no quorum")));
+                    .thenCompose(_ -> Futures.fail(code, "no quorum")));
     assertThatThrownBy(() -> awaitWithinMillis(admin.checkCluster(), 45_000))
         .isInstanceOf(RequestRefusedException.class)
         .hasMessageContainingAll("timed out", "no quorum");

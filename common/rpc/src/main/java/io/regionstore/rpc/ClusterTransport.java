@@ -18,6 +18,10 @@ public final class ClusterTransport implements Transport {
     this.delegate = delegate;
   }
 
+  public long getClusterId() {
+    return clusterId;
+  }
+
   public boolean hasClusterId() {
     return clusterId != CallOptions.NO_CLUSTER_ID;
   }

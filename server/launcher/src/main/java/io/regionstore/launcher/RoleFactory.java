@@ -42,10 +42,10 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
     var metricSources = new ArrayList<Monitoring.MetricSource>();
     Service service =
         switch (role) {
-          case MASTER -> createSeedService(createContext(shard), Master::new, history);
+          case MASTER -> createSeedService(createBoundContext(shard), Master::new, history);
           case REGION_SERVER ->
               createSeedService(
-                  createContext(shard),
+                  createBoundContext(shard),
                   context -> createRegionServer(context, metricSources),
                   history);
           case FILE_SERVER -> createFileServer(createContext(shard));
@@ -80,7 +80,7 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
     var contexts = new ArrayList<>(List.of(firstContext));
     for (int index = 1; index < runtime.getShards().size(); index++) {
       Shard shard = wrapShard(index);
-      contexts.add(createContext(shard));
+      contexts.add(createBoundContext(shard));
       metricSources.add(
           new Monitoring.MetricSource(
               shard.environment().getEventLoop(), shard.transport()::reportMetrics));
@@ -138,6 +138,10 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
         environment,
         new MeteredTransport(
             hooks.wrapTransport(shard.getTransport()), environment.getEventLoop()));
+  }
+
+  private ProcessContext createBoundContext(Shard shard) {
+    return ClusterBinding.bindContext(createContext(shard));
   }
 
   private ProcessContext createContext(Shard shard) {

@@ -140,7 +140,10 @@ final class TableCreator {
       Consumer<MetadataEdit> commitAction,
       MetadataEdit edit) {
     IdCounters counters = state.getCounters();
-    long tableId = counters.getLastTableId() + 1;
+    // With the time in it, an id that a client has cached names no table of another cluster, nor
+    // one
+    // that is created after a return to a copy of the directories.
+    long tableId = Math.max(counters.getLastTableId() + 1, clock.estimateTimeMicros());
     var placement = new Placement(state, monitor.listAssignableServers());
     RegionBoundary boundary =
         RegionBoundary.newBuilder()

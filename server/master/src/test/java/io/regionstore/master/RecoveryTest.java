@@ -238,7 +238,7 @@ class RecoveryTest {
                 owner.getAddress(),
                 ClusterMethods.SPLIT_AT_KEY,
                 SplitAtKeyRequest.newBuilder()
-                    .setTableId(1)
+                    .setTableId(cluster.getTableId())
                     .setKey(MetadataFixture.createKey(5))
                     .build(),
                 TestCluster.TIMEOUT),

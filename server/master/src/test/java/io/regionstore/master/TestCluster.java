@@ -178,6 +178,10 @@ final class TestCluster {
     return schema;
   }
 
+  long getTableId() {
+    return schema.getTableId();
+  }
+
   void callForTable(RpcMethod<TableRequest, Empty> method) {
     callMaster(method, TableRequest.newBuilder().setTableName(TABLE_NAME).build());
   }

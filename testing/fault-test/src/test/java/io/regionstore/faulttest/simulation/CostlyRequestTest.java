@@ -47,6 +47,7 @@ class CostlyRequestTest {
   private final ScriptedCluster script =
       new ScriptedCluster(
           1, TableDefinition.create(TABLE).withFamily(FAMILY, Retention.keepVersions(2)), Map.of());
+  private final long tableId = script.getTableId();
   private final Node owner = script.findOwner("k");
 
   @Test
@@ -227,9 +228,9 @@ class CostlyRequestTest {
     return script.findOwner("k");
   }
 
-  private static GetRequest createGetRequest(List<byte[]> keys) {
+  private GetRequest createGetRequest(List<byte[]> keys) {
     return GetRequest.newBuilder()
-        .setTableId(1)
+        .setTableId(tableId)
         .setSchemaVersion(1)
         .addAllKeys(keys.stream().map(ByteString::copyFrom).toList())
         .build();

@@ -29,11 +29,11 @@ import org.junit.jupiter.api.Test;
 /** Scans of many ranges in one call. */
 class MultiScanTest {
   private static final int ROWS_PER_VEHICLE = 10;
-  private static final long TABLE_ID = 1;
 
   private final ScriptedCluster script =
       new ScriptedCluster(
           1, ScriptedCluster.defineTable(), Map.of("storage.scan-page-size", "256KiB"));
+  private final long existingTableId = script.getTableId();
   private final Node owner = script.findOwner("0");
 
   @Test
@@ -123,7 +123,7 @@ class MultiScanTest {
   void endsAResponseAtOneMebibyte() {
     writeRows(1, 100_000);
 
-    assertThat(callOwner(TABLE_ID, 100).getPagesCount()).isEqualTo(11);
+    assertThat(callOwner(existingTableId, 100).getPagesCount()).isEqualTo(11);
     assertThat(script.await(script.table.scanAll(Collections.nCopies(100, Scan.ALL))))
         .map(MultiScanTest::joinKeys)
         .isEqualTo(Collections.nCopies(100, "0000"));
@@ -132,20 +132,20 @@ class MultiScanTest {
   @Test
   void endsAResponseAtThePageLimit() {
     writeRows(1, 1);
-    assertThat(callOwner(TABLE_ID, 5_000).getPagesCount()).isEqualTo(1_000);
+    assertThat(callOwner(existingTableId, 5_000).getPagesCount()).isEqualTo(1_000);
   }
 
   @Test
   void endsAResponseAtTheStepBudget() {
     writeRows(1, 1);
     owner.getProcess().setTimePerClockRead(Duration.ofMillis(1));
-    assertThat(callOwner(TABLE_ID, 100).getPagesCount()).isBetween(1, 10);
+    assertThat(callOwner(existingTableId, 100).getPagesCount()).isBetween(1, 10);
   }
 
   @Test
   void readsOnlyTheTableOfTheEnclosingRequest() {
     writeRows(1, 1);
-    MultiScanResponse response = callOwner(TABLE_ID + 1, 1);
+    MultiScanResponse response = callOwner(existingTableId + 1, 1);
 
     assertThat(response.getPagesList()).containsExactly(ScanResponse.getDefaultInstance());
     assertThat(response.getRejectionsList())
@@ -167,7 +167,7 @@ class MultiScanTest {
   }
 
   private MultiScanResponse callOwner(long tableId, int scanCount) {
-    var scan = ScanRequest.newBuilder().setTableId(TABLE_ID).setSchemaVersion(1).build();
+    var scan = ScanRequest.newBuilder().setTableId(existingTableId).setSchemaVersion(1).build();
     var request =
         MultiScanRequest.newBuilder()
             .setTableId(tableId)

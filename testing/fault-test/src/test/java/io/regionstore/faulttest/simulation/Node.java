@@ -2,6 +2,7 @@ package io.regionstore.faulttest.simulation;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.server.FileServer;
+import io.regionstore.launcher.ClusterBinding;
 import io.regionstore.master.Master;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.regionserver.ShardedRegionServer;
@@ -81,9 +82,12 @@ final class Node {
     Service newService =
         switch (role) {
           case FILE_SERVER -> new FileServer(context, disk);
-          case MASTER -> new Master(context);
+          case MASTER -> new Master(ClusterBinding.bindContext(context));
           case REGION_SERVER ->
-              new ShardedRegionServer(process.createShardContexts(getShardCount()));
+              new ShardedRegionServer(
+                  process.createShardContexts(getShardCount()).stream()
+                      .map(ClusterBinding::bindContext)
+                      .toList());
         };
     service = newService;
     context

@@ -12,6 +12,8 @@ import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
@@ -107,6 +109,21 @@ final class ScriptedCluster {
 
   void splitAt(String key) {
     await(admin.splitRegion(TABLE, key.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  long getTableId() {
+    TableRequest request = TableRequest.newBuilder().setTableName(TABLE).build();
+    return await(
+            cluster
+                .startClientProcess("client-" + ++clientCount)
+                .getContext()
+                .transport()
+                .call(
+                    cluster.getActiveMaster().getAddress(),
+                    AdminMethods.DESCRIBE_TABLE,
+                    request,
+                    TIMEOUT))
+        .getTableId();
   }
 
   List<RegionInfo> listRegions() {

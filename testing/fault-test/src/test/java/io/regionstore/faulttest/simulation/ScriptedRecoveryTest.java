@@ -133,7 +133,7 @@ class ScriptedRecoveryTest {
             script.callServer(
                 script.findOwner("a"),
                 DataMethods.WRITE,
-                new WriteRequest(1, 1, entries.getArray(), entries.getLength())));
+                new WriteRequest(script.getTableId(), 1, entries.getArray(), entries.getLength())));
     script.crashOwner("a");
 
     assertThat(keys).allMatch(key -> script.get(key).equals(Optional.of(value)));

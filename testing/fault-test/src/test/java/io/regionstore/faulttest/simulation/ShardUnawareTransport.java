@@ -1,9 +1,9 @@
 package io.regionstore.faulttest.simulation;
 
-import io.grpc.CallOptions;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.CallOptions;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import java.time.Duration;

@@ -29,6 +29,7 @@ class WriteOverloadTest {
   private static final WriteRequest MALFORMED_REQUEST = new WriteRequest(1, 1, new byte[] {9}, 1);
 
   private final ScriptedCluster script = new ScriptedCluster(1, defineTable(), Map.of());
+  private final long tableId = script.getTableId();
   private final Node owner = script.findOwner("a");
   private final Transport transport =
       script.cluster.startClientProcess("caller").getContext().transport();
@@ -66,7 +67,7 @@ class WriteOverloadTest {
    * The first row waits for the log. The second has an invalid key of {@code paddingBytes}, so it
    * does not count toward the log's own limit.
    */
-  private static WriteRequest createPaddedRequest(int paddingBytes) {
+  private WriteRequest createPaddedRequest(int paddingBytes) {
     var mutations = new ByteWriter(0);
     PackedMutations.writeDeleteRow(mutations);
     var entries = new ByteWriter(paddingBytes + 100);
@@ -74,6 +75,6 @@ class WriteOverloadTest {
       RowEntryCursor.writeEntry(
           entries, key, RowEntryCursor.NO_CLIENT_ID, 0, new byte[0], mutations);
     }
-    return new WriteRequest(1, 1, entries.getArray(), entries.getLength());
+    return new WriteRequest(tableId, 1, entries.getArray(), entries.getLength());
   }
 }

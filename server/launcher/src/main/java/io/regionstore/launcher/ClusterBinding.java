@@ -1,0 +1,123 @@
+package io.regionstore.launcher;
+
+import io.netty.buffer.ByteBuf;
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.ClusterInfo;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.LocateResponse;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.ClusterTransport;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Restricts the calls of a master or region server to its cluster, and tells clients the cluster's
+ * id. Every access to the coordination store first reads that id, until it exists. So the process
+ * has it before it learns of a peer or hosts a region.
+ */
+public final class ClusterBinding implements Transport, CoordinationStore {
+  private static final String CLUSTER_ID_PATH = "/file-service/cluster-id";
+
+  private final ClusterTransport transport;
+  private final CoordinationStore store;
+
+  private ClusterBinding(ProcessContext context) {
+    transport = new ClusterTransport(context.transport());
+    store = context.coordinationStore();
+  }
+
+  public static ProcessContext bindContext(ProcessContext context) {
+    var binding = new ClusterBinding(context);
+    return new ProcessContext(
+        context.name(),
+        context.address(),
+        context.settings(),
+        context.environment(),
+        binding,
+        binding);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return transport.call(address, method, request, timeout);
+  }
+
+  @Override
+  public ByteBuf allocateBuffer(int initialCapacity) {
+    return transport.allocateBuffer(initialCapacity);
+  }
+
+  @Override
+  public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    boolean revealsAddresses =
+        method.id() == DataMethods.GET_CLUSTER_INFO.id() || method.id() == DataMethods.LOCATE.id();
+    transport.serve(
+        method,
+        revealsAddresses
+            ? request -> handler.apply(request).thenApply(this::addClusterId)
+            : handler);
+  }
+
+  @Override
+  public CompletableFuture<Optional<VersionedRecord>> read(String path) {
+    return accessStore(() -> store.read(path));
+  }
+
+  @Override
+  public CompletableFuture<List<Optional<VersionedRecord>>> readAll(List<String> paths) {
+    return accessStore(() -> store.readAll(paths));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> create(String path, byte[] value) {
+    return accessStore(() -> store.create(path, value));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> compareAndSet(String path, int expectedVersion, byte[] value) {
+    return accessStore(() -> store.compareAndSet(path, expectedVersion, value));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> delete(String path, int expectedVersion) {
+    return accessStore(() -> store.delete(path, expectedVersion));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listChildren(String path) {
+    return accessStore(() -> store.listChildren(path));
+  }
+
+  private <T> CompletableFuture<T> accessStore(Supplier<CompletableFuture<T>> access) {
+    if (transport.hasClusterId()) {
+      return access.get();
+    }
+    return store
+        .read(CLUSTER_ID_PATH)
+        .thenCompose(
+            stored -> {
+              stored.ifPresent(
+                  record -> transport.adoptClusterId(ByteBuffer.wrap(record.value()).getLong()));
+              return access.get();
+            });
+  }
+
+  @SuppressWarnings("unchecked") // The copy has the type of response.
+  private <R> R addClusterId(R response) {
+    long clusterId = transport.getClusterId();
+    return (R)
+        (response instanceof ClusterInfo info
+            ? info.toBuilder().setClusterId(clusterId).build()
+            : ((LocateResponse) response).toBuilder().setClusterId(clusterId).build());
+  }
+}

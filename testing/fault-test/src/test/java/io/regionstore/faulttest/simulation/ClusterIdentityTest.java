@@ -1,0 +1,81 @@
+package io.regionstore.faulttest.simulation;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.ServerInfo;
+import io.regionstore.client.UndoMode;
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.simulation.Simulation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A second cluster takes over addresses of the first. */
+class ClusterIdentityTest {
+  private static final String CLUSTER_ID_PATH = "/file-service/cluster-id";
+
+  private final ScriptedCluster script =
+      new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of());
+
+  @Test
+  void clientChangesNothingInAnotherClusterWithEqualTables() {
+    script.put("row", "first");
+    script.cluster.getNodes().stream()
+        .filter(node -> node.getRole() != Node.Role.FILE_SERVER)
+        .forEach(node -> node.getProcess().kill());
+    replaceClusterId();
+    script.cluster.healAll();
+    assertThat(script.scanValues(TABLE)).containsExactly("first");
+
+    for (CompletableFuture<?> call :
+        List.of(
+            script.table.get("row"),
+            script.table.deleteRow("row"),
+            script.admin.dropTable(TABLE, UndoMode.PURGE))) {
+      assertThat(script.simulation.awaitFailure(call, Duration.ofMinutes(1)))
+          .hasMessageContaining("belongs to another cluster");
+    }
+
+    assertThat(script.scanValues(TABLE)).containsExactly("first");
+  }
+
+  @Test
+  void masterDoesNotRegisterRegionServerOfAnotherCluster() {
+    Node server = script.findOwner("row");
+    replaceClusterId();
+
+    script.crashOwner("row");
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(script.await(script.admin.getClusterStatus()).regionServers())
+        .extracting(ServerInfo::name)
+        .isNotEmpty()
+        .doesNotContain(server.getName());
+  }
+
+  /** This is all that protects a client that sends no cluster id. */
+  @Test
+  void laterClusterAssignsHigherTableIds() {
+    var simulation = new Simulation(1);
+    simulation.runFor(Duration.ofMinutes(1));
+    var later = new ScriptedCluster(new SimulatedCluster(simulation, Map.of()));
+    later.await(later.admin.createTable(ScriptedCluster.defineTable()));
+
+    assertThat(later.getTableId()).isGreaterThan(script.getTableId());
+  }
+
+  /** Makes the processes that start from now on members of another cluster. */
+  private void replaceClusterId() {
+    CoordinationStore store =
+        script.cluster.startClientProcess("editor").getContext().coordinationStore();
+    assertThat(
+            script.await(
+                store.compareAndSet(
+                    CLUSTER_ID_PATH, 0, ByteBuffer.allocate(Long.BYTES).putLong(2).array())))
+        .isTrue();
+  }
+}
