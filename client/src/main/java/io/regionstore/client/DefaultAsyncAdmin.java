@@ -1,5 +1,7 @@
 package io.regionstore.client;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.client.MasterCall.Kind;
@@ -23,6 +25,7 @@ import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.StoreException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -40,6 +43,7 @@ import java.util.function.Supplier;
  */
 final class DefaultAsyncAdmin implements AsyncAdmin {
   private static final Empty NO_ARGUMENTS = Empty.getDefaultInstance();
+  private static final long UNUSED_TABLE_ID = Long.MAX_VALUE;
 
   /** Ends an abandoned call that only waits. A call also checks its scope before each attempt. */
   private static final Duration SCOPE_CHECK_INTERVAL = Duration.ofMillis(100);
@@ -434,6 +438,13 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   private <Q, R> CompletableFuture<R> changeTable(
       Kind kind, RpcMethod<Q, R> method, String tableName, LongFunction<Q> requestFactory) {
     return submitCall(Kind.READ, AdminMethods.DESCRIBE_TABLE, buildTableRequest(tableName)::build)
+        .exceptionallyCompose(
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.PERMISSION_DENIED
+                    // The denial of the change itself names the right that it needs.
+                    ? submitCall(Kind.READ, method, () -> requestFactory.apply(UNUSED_TABLE_ID))
+                        .thenCompose(unused -> failedFuture(failure))
+                    : failedFuture(failure))
         .thenCompose(
             schema -> submitCall(kind, method, () -> requestFactory.apply(schema.getTableId())));
   }

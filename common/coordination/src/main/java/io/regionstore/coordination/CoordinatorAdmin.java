@@ -6,6 +6,7 @@ import io.regionstore.coordination.CoordinatorMessages.MemberRequest;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.EffectTracker;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -81,7 +82,10 @@ public final class CoordinatorAdmin {
             .build();
     // One stored declaration spreads to all members, so all must agree before any stores it.
     return callMembers(reachableMembers, AdminHandlers.VALIDATE_DECLARATION, request)
-        .thenCompose(_ -> callMembers(reachableMembers, AdminHandlers.STORE_DECLARATION, request));
+        .thenCompose(
+            _ ->
+                EffectTracker.reportFailureAsUnknown(
+                    callMembers(reachableMembers, AdminHandlers.STORE_DECLARATION, request)));
   }
 
   private static Member getMember(String name, List<Member> members) {

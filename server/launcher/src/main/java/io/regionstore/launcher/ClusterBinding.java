@@ -1,6 +1,7 @@
 package io.regionstore.launcher;
 
 import io.netty.buffer.ByteBuf;
+import io.regionstore.coordination.ClusterIdCheck;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.ProcessContext;
@@ -25,7 +26,6 @@ import java.util.function.Supplier;
  * has it before it learns of a peer or hosts a region.
  */
 public final class ClusterBinding implements Transport, CoordinationStore {
-  private static final String CLUSTER_ID_PATH = "/file-service/cluster-id";
 
   private final ClusterTransport transport;
   private final CoordinationStore store;
@@ -103,7 +103,7 @@ public final class ClusterBinding implements Transport, CoordinationStore {
       return access.get();
     }
     return store
-        .read(CLUSTER_ID_PATH)
+        .read(ClusterIdCheck.PATH)
         .thenCompose(
             stored -> {
               stored.ifPresent(

@@ -75,14 +75,16 @@ final class MergeCoordinator {
   /** Completes when the merged region serves. A repeated request succeeds too. */
   CompletableFuture<Empty> mergeRegions(MergeRegionsRequest request) {
     return regionAdmin.runToCompletion(
-        () ->
+        effects ->
             store
                 .read(() -> resolveRequest(request))
                 .thenCompose(
                     records ->
                         records.size() == 1
                             ? reconciler.openRegions(records)
-                            : attemptMerge(validatePair(records.getFirst(), records.getLast()))));
+                            : effects.trackStep(
+                                attemptMerge(
+                                    validatePair(records.getFirst(), records.getLast())))));
   }
 
   /** Describes the merges that have kept their range offline for longer than {@code limit}. */

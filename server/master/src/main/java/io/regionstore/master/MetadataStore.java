@@ -44,6 +44,10 @@ final class MetadataStore implements MetadataCommitter {
     this.storage = storage;
   }
 
+  MasterTerm getTerm() {
+    return term;
+  }
+
   /** Returns the state, which includes changes that are not durable yet. */
   MetadataState getState() {
     return state;

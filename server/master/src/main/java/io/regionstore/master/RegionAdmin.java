@@ -10,6 +10,7 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SplitAtKeyRequest;
 import io.regionstore.protocol.SplitRegionRequest;
 import io.regionstore.protocol.TableRequest;
+import io.regionstore.runtime.EffectTracker;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -17,7 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -65,40 +66,55 @@ final class RegionAdmin {
 
   CompletableFuture<Empty> splitRegion(SplitRegionRequest request) {
     SchemaRules.checkSplitKey(request.getKey());
-    return runToCompletion(
-        () ->
-            store
-                .read(() -> getRegionByKey(getTableId(request.getTableName()), request.getKey()))
-                .thenCompose(record -> splitAtKey(record, request.getKey())));
+    return store
+        .read(() -> getTableId(request.getTableName(), request.getTableId()))
+        .thenCompose(
+            tableId ->
+                runToCompletion(
+                    effects ->
+                        store
+                            .read(() -> getRegionByKey(tableId, request.getKey()))
+                            .thenCompose(
+                                record ->
+                                    effects.trackStep(splitAtKey(record, request.getKey())))));
   }
 
   CompletableFuture<Empty> moveRegion(MoveRegionRequest request) {
     return store
         .read(() -> getRegion(request.getRegionId()))
-        .thenCompose(record -> runToCompletion(() -> attemptMove(record, request.getServerName())));
+        .thenCompose(
+            record ->
+                runToCompletion(effects -> attemptMove(record, request.getServerName(), effects)));
   }
 
   CompletableFuture<Empty> flushTable(TableRequest request) {
-    return maintainTable(request.getTableName(), KeyRange.ALL, /* isCompaction= */ false);
+    return maintainTable(
+        request.getTableName(), request.getTableId(), KeyRange.ALL, /* isCompaction= */ false);
   }
 
   CompletableFuture<Empty> compactTable(CompactTableRequest request) {
     var range = new KeyRange(request.getStartKey(), request.getEndKey());
-    return maintainTable(request.getTableName(), range, /* isCompaction= */ true);
+    return maintainTable(
+        request.getTableName(), request.getTableId(), range, /* isCompaction= */ true);
   }
 
   private CompletableFuture<Empty> maintainTable(
-      String tableName, KeyRange range, boolean isCompaction) {
+      String tableName, long expectedTableId, KeyRange range, boolean isCompaction) {
     return store
-        .read(() -> getTableId(tableName))
-        .thenCompose(tableId -> maintainRegions(tableId, range, isCompaction))
+        .read(() -> getTableId(tableName, expectedTableId))
+        .thenCompose(
+            tableId ->
+                EffectTracker.reportFailureAsUnknown(maintainRegions(tableId, range, isCompaction)))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   /** Repeats {@code attempt} after transient failures, and then waits for the cluster map. */
-  CompletableFuture<Empty> runToCompletion(Supplier<CompletableFuture<Void>> attempt) {
-    return term.retryFor(RETRY_TIMEOUT, attempt)
-        .thenCompose(_ -> monitor.awaitLocationsPropagated())
+  CompletableFuture<Empty> runToCompletion(
+      Function<EffectTracker, CompletableFuture<Void>> attempt) {
+    return EffectTracker.runRequest(
+            effects ->
+                term.retryFor(RETRY_TIMEOUT, () -> attempt.apply(effects))
+                    .thenCompose(_ -> monitor.awaitLocationsPropagated()))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
@@ -113,11 +129,13 @@ final class RegionAdmin {
         .thenAccept(response -> {});
   }
 
-  private CompletableFuture<Void> attemptMove(RegionRecord requested, String serverName) {
+  private CompletableFuture<Void> attemptMove(
+      RegionRecord requested, String serverName, EffectTracker effects) {
     return Futures.invoke(
             () -> {
               RegionRecord record = getRegion(requested.getRegionId());
-              return balancer.moveManually(record, selectTargetId(record, serverName));
+              return effects.trackStep(
+                  balancer.moveManually(record, selectTargetId(record, serverName)));
             })
         // By key, because the region may split as soon as its new owner serves it.
         .thenCompose(
@@ -134,9 +152,8 @@ final class RegionAdmin {
     return store.read(() -> List.copyOf(state.getTableRegions(tableId)));
   }
 
-  private long getTableId(String tableName) {
-    SchemaRules.checkTableName(tableName);
-    return state.getTable(tableName).getSchema().getTableId();
+  private long getTableId(String tableName, long expectedTableId) {
+    return TableIds.getRequestedTable(state, tableName, expectedTableId).getSchema().getTableId();
   }
 
   RegionRecord getRegion(long regionId) {

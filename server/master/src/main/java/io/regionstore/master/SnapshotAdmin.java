@@ -87,7 +87,10 @@ final class SnapshotAdmin {
     return store
         .read(
             () -> {
-              long tableId = state.getTable(request.getTableName()).getSchema().getTableId();
+              long tableId =
+                  TableIds.getRequestedTable(state, request.getTableName(), request.getTableId())
+                      .getSchema()
+                      .getTableId();
               quota.checkCapacity(state.getTableRegions(tableId));
               return tableId;
             })

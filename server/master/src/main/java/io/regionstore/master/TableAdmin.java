@@ -12,6 +12,7 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableList;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.EffectTracker;
 import io.regionstore.runtime.Futures;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +33,7 @@ final class TableAdmin {
   private final RegionAdmin regionAdmin;
   private final TableCreator creator;
   private final UndoSnapshots undoSnapshots;
-  private final KeyedSequencer changesByTableName = new KeyedSequencer();
+  private final KeyedSequencer changesByTableName;
 
   TableAdmin(
       MetadataStore store,
@@ -44,6 +45,7 @@ final class TableAdmin {
     this.state = store.getState();
     this.monitor = monitor;
     this.clock = clock;
+    changesByTableName = new KeyedSequencer(store.getTerm());
     this.regionAdmin = regionAdmin;
     this.undoSnapshots = undoSnapshots;
     creator = new TableCreator(store, monitor, clock);
@@ -64,7 +66,10 @@ final class TableAdmin {
             request.getTableName(),
             () ->
                 store
-                    .read(() -> state.getTable(request.getTableName()))
+                    .read(
+                        () ->
+                            TableIds.getRequestedTable(
+                                state, request.getTableName(), request.getTableId()))
                     .thenCompose(table -> commitAlteration(table, request)))
         .thenCompose(this::awaitVisible);
   }
@@ -112,9 +117,10 @@ final class TableAdmin {
   }
 
   private CompletableFuture<TableSchema> awaitServing(TableSchema schema) {
-    return monitor
-        .awaitMapPropagated()
-        .thenCompose(_ -> regionAdmin.awaitTableServing(schema.getTableId()))
+    return EffectTracker.reportFailureAsUnknown(
+            monitor
+                .awaitMapPropagated()
+                .thenCompose(_ -> regionAdmin.awaitTableServing(schema.getTableId())))
         .thenApply(_ -> schema);
   }
 
@@ -183,6 +189,7 @@ final class TableAdmin {
   private TableRecord removeTable(long tableId, MetadataEdit edit) {
     TableRecord table = state.getTableById(tableId);
     edit.removeRow(MetadataRows.of(table));
+    creator.recordDrop(table, edit);
     removeSomeRegions(tableId, edit);
     return table;
   }

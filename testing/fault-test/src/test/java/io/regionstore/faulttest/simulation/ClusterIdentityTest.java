@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.ServerInfo;
 import io.regionstore.client.UndoMode;
+import io.regionstore.coordination.ClusterIdCheck;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.simulation.Simulation;
 import java.nio.ByteBuffer;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.Test;
 
 /** A second cluster takes over addresses of the first. */
 class ClusterIdentityTest {
-  private static final String CLUSTER_ID_PATH = "/file-service/cluster-id";
 
   private final ScriptedCluster script =
       new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of());
@@ -75,7 +75,7 @@ class ClusterIdentityTest {
     assertThat(
             script.await(
                 store.compareAndSet(
-                    CLUSTER_ID_PATH, 0, ByteBuffer.allocate(Long.BYTES).putLong(2).array())))
+                    ClusterIdCheck.PATH, 0, ByteBuffer.allocate(Long.BYTES).putLong(2).array())))
         .isTrue();
   }
 }

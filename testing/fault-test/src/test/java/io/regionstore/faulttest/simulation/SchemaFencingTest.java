@@ -5,6 +5,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.AsyncTable;
+import io.regionstore.client.OutcomeUnknownException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.Row;
 import io.regionstore.client.TableChange;
@@ -107,7 +108,8 @@ class SchemaFencingTest {
     assertThat(compaction).isDone();
 
     lostHeartbeats.remove();
-    script.await(alteration);
+    assertThat(alteration.exceptionNow()).isInstanceOf(OutcomeUnknownException.class);
+    script.await(relaxAgeLimit());
 
     assertThat(script.get("a")).contains("initial");
   }
