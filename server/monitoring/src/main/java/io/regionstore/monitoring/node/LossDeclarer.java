@@ -9,6 +9,7 @@ import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.EffectTracker;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -120,20 +121,25 @@ final class LossDeclarer {
         .readRecords()
         .exceptionallyCompose(
             failure -> failedFuture(explainReadFailure(nodeName, inventory, failure)))
-        .thenCompose(_ -> declareFileServerLost(nodeName))
+        .thenCompose(_ -> EffectTracker.runRequest(effects -> writeDeclaration(nodeName, effects)));
+  }
+
+  private CompletableFuture<Void> writeDeclaration(String nodeName, EffectTracker effects) {
+    return declareFileServerLost(nodeName, effects)
         .thenCompose(
             isFileServer ->
-                registry.updateRecords(
-                    records -> completedFuture(markLost(nodeName, records, isFileServer))));
+                effects.trackStep(
+                    registry.updateRecords(
+                        records -> completedFuture(markLost(nodeName, records, isFileServer)))));
   }
 
   /**
    * Returns false if the catalog has no such file server. It may have one that the registry lacks.
    */
-  private CompletableFuture<Boolean> declareFileServerLost(String nodeName) {
+  private CompletableFuture<Boolean> declareFileServerLost(String nodeName, EffectTracker effects) {
     var fileService = new FileServiceClient(context);
-    return fileService
-        .declareServerLost(nodeName)
+    return effects
+        .trackStep(fileService.declareServerLost(nodeName))
         .thenApply(_ -> true)
         .exceptionallyCompose(
             failure ->

@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.NodeInfo;
 import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRole;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -74,6 +79,31 @@ class NodeServicesTest extends NodeClusterFixture {
     runForSeconds(10);
 
     assertThat(listClockVoterNames()).contains("region-server-1").doesNotContain(nodeName);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOfDeclarationThatIsPartlyStored() {
+    String path = "/file-service/servers/file-server-4";
+    var coordination = simulation.getCoordination();
+    killNode("file-server-4");
+    int version = coordination.read(path).orElseThrow().version();
+    var declaration =
+        simulation
+            .startProcess("caller")
+            .getContext()
+            .transport()
+            .call(
+                Simulation.getDefaultAddress("master-1"),
+                AdminMethods.DECLARE_NODE_LOST,
+                DeclareNodeLostRequest.newBuilder().setName("file-server-4").build(),
+                Duration.ofMinutes(1));
+    simulation.runUntil(
+        () -> coordination.read(path).orElseThrow().version() > version, Duration.ofMinutes(1));
+
+    coordination.setAvailable(false);
+
+    assertThat(simulation.awaitFailure(declaration, Duration.ofSeconds(30)).getCode())
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test
