@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 public interface AsyncScanner {
   /**
    * Returns the next rows in scan order, or an empty list at the end of the scan. The page after it
-   * is prefetched. Call it again only after the previous call has completed. After a failure, the
-   * next call continues at the same position.
+   * is prefetched. Call it again only after the previous call has completed. After a failure, a
+   * cancellation or a timeout of the future, the next call continues at the same position.
    */
   CompletableFuture<List<Row>> readNextPage();
 }

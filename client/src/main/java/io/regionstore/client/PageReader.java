@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
 public interface PageReader {
   /**
    * Reads one page, whose work on the server is bounded. Call it again only after the previous call
-   * has completed. After a failure, the next call continues at the same position.
+   * has completed. After a failure, a cancellation or a timeout of the future, the next call
+   * continues at the same position.
    */
   CompletableFuture<ScanPage> readPage();
 }
