@@ -14,7 +14,7 @@ Everything that erases by age used cluster time, which follows a majority at onc
 | A time-range delete, or a put near the size limit, rewrote only the visible cells | They rewrite at the erasure time, or are rejected |
 | An increment, append or conditional write overwrote a hidden cell | It is rejected |
 | Undo snapshots expired | They expire by the erasure time |
-| Cells and undo snapshots that were dated by slow clocks expired at the correction | They are dated by the stable time |
+| Cells and undo snapshots that were dated by slow clocks expired at the correction | They are dated by the stable time. The first version of this fix lacked a downtime there, so the 1% rule now covers that too |
 
 ## Rejected designs
 
@@ -43,7 +43,8 @@ has the same content in both cases, so every rule acts the same in both.
 - An update of a hidden cell either overwrites it in the second case, or is rejected in the first.
 - The first case requires that the space is reclaimed at some time. An error that outlasts that time erases cells.
 - A cluster whose clocks have been wrong since its first start has no other time to compare with.
-- A step back that follows a pending step forward looks like its correction. So clocks that fall behind within 24 hours of a downtime give timestamps that are behind by up to that downtime.
+- Clocks that fall behind by less than a recent downtime look like a shorter downtime, so their timestamps are behind by their error. If they fall further behind during a downtime, its length
+  is unknown. It is taken as the size of the step, up to 24 hours: an unbounded value would stop every table with an age limit after a real correction.
 
 ## What remains
 

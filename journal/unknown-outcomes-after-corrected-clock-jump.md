@@ -12,6 +12,6 @@ The cost: after a downtime, records stay longer by its length, for at most 24 ho
 
 By the code, the symptom remains in a region that did discard an id from the future. That takes an earlier release, an error of over 24 hours, or, more than
 `storage.receipt-retention` into the error, the erasure of an increment's or append's result by `table compact` or a range delete. The deadline for erasure has priority there.
-The ids of range deletes are also still discarded by cluster time. No operation is lost or repeated in these cases.
+So do range deletes beyond the 16 KiB of ids that a region keeps. No operation is lost or repeated in these cases.
 
-Test: `ClockCorrectionTest.retriesIncrementWithLostResponseAfterCorrection`, which failed before the fix.
+Tests: `ClockCorrectionTest.retriesIncrementWithLostResponseAfterCorrection` and `retriesRangeDeleteWithLostResponseAfterCorrection`, which failed before the fix.

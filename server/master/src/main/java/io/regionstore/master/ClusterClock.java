@@ -133,6 +133,8 @@ final class ClusterClock {
         .setClockSequence(++lastSequence)
         .setClusterTimeMicros(times.nowMicros())
         .setStableTimeMicros(times.stableMicros())
+        .setMaxStableTimeLagMicros(
+            Math.min(pendingSteps.computeStableTimeLagMicros(), getStepDelayMicros()))
         .setErasureTimeMicros(times.erasureMicros());
     if (isConfirmed()) {
       heartbeat.setMaxClockOffsetMicros(offsetMicros + uncertaintyMicros + maxMonotonicLeadMicros);

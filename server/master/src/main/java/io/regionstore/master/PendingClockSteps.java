@@ -28,6 +28,17 @@ final class PendingClockSteps {
     return clusterTimeMicros - sumSizes(stableTimeSteps);
   }
 
+  /**
+   * Returns the downtime that the stable time may lack. A step back counts until cluster time has
+   * reached its former value, and with at most its own size.
+   */
+  long computeStableTimeLagMicros() {
+    return stableTimeSteps.stream()
+        .filter(step -> step.getAgeMicros() < -step.getSizeMicros())
+        .mapToLong(step -> Math.min(step.getMaxDowntimeMicros(), -step.getSizeMicros()))
+        .sum();
+  }
+
   long computeErasureTimeMicros(long clusterTimeMicros) {
     return Math.max(0, clusterTimeMicros - sumSizes(erasureTimeSteps));
   }
@@ -43,14 +54,20 @@ final class PendingClockSteps {
     boolean isOnlyDowntime =
         includesDowntime && sizeMicros > 0 && sizeMicros < -sumSizes(stableTimeSteps) / 2;
     if (!isOnlyDowntime) {
-      appendStep(stableTimeSteps, revertSteps(stableTimeSteps, sizeMicros));
+      long remainderMicros = revertSteps(stableTimeSteps, sizeMicros);
+      // The forward steps that a step back has reverted may have been downtimes.
+      long downtimeMicros = includesDowntime ? -sizeMicros : remainderMicros - sizeMicros;
+      appendStep(stableTimeSteps, remainderMicros, Math.max(0, downtimeMicros));
     }
-    appendStep(erasureTimeSteps, Math.max(0, revertSteps(erasureTimeSteps, sizeMicros)));
+    appendStep(
+        erasureTimeSteps,
+        Math.max(0, revertSteps(erasureTimeSteps, sizeMicros)),
+        /* maxDowntimeMicros= */ 0);
   }
 
   /** Restarts the erasure time from 0, for cells that precede the first stored cluster time. */
   void suspendErasure(long clusterTimeMicros) {
-    appendStep(erasureTimeSteps, clusterTimeMicros);
+    appendStep(erasureTimeSteps, clusterTimeMicros, /* maxDowntimeMicros= */ 0);
   }
 
   /**
@@ -86,10 +103,14 @@ final class PendingClockSteps {
     return remainderMicros;
   }
 
-  private static void appendStep(List<ClockStep> steps, long sizeMicros) {
+  private static void appendStep(List<ClockStep> steps, long sizeMicros, long maxDowntimeMicros) {
     if (sizeMicros != 0) {
       long mergedMicros = steps.size() < MAX_STEP_COUNT ? 0 : steps.removeLast().getSizeMicros();
-      steps.add(ClockStep.newBuilder().setSizeMicros(sizeMicros + mergedMicros).build());
+      steps.add(
+          ClockStep.newBuilder()
+              .setSizeMicros(sizeMicros + mergedMicros)
+              .setMaxDowntimeMicros(maxDowntimeMicros)
+              .build());
     }
   }
 

@@ -20,7 +20,7 @@ public interface ClusterView {
 
   ClusterTimes getClusterTimes();
 
-  /** Returns how far {@link #getClusterTimeMicros} can be behind, or 0 if it is confirmed. */
+  /** Returns how far an assigned timestamp can be behind. */
   default long getMaxTimeLagMicros() {
     return 0;
   }

@@ -22,6 +22,7 @@ final class ClockReplica {
   private long lastStepTimeMicros;
   private long lastMasterTerm;
   private long lastSequence;
+  private long maxStableLagMicros;
   private long maxLagMicros = Long.MAX_VALUE;
 
   ClockReplica(LongSupplier monotonicNanos) {
@@ -33,9 +34,12 @@ final class ClockReplica {
     return offsetMicros == NO_OFFSET ? 0 : getMonotonicMicros() + offsetMicros;
   }
 
-  /** Returns how far {@link #getTimeMicros} can be behind. It stays 0 once a time was confirmed. */
+  /**
+   * Returns how far an assigned timestamp can be behind. After a confirmed time, only a step back
+   * raises it.
+   */
   long getMaxLagMicros() {
-    return maxLagMicros;
+    return Math.max(maxLagMicros, maxStableLagMicros);
   }
 
   ClusterTimes getTimes() {
@@ -67,6 +71,7 @@ final class ClockReplica {
     long receivedOffsetMicros = heartbeat.getClusterTimeMicros() - nowMicros;
     offsetMicros = Math.max(offsetMicros, receivedOffsetMicros);
     maxLagMicros = Math.min(maxLagMicros, heartbeat.getMaxClusterTimeLagMicros());
+    maxStableLagMicros = heartbeat.getMaxStableTimeLagMicros();
     // A lead over an unconfirmed time can be a step that the new master has not seen.
     long delayMicros =
         heartbeat.getIsClusterTimeLowerBound() ? 0 : offsetMicros - receivedOffsetMicros;

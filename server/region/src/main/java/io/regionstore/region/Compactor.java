@@ -172,7 +172,7 @@ final class Compactor {
                 output ->
                     commitFiles(
                         new CompactionResult(
-                            job, region, plan, output, host.getMinOperationTimeNanos()),
+                            job, region, plan, output, host.getMinRangeDeleteTimeNanos()),
                         retention))
             .thenCompose(_ -> permit)
             .whenComplete(

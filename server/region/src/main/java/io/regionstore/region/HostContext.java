@@ -60,6 +60,15 @@ record HostContext(
         - settings.get(StorageSettings.DEDUPLICATION_RETENTION).toNanos();
   }
 
+  /**
+   * As {@link #getMinOperationTimeNanos}, for range tombstones. A pending forward step discards
+   * none.
+   */
+  long getMinRangeDeleteTimeNanos() {
+    return TimeUnit.MICROSECONDS.toNanos(cluster.getClusterTimes().getEarlierTimeMicros())
+        - settings.get(StorageSettings.DEDUPLICATION_RETENTION).toNanos();
+  }
+
   /** Runs {@code task} every {@code interval} for as long as the host runs. */
   void repeatWhileRunning(Duration interval, Runnable task) {
     PeriodicTasks.repeatAtInterval(environment.getEventLoop(), interval, this::isRunning, task);

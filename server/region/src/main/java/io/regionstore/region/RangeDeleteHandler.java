@@ -147,7 +147,7 @@ final class RangeDeleteHandler {
     host.environment().reachFailpoint(Failpoint.RANGE_DELETE_FLUSHED);
     RegionRecord replacement =
         RangeTombstones.discardObsolete(
-            RecordTransitions.deleteRange(record, tombstone), host.getMinOperationTimeNanos());
+            RecordTransitions.deleteRange(record, tombstone), host.getMinRangeDeleteTimeNanos());
     region.getRangeLocks().lockReads(KeyRange.of(tombstone));
     return commitQueue
         .commit(List.of(region), List.of(replacement))

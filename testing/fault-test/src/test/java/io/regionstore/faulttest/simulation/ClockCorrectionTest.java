@@ -243,6 +243,42 @@ class ClockCorrectionTest {
     assertThat(script.await(table.increment("counter", FAMILY, "q", 1))).isEqualTo(1);
   }
 
+  @Test
+  void retriesRangeDeleteWithLostResponseAfterCorrection() {
+    stepClocks(Duration.ofDays(1));
+    script.await(script.createClient().getAsyncTable(TABLE).deletePrefix(QUALIFIER));
+    stepClocks(Duration.ofDays(2));
+    script.await(script.createClient().getAsyncTable(TABLE).deletePrefix(QUALIFIER));
+    stepClocks(Duration.ZERO);
+
+    NetworkRule lostResponse =
+        script
+            .simulation
+            .getNetwork()
+            .dropMessages(NetworkRule.matchReplies(DataMethods.DELETE_RANGE))
+            .limitTo(1);
+    script.await(script.table.deletePrefix(QUALIFIER));
+
+    assertThat(lostResponse.getMatchCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void assignsNoTimestampThatMayBeBehindByDowntime(boolean stepsWhileDown) {
+    setRetention(Retention.keepFor(Duration.ofSeconds(30)));
+    restartCluster(stepsWhileDown ? CLOCK_ERROR.negated() : Duration.ZERO);
+    stepClocks(CLOCK_ERROR.negated());
+
+    assertThat(
+            script.simulation.awaitFailure(
+                script.table.put("row", FAMILY, "q", "rejected"), Duration.ofMinutes(1)))
+        .hasMessageContaining("no timestamp is assigned");
+
+    stepClocks(Duration.ZERO);
+    script.put("row", "value");
+    assertThat(script.readVersions("row")).containsExactly("value");
+  }
+
   private long assignTimestamp(AsyncTable table) {
     script.await(table.put("row", FAMILY, "q", "value"));
     return script.await(table.get("row")).orElseThrow().getCells().getFirst().timestampMicros();
