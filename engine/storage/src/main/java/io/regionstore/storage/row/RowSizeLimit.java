@@ -109,7 +109,7 @@ public final class RowSizeLimit {
     if (retirements.isPresent()) {
       row.loadInto(merger, sources.loader(), context);
       if (retirements.get().affectsRow(merger)) {
-        pacer.startPause(Math.toIntExact(row.getSizeBytes()));
+        pacer.startPause(row.getSizeBytes());
         return null;
       }
     }
