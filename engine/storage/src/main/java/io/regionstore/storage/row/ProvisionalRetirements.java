@@ -71,7 +71,10 @@ public final class ProvisionalRetirements {
                 delta.toByteArray(),
                 mutation -> {
                   if (survivors.contains(mutation)) {
-                    output.writeBytes(mutation.array(), mutation.position(), mutation.remaining());
+                    output.writeBytes(
+                        mutation.array(),
+                        mutation.arrayOffset() + mutation.position(),
+                        mutation.remaining());
                   }
                 }));
   }
