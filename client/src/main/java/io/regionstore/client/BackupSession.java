@@ -25,9 +25,6 @@ final class BackupSession {
   /** Above the time for which a region server waits for a file server. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
 
-  /** A long transfer may fail twice for unrelated reasons. */
-  private static final int MIN_ATTEMPT_COUNT = 3;
-
   private final ClientContext context;
   private final DefaultAsyncAdmin admin;
 

@@ -15,6 +15,7 @@ import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.MergeRegionsRequest;
 import io.regionstore.protocol.MoveRegionRequest;
 import io.regionstore.protocol.ReadSnapshotRequest;
@@ -131,6 +132,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
         admin ->
             admin
                 .findNewestSnapshot(
+                    ListSnapshotsRequest.newBuilder().setTableName(tableName).build(),
                     snapshot ->
                         snapshot.cause() == SnapshotInfo.Cause.DROP
                             && snapshot.tableName().equals(tableName),
@@ -170,7 +172,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   @Override
   public CompletableFuture<List<SnapshotInfo>> listSnapshots() {
-    return startCall(DefaultAsyncAdmin::fetchSnapshots);
+    return startCall(admin -> admin.fetchSnapshots(ListSnapshotsRequest.getDefaultInstance()));
   }
 
   @Override
@@ -385,21 +387,22 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
         admin -> admin.submitCall(Kind.READ, method, () -> request).thenApply(decoder));
   }
 
-  private CompletableFuture<List<SnapshotInfo>> fetchSnapshots() {
-    return submitCall(Kind.READ, AdminMethods.LIST_SNAPSHOTS, () -> NO_ARGUMENTS)
+  private CompletableFuture<List<SnapshotInfo>> fetchSnapshots(ListSnapshotsRequest request) {
+    return submitCall(Kind.READ, AdminMethods.LIST_SNAPSHOTS, () -> request)
         .thenApply(
             list -> list.getSnapshotsList().stream().map(AdminMessages::decodeSnapshot).toList());
   }
 
   private CompletableFuture<SnapshotHandle> findSnapshot(String snapshotName) {
     return findNewestSnapshot(
+        ListSnapshotsRequest.newBuilder().setSnapshotName(snapshotName).build(),
         snapshot -> snapshot.name().equals(snapshotName),
         "snapshot '" + snapshotName + "' does not exist");
   }
 
   private CompletableFuture<SnapshotHandle> findNewestSnapshot(
-      Predicate<SnapshotInfo> filter, String notFoundMessage) {
-    return fetchSnapshots()
+      ListSnapshotsRequest request, Predicate<SnapshotInfo> filter, String notFoundMessage) {
+    return fetchSnapshots(request)
         .thenApply(
             snapshots ->
                 snapshots.stream()

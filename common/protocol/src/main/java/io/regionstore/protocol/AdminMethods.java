@@ -49,8 +49,8 @@ public final class AdminMethods {
 
   public static final RpcMethod<CreateSnapshotRequest, SnapshotSummary> CREATE_SNAPSHOT =
       defineMethod(140, "CreateSnapshot", CreateSnapshotRequest.parser(), SnapshotSummary.parser());
-  public static final RpcMethod<Empty, SnapshotList> LIST_SNAPSHOTS =
-      defineMethod(141, "ListSnapshots", Empty.parser(), SnapshotList.parser());
+  public static final RpcMethod<ListSnapshotsRequest, SnapshotList> LIST_SNAPSHOTS =
+      defineMethod(141, "ListSnapshots", ListSnapshotsRequest.parser(), SnapshotList.parser());
   public static final RpcMethod<CloneSnapshotRequest, TableSchema> CLONE_SNAPSHOT =
       defineMethod(142, "CloneSnapshot", CloneSnapshotRequest.parser(), TableSchema.parser());
   public static final RpcMethod<SnapshotHandle, Empty> DROP_SNAPSHOT =

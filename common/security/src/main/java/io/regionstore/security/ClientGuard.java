@@ -15,6 +15,7 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.ScanRequest;
@@ -194,7 +195,11 @@ final class ClientGuard implements CallGuard {
     }
     CompletableFuture<R> result = handler.apply(request);
     if (method.id() == AdminMethods.LIST_SNAPSHOTS.id()) {
-      return result.thenApply(snapshots -> (R) filterSnapshots((SnapshotList) snapshots, rights));
+      return result.thenApply(
+          snapshots ->
+              (R)
+                  filterSnapshots(
+                      (ListSnapshotsRequest) request, (SnapshotList) snapshots, rights));
     }
     return method.id() == AdminMethods.LIST_TABLES.id()
         ? result.thenApply(tables -> (R) filterTables((TableList) tables, rights))
@@ -214,7 +219,21 @@ final class ClientGuard implements CallGuard {
         .build();
   }
 
-  private static SnapshotList filterSnapshots(SnapshotList snapshots, ClientRights rights) {
+  private SnapshotList filterSnapshots(
+      ListSnapshotsRequest request, SnapshotList snapshots, ClientRights rights) {
+    if (!request.getTableName().isEmpty()) {
+      rights.checkRight(Right.ADMIN, request.getTableName());
+    }
+    if (snapshots.getSnapshotsList().stream()
+        .anyMatch(
+            snapshot ->
+                snapshot.getName().equals(request.getSnapshotName())
+                    && !rights.hasRight(Right.ADMIN, snapshot.getTableName()))) {
+      throw new StoreException(
+          ErrorCode.PERMISSION_DENIED,
+          "permission denied: client '%s' lacks the admin right on the table of snapshot '%s'"
+              .formatted(client.name(), request.getSnapshotName()));
+    }
     return SnapshotList.newBuilder()
         .addAllSnapshots(
             snapshots.getSnapshotsList().stream()

@@ -154,6 +154,12 @@ class SecureClusterTest {
         List.of("snapshot create private other", "snapshot clone own other")) {
       cluster.executeAs("cloner", commandLine).expectError(1, "lacks the admin right on table");
     }
+    for (String commandLine :
+        List.of(
+            "snapshot drop secret --yes", "snapshot clone secret cloned", "table undrop private")) {
+      cluster.executeAs("cloner", commandLine).expectError(1, "'cloner' lacks the admin right");
+    }
+    cluster.executeAs("cloner", "snapshot drop absent --yes").expectError(1, "does not exist");
     SnapshotHandle secret = SnapshotHandle.newBuilder().setTableName("private").build();
     assertDeniedToCloner(AdminMethods.DROP_SNAPSHOT, secret);
     assertDeniedToCloner(
