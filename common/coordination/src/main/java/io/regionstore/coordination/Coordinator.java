@@ -10,6 +10,7 @@ import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,12 +26,16 @@ import java.util.concurrent.Future;
  * started, and after that a majority serves. See {@link DiskGuard} for when a member may vote.
  */
 public final class Coordinator implements Service {
+  /** One sync of a file, and one of its directory. */
+  private static final int MAX_SYNCS_PER_WRITE = 2;
+
   private final String name;
   private final Settings settings;
   private final Address clientAddress;
   private final Path dataDirectory;
   private final Environment environment;
   private final Transport transport;
+  private final DiskHook diskHook;
   private CompletableFuture<DiskGuard> guard =
       Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has not started");
 
@@ -40,13 +45,15 @@ public final class Coordinator implements Service {
       Address clientAddress,
       Path dataDirectory,
       Environment environment,
-      Transport transport) {
+      Transport transport,
+      DiskHook diskHook) {
     this.name = name;
     this.settings = settings;
     this.clientAddress = clientAddress;
     this.dataDirectory = dataDirectory;
     this.environment = environment;
     this.transport = transport;
+    this.diskHook = diskHook;
   }
 
   @Override
@@ -88,18 +95,33 @@ public final class Coordinator implements Service {
 
   private CompletableFuture<DiskGuard> createGuard() {
     var ensemble = Ensemble.create(settings.get(CoordinatorSettings.COORDINATORS), clientAddress);
-    var zooKeeper = new EmbeddedZooKeeper(settings, ensemble, dataDirectory);
+    Duration diskTimeout =
+        Collections.max(
+            List.of(
+                settings.get(CoordinatorSettings.JOIN_TIMEOUT),
+                settings
+                    .get(CoordinatorSettings.FAILURE_TIMEOUT)
+                    .multipliedBy(MAX_SYNCS_PER_WRITE)));
+    var monitor = new DiskMonitor(diskHook, diskTimeout);
+    var zooKeeper = new EmbeddedZooKeeper(settings, ensemble, dataDirectory, monitor);
     Optional<Duration> absentMemberTimeout =
         settings.get(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT);
     return DiskTasks.supplyOnDisk(
             environment,
             () -> {
               zooKeeper.checkPorts();
-              return DiskEpochFile.open(environment, dataDirectory, ensemble, name);
+              return DiskEpochFile.open(
+                  environment, dataDirectory, ensemble, name, monitor, zooKeeper::readClusterId);
             })
         .thenApply(
             diskEpochs ->
                 new DiskGuard(
-                    environment, transport, ensemble, zooKeeper, diskEpochs, absentMemberTimeout));
+                    environment,
+                    transport,
+                    ensemble,
+                    zooKeeper,
+                    diskEpochs,
+                    monitor,
+                    absentMemberTimeout));
   }
 }

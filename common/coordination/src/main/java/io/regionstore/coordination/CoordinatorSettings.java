@@ -27,7 +27,8 @@ public final class CoordinatorSettings {
       Setting.ofDuration(
           "coordinator.join-timeout",
           "10s",
-          "The time that a follower has to connect to a new leader and copy its data.");
+          "The time that a follower has to connect to a new leader and copy its data. A coordinator"
+              + " leaves its quorum if a disk write exceeds both this and twice the failure timeout.");
 
   /**
    * Gains a restart without an operator when a coordinator never returns from a power loss. It is

@@ -1,8 +1,10 @@
 package io.regionstore.coordination;
 
 import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
+import io.regionstore.coordination.CoordinatorMessages.EnsembleIdentity;
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
 import io.regionstore.coordination.CoordinatorMessages.PinRecord;
+import io.regionstore.coordination.DiskTasks.DiskSupplier;
 import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
@@ -50,22 +52,36 @@ final class DiskEpochFile {
   private final Environment environment;
   private final Path directory;
   private final Ensemble ensemble;
+  private final DiskMonitor monitor;
   private volatile DiskEpochRecord record;
   private CompletableFuture<Void> lastUpdate = Futures.completedVoid();
   private int queuedUpdateCount;
   private boolean isClosed;
 
   private DiskEpochFile(
-      Environment environment, Path directory, Ensemble ensemble, DiskEpochRecord record) {
+      Environment environment,
+      Path directory,
+      Ensemble ensemble,
+      DiskMonitor monitor,
+      DiskEpochRecord record) {
     this.environment = environment;
     this.directory = directory;
     this.ensemble = ensemble;
+    this.monitor = monitor;
     this.record = record;
   }
 
-  /** Blocks. Throws if the directory belongs to another member, or to a newer format. */
+  /**
+   * Blocks. Throws if the directory belongs to another member, or to a newer format. {@code
+   * clusterIdReader} is called if the file has no {@link EnsembleIdentity}.
+   */
   static DiskEpochFile open(
-      Environment environment, Path directory, Ensemble ensemble, String ownName)
+      Environment environment,
+      Path directory,
+      Ensemble ensemble,
+      String ownName,
+      DiskMonitor monitor,
+      DiskSupplier<Long> clusterIdReader)
       throws IOException {
     DurableFiles.createDirectories(directory);
     DiskEpochRecord record =
@@ -92,7 +108,18 @@ final class DiskEpochFile {
       builder.addAllMemberNames(Collections.nCopies(ensemble.getMemberCount(), ""));
     }
     builder.setMemberNames(ensemble.ownIndex(), ownName);
-    return new DiskEpochFile(environment, directory, ensemble, builder.build());
+    if (builder.getIdentity().equals(EnsembleIdentity.getDefaultInstance())) {
+      builder.getIdentityBuilder().setClusterId(clusterIdReader.get());
+    }
+    return new DiskEpochFile(environment, directory, ensemble, monitor, builder.build());
+  }
+
+  DiskEpochRecord getRecord() {
+    return record;
+  }
+
+  boolean hasIdentity() {
+    return EnsembleIdentities.hasIdentity(getKnownDiskEpochs());
   }
 
   long getDiskEpoch() {
@@ -160,9 +187,11 @@ final class DiskEpochFile {
         });
   }
 
-  /** Raises each known disk epoch to that in {@code diskEpochs}, which is by member index. */
-  CompletableFuture<Void> mergeDiskEpochs(List<Long> diskEpochs) {
-    return updateRecord(builder -> raiseDiskEpochs(builder, diskEpochs));
+  /**
+   * Raises each known disk epoch to that in {@code status}. Fails if that is of another cluster.
+   */
+  CompletableFuture<Void> mergeDiskEpochs(MemberStatus status) {
+    return updateRecord(builder -> raiseDiskEpochs(builder, status));
   }
 
   /**
@@ -172,7 +201,7 @@ final class DiskEpochFile {
   CompletableFuture<Void> mergeResponse(int peerIndex, MemberStatus status) {
     return updateRecord(
         builder -> {
-          raiseDiskEpochs(builder, status.getKnownDiskEpochsList());
+          raiseDiskEpochs(builder, status);
           for (int index = 0; index < status.getMemberNamesCount(); index++) {
             if (index == peerIndex || builder.getMemberNames(index).isEmpty()) {
               builder.setMemberNames(index, status.getMemberNames(index));
@@ -189,10 +218,16 @@ final class DiskEpochFile {
    * Starts the next disk epoch, unless the disk has turned out to be old.
    *
    * @param isServing whether this member is in a quorum
+   * @param dataDescriber sets the fields that describe the ZooKeeper data
    */
-  CompletableFuture<Void> advanceDiskEpoch(boolean isServing) {
+  CompletableFuture<Void> advanceDiskEpoch(
+      boolean isServing, Consumer<DiskEpochRecord.Builder> dataDescriber) {
     return updateRecord(
         builder -> {
+          if (!hasIdentity()) {
+            builder.getIdentityBuilder().setEnsembleId(environment.getRandom().nextLong());
+          }
+          dataDescriber.accept(builder);
           if (!isDiskOld()) {
             passKnownDiskEpoch(builder);
           }
@@ -206,7 +241,7 @@ final class DiskEpochFile {
 
   /** Makes an old disk current. Its ZooKeeper data must have been retired. */
   CompletableFuture<Void> renewDisk() {
-    return updateRecord(DiskEpochFile::passKnownDiskEpoch);
+    return updateRecord(builder -> passKnownDiskEpoch(builder.clearSyncedZxid()));
   }
 
   /** Rejects further updates, and completes when the earlier ones have ended. */
@@ -224,9 +259,10 @@ final class DiskEpochFile {
         .anyMatch(excluded -> knownDiskEpochs.get(excluded.getKey()) > excluded.getValue());
   }
 
-  private static void raiseDiskEpochs(DiskEpochRecord.Builder builder, List<Long> diskEpochs) {
+  private static void raiseDiskEpochs(DiskEpochRecord.Builder builder, MemberStatus status) {
+    EnsembleIdentities.mergeIdentity(builder, status);
     for (int index = 0; index < builder.getKnownDiskEpochsCount(); index++) {
-      raiseDiskEpoch(builder, index, diskEpochs.get(index));
+      raiseDiskEpoch(builder, index, status.getKnownDiskEpochs(index));
     }
   }
 
@@ -268,13 +304,14 @@ final class DiskEpochFile {
     if (newRecord.equals(record)) {
       return Futures.completedVoid();
     }
+    DiskTasks.DiskTask write =
+        () -> DurableFiles.replaceFile(directory.resolve(FILE_NAME), encodeRecord(newRecord));
     return DiskTasks.runOnDisk(
-            environment,
-            () -> DurableFiles.replaceFile(directory.resolve(FILE_NAME), encodeRecord(newRecord)))
+            environment, () -> monitor.runOperation(DiskHook.Operation.WRITE, write))
         .thenRun(() -> record = newRecord);
   }
 
-  private static byte[] encodeRecord(DiskEpochRecord record) {
+  static byte[] encodeRecord(DiskEpochRecord record) {
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + record.getSerializedSize());
     buffer.putInt(0).putInt(FORMAT_VERSION).put(record.toByteArray());
     return buffer.putInt(0, computeChecksum(buffer.array())).array();

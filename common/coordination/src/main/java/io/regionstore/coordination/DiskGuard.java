@@ -33,6 +33,7 @@ final class DiskGuard {
   private static final Duration DISK_EPOCH_INTERVAL = Duration.ofSeconds(1);
   private static final Duration WAIT_MESSAGE_INTERVAL = Duration.ofSeconds(5);
   private static final int DISK_EPOCHS_PER_PURGE = 300;
+  private static final int STEPS_PER_LOAD_RETRY = 200;
 
   private enum Phase {
     /** The peers' responses do not yet show what the disk is. */
@@ -43,7 +44,9 @@ final class DiskGuard {
     PUBLISHING,
     /** ZooKeeper runs, and accepts only an approved leader until it has been in a quorum. */
     JOINING,
-    RUNNING
+    RUNNING,
+    /** ZooKeeper has failed, and is reloaded when the disk accepts a write. */
+    RECOVERING
   }
 
   private final Environment environment;
@@ -54,6 +57,8 @@ final class DiskGuard {
   private final LeaderApproval leaderApproval = new LeaderApproval();
   private final QuorumPin pin;
   private final RestartEvidence evidence;
+  private final DivergenceEvidence divergence;
+  private final DiskMonitor monitor;
   private final Optional<Duration> absentMemberTimeout;
   private Phase phase = Phase.CHECKING;
 
@@ -68,6 +73,9 @@ final class DiskGuard {
   /** Whether the disk has been renewed, and ZooKeeper has not started since. */
   private boolean isRenewalPending;
 
+  /** Whether the data is unusable for a reason that may be transient, such as a read error. */
+  private boolean isLoadRetryable;
+
   /** Also read by ZooKeeper's thread. It takes a member index. */
   private volatile IntPredicate isApprovedLeader = _ -> false;
 
@@ -80,6 +88,7 @@ final class DiskGuard {
       Ensemble ensemble,
       EmbeddedZooKeeper zooKeeper,
       DiskEpochFile diskEpochs,
+      DiskMonitor monitor,
       Optional<Duration> absentMemberTimeout) {
     this.environment = environment;
     this.ensemble = ensemble;
@@ -89,17 +98,21 @@ final class DiskGuard {
         new PeerExchange(ensemble, transport, diskEpochs, this::describeMember, leaderApproval);
     this.pin = new QuorumPin(ensemble, zooKeeper, diskEpochs, peers);
     this.evidence = new RestartEvidence(ensemble, diskEpochs, peers, pin, leaderApproval);
+    this.divergence = new DivergenceEvidence(ensemble, zooKeeper, peers);
+    this.monitor = monitor;
     this.absentMemberTimeout = absentMemberTimeout;
     new AdminHandlers(ensemble, diskEpochs, peers).serveMethods(transport, this::buildReport);
   }
 
   void start() {
+    monitor.startChecks(environment.getEventLoop(), zooKeeper::abortMember);
     runStep();
   }
 
   /** Completes when ZooKeeper has stopped and nothing writes to the disk. */
   CompletableFuture<Void> stop() {
     isStopped = true;
+    monitor.stopChecks();
     return currentStep
         // A member that has just joined would otherwise have no record of that.
         .thenCompose(
@@ -116,6 +129,11 @@ final class DiskGuard {
   }
 
   Optional<String> findUnreadyReason() {
+    Optional<String> fault =
+        monitor.findStallReason().or(() -> peers.findConflict().filter(_ -> isAwaitingPeers));
+    if (fault.isPresent()) {
+      return fault;
+    }
     List<String> awaitedNames = getAwaitedMemberNames();
     if (!awaitedNames.isEmpty()) {
       return Optional.of(
@@ -158,13 +176,17 @@ final class DiskGuard {
           "This disk is empty or old: it has disk epoch {}, and this member had reached {}",
           diskEpochs.getDiskEpoch(),
           diskEpochs.getKnownDiskEpochs().get(ensemble.ownIndex()));
-      return DiskTasks.runOnDisk(environment, zooKeeper::stop)
-          .thenRun(() -> enterPhase(Phase.AWAITING_QUORUM));
+      return stopZooKeeper(Phase.AWAITING_QUORUM);
     }
     if (zooKeeper.hasCrashed()) {
-      LOGGER.error("ZooKeeper's main thread has ended, and is restarted");
-      return DiskTasks.runOnDisk(environment, zooKeeper::stop)
-          .thenRun(() -> enterPhase(Phase.PUBLISHING));
+      LOGGER.error("ZooKeeper has failed, and is restarted");
+      isLoadRetryable = zooKeeper.findFailure().orElse(null) instanceof IncompleteLogException;
+      return stopZooKeeper(isLoadRetryable ? Phase.AWAITING_QUORUM : Phase.RECOVERING);
+    }
+    Optional<String> retirementReason = divergence.findRetirementReason(getStepInterval());
+    if (retirementReason.isPresent() && phase != Phase.AWAITING_QUORUM) {
+      LOGGER.error("The coordination data on this disk is corrupt: {}", retirementReason.get());
+      return stopZooKeeper(Phase.AWAITING_QUORUM);
     }
     if (absentMemberTimeout.isPresent() && diskEpochs.getPin().hasLogPosition()) {
       // A pin from before the timeout was set would cause a wait that the timeout does not end.
@@ -178,6 +200,7 @@ final class DiskGuard {
     return switch (phase) {
       case CHECKING -> diskEpochs.getDiskEpoch() == 0 ? admitNewDisk() : admitUsedDisk();
       case AWAITING_QUORUM -> renewOldDisk();
+      case RECOVERING -> advanceDiskEpoch().thenRun(() -> enterPhase(Phase.PUBLISHING));
       case PUBLISHING -> startZooKeeper();
       case JOINING -> approveLeaders();
       case RUNNING ->
@@ -190,6 +213,9 @@ final class DiskGuard {
   private CompletableFuture<Void> admitNewDisk() {
     if (!evidence.isNewDiskConfirmed()) {
       return awaitPeers("every other coordinator, because this disk is empty");
+    }
+    if (!diskEpochs.hasIdentity() && ensemble.ownIndex() > 0) {
+      return awaitPeers("the first coordinator to draw the id of the new ensemble");
     }
     return DiskTasks.runOnDisk(environment, zooKeeper::initializeData)
         .thenCompose(_ -> advanceDiskEpoch())
@@ -219,10 +245,13 @@ final class DiskGuard {
     } else if (peers.countServingPeers() > 0) {
       LOGGER.info("Copying the coordination data from the leader before this member votes");
       retirement = DiskTasks.runOnDisk(environment, zooKeeper::retireData);
+    } else if (isLoadRetryable && !diskEpochs.isDiskOld() && stepsInPhase > STEPS_PER_LOAD_RETRY) {
+      return loadData();
     } else {
       return awaitPeers(
           "a quorum of other coordinators, because this disk is empty, old or corrupt");
     }
+    isLoadRetryable = false;
     isRenewalPending = true;
     return retirement
         .thenCompose(_ -> diskEpochs.renewDisk())
@@ -241,11 +270,27 @@ final class DiskGuard {
       return awaitPeers("the coordinators that served without this one to admit it");
     }
     isRenewalPending = false;
+    return loadData();
+  }
+
+  private CompletableFuture<Void> loadData() {
     isApprovedLeader = _ -> false;
     return DiskTasks.supplyOnDisk(
             environment,
-            () -> zooKeeper.start(index -> isApprovedLeader.test(index), this::isExcluded))
-        .thenAccept(isLoaded -> enterPhase(isLoaded ? Phase.JOINING : Phase.AWAITING_QUORUM));
+            () ->
+                zooKeeper.start(
+                    diskEpochs.getRecord(),
+                    index -> isApprovedLeader.test(index),
+                    this::isExcluded))
+        .thenAccept(
+            isLoaded -> {
+              isLoadRetryable = !isLoaded;
+              enterPhase(isLoaded ? Phase.JOINING : Phase.AWAITING_QUORUM);
+            });
+  }
+
+  private CompletableFuture<Void> stopZooKeeper(Phase nextPhase) {
+    return DiskTasks.runOnDisk(environment, zooKeeper::stop).thenRun(() -> enterPhase(nextPhase));
   }
 
   /** The log of a member that is declared lost may have diverged. Thread-safe. */
@@ -285,11 +330,13 @@ final class DiskGuard {
   }
 
   private Duration getStepInterval() {
-    return phase == Phase.RUNNING ? DISK_EPOCH_INTERVAL : STARTUP_STEP_INTERVAL;
+    return phase == Phase.RUNNING || phase == Phase.RECOVERING
+        ? DISK_EPOCH_INTERVAL
+        : STARTUP_STEP_INTERVAL;
   }
 
   private CompletableFuture<Void> advanceDiskEpoch() {
-    return diskEpochs.advanceDiskEpoch(zooKeeper.isServing());
+    return diskEpochs.advanceDiskEpoch(zooKeeper.isServing(), zooKeeper::describeData);
   }
 
   private MemberStatus.Builder describeMember() {
@@ -298,6 +345,7 @@ final class DiskGuard {
       return status.setLogPosition(LogPosition.getDefaultInstance());
     }
     zooKeeper.findLogPosition().ifPresent(status::setLogPosition);
+    zooKeeper.findRejection().ifPresent(status::setRejection);
     return status;
   }
 

@@ -3,6 +3,8 @@ package io.regionstore.coordination;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 
+import io.regionstore.coordination.CoordinatorMessages.DigestRejection;
+import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.DurableFiles;
@@ -20,12 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 import org.apache.commons.io.file.PathUtils;
-import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -76,38 +77,87 @@ final class EmbeddedZooKeeper {
   private final Path directory;
   private final int failureTicks;
   private final int joinTicks;
+  private final DiskMonitor monitor;
+  private final AtomicReference<Optional<DigestRejection>> rejection =
+      new AtomicReference<>(Optional.empty());
   private volatile @Nullable GuardedPeer peer;
 
-  EmbeddedZooKeeper(Settings settings, Ensemble ensemble, Path dataDirectory) {
+  /**
+   * What was durable at the last stop. A restart in this process that reaches it has lost nothing.
+   */
+  private long durableZxid = -1;
+
+  EmbeddedZooKeeper(Settings settings, Ensemble ensemble, Path dataDirectory, DiskMonitor monitor) {
+    this.monitor = monitor;
     this.ensemble = ensemble;
     this.directory = dataDirectory.resolve("zookeeper");
     this.failureTicks = convertToTicks(settings.get(CoordinatorSettings.FAILURE_TIMEOUT));
     this.joinTicks = convertToTicks(settings.get(CoordinatorSettings.JOIN_TIMEOUT));
     SYSTEM_PROPERTIES.forEach(System::setProperty);
     ZooKeeperLogging.applyDefaultLevel();
-    // ZooKeeper exits after a failed snapshot, from a thread that a shutdown hook would wait for.
+    // ZooKeeper exits after a protocol error, from a thread that a shutdown hook would wait for.
     ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
   }
 
   /** Returns whether this member leads or follows in an established quorum. */
   boolean isServing() {
-    QuorumPeer currentPeer = peer;
-    return currentPeer != null && currentPeer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+    return findServingPeer().isPresent();
   }
 
-  /** Returns whether the member's main thread has ended although it was not stopped. */
+  /** Returns whether the member has failed, or its main thread has ended without a stop. */
   boolean hasCrashed() {
     QuorumPeer currentPeer = peer;
-    return currentPeer != null && !currentPeer.isAlive();
+    return currentPeer != null && (!currentPeer.isAlive() || findFailure().isPresent());
+  }
+
+  Optional<Exception> findFailure() {
+    return Optional.ofNullable(peer).flatMap(member -> member.getFiles().findFailure());
+  }
+
+  /** Makes a running member leave its quorum, without waiting for its disk. */
+  void abortMember(String reason) {
+    findWorkingPeer().ifPresent(member -> member.getFiles().recordFailure(new IOException(reason)));
+  }
+
+  /** Returns the last digest mismatch with a leader, unless it has been resolved. */
+  Optional<DigestRejection> findRejection() {
+    return rejection.updateAndGet(last -> last.filter(rejected -> !isResolved(rejected)));
+  }
+
+  /** Returns -1 if the member is stopped. */
+  long getAcceptedEpoch() {
+    return findWorkingPeer().map(GuardedPeer::findAcceptedEpoch).orElse(-1L);
+  }
+
+  /** Sets the fields of {@code record} that describe the data of a member in a quorum. */
+  void describeData(DiskEpochRecord.Builder record) {
+    GuardedPeer member = findServingPeer().orElse(null);
+    if (member == null) {
+      return;
+    }
+    SnapshotAwareTree tree = member.getTree();
+    long syncedZxid = Math.min(tree.getLastCommittedZxid(), member.getFiles().getDurableZxid());
+    if (syncedZxid > 0) {
+      record.setSyncedZxid(syncedZxid);
+    }
+    long clusterId = EnsembleIdentities.getClusterId(tree);
+    if (clusterId != 0) {
+      record.getIdentityBuilder().setClusterId(clusterId);
+    }
+  }
+
+  /** See {@link EnsembleIdentities#readClusterId}. */
+  synchronized long readClusterId() throws IOException {
+    return EnsembleIdentities.readClusterId(directory);
   }
 
   Optional<LogPosition> findLogPosition() {
-    return Optional.ofNullable(peer).flatMap(GuardedPeer::findLogPosition);
+    return findWorkingPeer().flatMap(GuardedPeer::findLogPosition);
   }
 
   /** See {@link GuardedPeer#findProposedPosition}. */
   Optional<LogPosition> findProposedPosition() {
-    return Optional.ofNullable(peer).flatMap(GuardedPeer::findProposedPosition);
+    return findWorkingPeer().flatMap(GuardedPeer::findProposedPosition);
   }
 
   /** Returns the number of znodes in this member's memory, or 0 if it is stopped. */
@@ -139,10 +189,13 @@ final class EmbeddedZooKeeper {
    * initialize} file is deleted before that snapshot is durable, so a crash could undo it.
    */
   synchronized void initializeData() throws IOException {
-    FileTxnSnapLog files = openFiles();
+    DurableZooKeeperFiles files = openFiles();
     try {
       if (files.findNValidSnapshots(1).isEmpty()) {
-        files.save(new DataTree(), new ConcurrentHashMap<>(), /* syncSnap= */ true);
+        files.save(
+            new SnapshotAwareTree(files::recordFailure),
+            new ConcurrentHashMap<>(),
+            /* syncSnap= */ true);
       }
       DurableFiles.syncDirectory(directory);
     } finally {
@@ -161,15 +214,31 @@ final class EmbeddedZooKeeper {
       }
       Files.move(directory, oldDirectory);
     }
+    durableZxid = -1;
+    rejection.set(Optional.empty());
     DurableFiles.syncDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
   }
 
-  /** Starts the member. Returns false if its data cannot be loaded. */
-  synchronized boolean start(IntPredicate isApprovedLeader, IntPredicate isExcluded)
+  /**
+   * Starts the member. Returns false if its data cannot be loaded, or contradicts {@code record}.
+   */
+  synchronized boolean start(
+      DiskEpochRecord record, IntPredicate isApprovedLeader, IntPredicate isExcluded)
       throws IOException {
-    GuardedPeer newPeer = createPeer(isApprovedLeader, isExcluded);
+    DurableZooKeeperFiles files = openFiles();
+    try {
+      files.recoverLog(Math.max(record.getSyncedZxid(), durableZxid));
+    } catch (IncompleteLogException exception) {
+      LOGGER.error("The ZooKeeper log in {} is corrupt: {}", directory, exception.getMessage());
+      return false;
+    }
+    files.raiseDurableZxid(durableZxid);
+    var newPeer =
+        new GuardedPeer(files, record.getIdentity().getClusterId(), isApprovedLeader, isExcluded);
+    configurePeer(newPeer);
     try {
       newPeer.start();
+      files.addFailureListener(failure -> handleFailure(newPeer, failure));
       peer = newPeer;
       return true;
     } catch (RuntimeException exception) {
@@ -180,10 +249,11 @@ final class EmbeddedZooKeeper {
   }
 
   synchronized void stop() {
-    QuorumPeer currentPeer = peer;
+    GuardedPeer currentPeer = peer;
     peer = null;
     if (currentPeer != null) {
       currentPeer.shutdown();
+      durableZxid = currentPeer.getFiles().getDurableZxid();
     }
   }
 
@@ -192,8 +262,40 @@ final class EmbeddedZooKeeper {
     PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
   }
 
-  private GuardedPeer createPeer(IntPredicate isApprovedLeader, IntPredicate isExcluded)
-      throws IOException {
+  private Optional<GuardedPeer> findWorkingPeer() {
+    return Optional.ofNullable(peer).filter(member -> member.getFiles().findFailure().isEmpty());
+  }
+
+  private Optional<GuardedPeer> findServingPeer() {
+    return findWorkingPeer()
+        .filter(member -> member.getZabState() == QuorumPeer.ZabState.BROADCAST);
+  }
+
+  private boolean isResolved(DigestRejection rejected) {
+    return findServingPeer()
+        .filter(
+            member ->
+                member.getLeaderIndex() != rejected.getLeaderIndex()
+                    || member.getFiles().getLastAppendedZxid() >= rejected.getZxid())
+        .isPresent();
+  }
+
+  private void handleFailure(GuardedPeer member, Exception failure) {
+    LOGGER.error("This coordinator leaves its quorum, and reloads {}", directory, failure);
+    if (failure instanceof DigestMismatchException mismatch) {
+      rejection.set(
+          Optional.of(
+              DigestRejection.newBuilder()
+                  .setLeaderIndex(member.getLeaderIndex())
+                  .setEpoch(member.findAcceptedEpoch())
+                  .setZxid(mismatch.getZxid())
+                  .build()));
+    }
+    // The shutdown joins the thread that has failed, and blocks for as long as the disk does.
+    Thread.ofPlatform().daemon().name("zookeeper-shutdown").start(member::shutdown);
+  }
+
+  private void configurePeer(GuardedPeer newPeer) throws IOException {
     var serversById = new HashMap<Long, QuorumServer>();
     for (int index = 0; index < ensemble.getMemberCount(); index++) {
       long serverId = index + 1L;
@@ -204,7 +306,6 @@ final class EmbeddedZooKeeper {
               resolveAddress(ensemble.getQuorumAddress(index)),
               resolveAddress(ensemble.getElectionAddress(index))));
     }
-    var newPeer = new GuardedPeer(openFiles(), isApprovedLeader, isExcluded);
     newPeer.setMyid(ensemble.ownIndex() + 1L);
     newPeer.setQuorumVerifier(new QuorumMaj(serversById), /* writeToDisk= */ false);
     newPeer.initConfigInZKDatabase();
@@ -225,11 +326,10 @@ final class EmbeddedZooKeeper {
         LISTEN_BACKLOG,
         ZooKeeperTls.isEnabled());
     newPeer.setCnxnFactory(clientPort);
-    return newPeer;
   }
 
   private DurableZooKeeperFiles openFiles() throws IOException {
-    return new DurableZooKeeperFiles(directory.toFile());
+    return new DurableZooKeeperFiles(directory.toFile(), monitor);
   }
 
   private static InetSocketAddress resolveAddress(Address address) {

@@ -6,8 +6,6 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.common.X509Exception;
-import org.apache.zookeeper.server.DataTree;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Follower;
@@ -23,9 +21,11 @@ final class GuardedPeer extends QuorumPeer {
   private static final long REJECTION_PAUSE_MILLIS = 20;
 
   private final DurableZooKeeperFiles files;
-  private final ZKDatabase database;
+  private final VerifiedDatabase database;
   private final IntPredicate isApprovedLeader;
   private final IntPredicate isExcluded;
+  private final Object shutdownLock = new Object();
+  private boolean isShutDown;
 
   /** True from the time in a quorum until the end of the first election after it. */
   private volatile boolean isFailover;
@@ -34,16 +34,28 @@ final class GuardedPeer extends QuorumPeer {
    * ZooKeeper's threads call both predicates with a member index. This member neither leads nor
    * follows a member with {@code isExcluded}.
    */
-  GuardedPeer(DurableZooKeeperFiles files, IntPredicate isApprovedLeader, IntPredicate isExcluded)
+  GuardedPeer(
+      DurableZooKeeperFiles files,
+      long clusterId,
+      IntPredicate isApprovedLeader,
+      IntPredicate isExcluded)
       throws SaslException {
     this.files = files;
     this.isApprovedLeader = isApprovedLeader.and(isExcluded.negate());
     this.isExcluded = isExcluded;
     database =
-        new ZKDatabase(files) {
+        new VerifiedDatabase(files, clusterId) {
           @Override
-          public DataTree createDataTree() {
-            return new SnapshotAwareTree();
+          public long loadDataBase() throws IOException {
+            long zxid = super.loadDataBase();
+            completeSynchronization(ZxidUtils.getEpochFromZxid(zxid));
+            return zxid;
+          }
+
+          @Override
+          public boolean truncateLog(long zxid) throws IOException {
+            checkTruncation(getDataTreeLastProcessedZxid());
+            return super.truncateLog(zxid);
           }
         };
     setTxnFactory(files);
@@ -52,6 +64,51 @@ final class GuardedPeer extends QuorumPeer {
 
   int getZnodeCount() {
     return database.getNodeCount();
+  }
+
+  DurableZooKeeperFiles getFiles() {
+    return files;
+  }
+
+  SnapshotAwareTree getTree() {
+    return database.getTree();
+  }
+
+  /** Returns the index of the member that this one votes for, or -1. */
+  int getLeaderIndex() {
+    Vote vote = getCurrentVote();
+    return vote == null ? -1 : (int) vote.getId() - 1;
+  }
+
+  /** Returns the highest epoch that this member has accepted, or -1. */
+  long findAcceptedEpoch() {
+    try {
+      // ZooKeeper would read the epoch of a member without data from the disk, at every call.
+      return database.getDataTreeLastProcessedZxid() < 0 ? -1 : getAcceptedEpoch();
+    } catch (IOException exception) {
+      return -1;
+    }
+  }
+
+  /**
+   * A follower stores its leader's transactions before that leader's epoch. After a crash between
+   * the two, ZooKeeper would reject the data, although it has all that preceded {@code
+   * loggedEpoch}.
+   */
+  private void completeSynchronization(long loggedEpoch) throws IOException {
+    if (loggedEpoch > 0 && getCurrentEpoch() < loggedEpoch && loggedEpoch <= getAcceptedEpoch()) {
+      setCurrentEpoch(loggedEpoch);
+    }
+  }
+
+  /**
+   * A leader truncates a follower that reconnects to its last commit, but still counts the
+   * follower's acknowledgements of later proposals. The follower joins once those are committed.
+   */
+  private void checkTruncation(long lastZxid) throws IOException {
+    if (ZxidUtils.getEpochFromZxid(lastZxid) == getAcceptedEpoch()) {
+      throw new IOException("the leader may still commit zxid=0x%x".formatted(lastZxid));
+    }
   }
 
   /** Returns the end of this member's log, or nothing while its data is being loaded. */
@@ -119,17 +176,30 @@ final class GuardedPeer extends QuorumPeer {
     };
   }
 
-  /** ZooKeeper renames its epoch files, and does not sync their directory. */
+  /**
+   * Ends the election first, because the rest can block on the disk, and followers keep joining a
+   * member that reports itself as leader. A second caller waits for the first.
+   */
+  @Override
+  public void shutdown() {
+    synchronized (shutdownLock) {
+      if (!isShutDown) {
+        Optional.ofNullable(getElectionAlg()).ifPresent(Election::shutdown);
+        super.shutdown();
+        isShutDown = true;
+      }
+    }
+  }
+
+  /** Every leader and follower calls this before it serves, so none does after a failure. */
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
-    super.setCurrentEpoch(epoch);
-    files.syncDirectory();
+    files.writeEpochFile(() -> super.setCurrentEpoch(epoch));
   }
 
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    super.setAcceptedEpoch(epoch);
-    files.syncDirectory();
+    files.writeEpochFile(() -> super.setAcceptedEpoch(epoch));
   }
 
   @Override

@@ -130,6 +130,16 @@ final class PeerExchange {
     return peers.stream().filter(peer -> peer.failure != null).map(peer -> peer.index).toList();
   }
 
+  /** Returns why a running peer and this member reject each other's settings or directory. */
+  Optional<String> findConflict() {
+    return peers.stream()
+        .map(peer -> peer.failure)
+        .filter(Objects::nonNull)
+        .filter(failure -> StoreException.getCode(failure) == ErrorCode.INVALID_ARGUMENT)
+        .findFirst()
+        .map(failure -> Futures.unwrap(failure).getMessage());
+  }
+
   List<String> listErrors() {
     return peers.stream()
         .map(peer -> peer.failure)
@@ -195,9 +205,7 @@ final class PeerExchange {
           "the members disagree: coordinators=%s and coordinators=%s"
               .formatted(status.getCoordinators(), ensemble.formatMembers()));
     }
-    return diskEpochs
-        .mergeDiskEpochs(status.getKnownDiskEpochsList())
-        .thenApply(_ -> buildStatus());
+    return diskEpochs.mergeDiskEpochs(status).thenApply(_ -> buildStatus());
   }
 
   private MemberStatus buildStatus() {
@@ -209,6 +217,7 @@ final class PeerExchange {
         .addAllMemberNames(diskEpochs.getMemberNames())
         .setMemberIndex(ensemble.ownIndex())
         .setPin(diskEpochs.getPin())
+        .setIdentity(diskEpochs.getRecord().getIdentity())
         .build();
   }
 }

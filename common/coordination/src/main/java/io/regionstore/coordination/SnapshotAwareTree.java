@@ -1,43 +1,117 @@
 package io.regionstore.coordination;
 
+import java.io.UncheckedIOException;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A data tree that reports a digest mismatch only if it has diverged from the leader's.
+ * A data tree that fails when it has diverged from the leader's. ZooKeeper only logs that.
  *
- * <p>A leader keeps applying transactions while it sends a snapshot, and the follower then replays
- * them. Until the last of them, the follower's tree is ahead of each transaction's digest. A
- * snapshot file says where that ends, but one that is sent does not, so ZooKeeper reports a
- * mismatch. Here the comparison starts at the first match. One thread at a time applies
- * transactions.
+ * <p>Each transaction carries the digest of the leader's tree after it. A snapshot is written while
+ * transactions are applied, so a tree that replays them over it is ahead of their digests until the
+ * last one. Only that one must match, at {@link #finishReplay}. Every later transaction must.
  */
 final class SnapshotAwareTree extends DataTree {
-  /** More than a leader commits during {@link CoordinatorSettings#JOIN_TIMEOUT}. */
-  static final int MAX_REPLAYED_COUNT = 100_000;
+  private final DigestPredictor predictor = new DigestPredictor(this);
+  private final Consumer<DigestMismatchException> mismatchListener;
+  private boolean isReplaying = true;
+  private boolean hasComparedDigest;
+  private boolean hasMismatch;
+  private long lastAppliedZxid = -1;
+  private volatile long lastCommittedZxid;
+  private volatile boolean isDiscarded;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotAwareTree.class);
+  /** {@code mismatchListener} runs if a transaction that is applied after the replay mismatches. */
+  SnapshotAwareTree(Consumer<DigestMismatchException> mismatchListener) {
+    this.mismatchListener = mismatchListener;
+  }
 
-  private int replayedCount;
-  private boolean hasMatched;
+  /** Returns -1 before the first transaction. Unlike {@code lastProcessedZxid}, it is never set. */
+  synchronized long getLastAppliedZxid() {
+    return lastAppliedZxid;
+  }
 
-  @Override
-  public boolean compareDigest(TxnHeader header, Record transaction, TxnDigest digest) {
-    if (!hasMatched && digest != null) {
-      hasMatched = digest.getTreeDigest() == getTreeDigest();
-      if (!hasMatched && replayedCount++ < MAX_REPLAYED_COUNT) {
-        return true;
-      }
-      if (hasMatched && replayedCount > 0) {
-        LOGGER.info(
-            "The digest matches after {} transactions that the snapshot already had",
-            replayedCount);
+  /** Returns the last transaction that was applied at a leader's commit, or 0. */
+  long getLastCommittedZxid() {
+    return lastCommittedZxid;
+  }
+
+  /** Returns whether the last digest that was compared differs. */
+  synchronized boolean hasMismatch() {
+    return hasMismatch;
+  }
+
+  /** Returns whether the database has replaced this tree. */
+  boolean isDiscarded() {
+    return isDiscarded;
+  }
+
+  /** Verifies the result of a replay over a loaded or received snapshot. Idempotent. */
+  synchronized void finishReplay() throws DigestMismatchException {
+    // ZooKeeper clears a snapshot's digest when the replay reaches the snapshot's last transaction.
+    if (hasMismatch || (!hasComparedDigest && getDigestFromLoadedSnapshot() != null)) {
+      throw new DigestMismatchException(lastProcessedZxid);
+    }
+    isReplaying = false;
+  }
+
+  /** Verifies a proposal before it is logged. Takes every proposal, in order. */
+  synchronized void verifyProposal(
+      TxnHeader header, @Nullable Record proposal, @Nullable TxnDigest digest)
+      throws DigestMismatchException {
+    if (hasMismatch) {
+      throw new DigestMismatchException(lastAppliedZxid);
+    }
+    // A member applies a commit without waiting for its own log.
+    if (header.getZxid() > lastAppliedZxid) {
+      OptionalLong predicted = predictor.predictDigest(header, proposal, lastAppliedZxid);
+      if (digest != null
+          && predicted.isPresent()
+          && predicted.getAsLong() != digest.getTreeDigest()) {
+        throw new DigestMismatchException(header.getZxid());
       }
     }
-    return super.compareDigest(header, transaction, digest);
+  }
+
+  @Override
+  public synchronized ProcessTxnResult processTxn(
+      TxnHeader header, Record transaction, @Nullable TxnDigest digest) {
+    ProcessTxnResult result = super.processTxn(header, transaction, digest);
+    lastCommittedZxid = header.getZxid();
+    return result;
+  }
+
+  /** The exception prevents the response. The transaction of a failed request has no digest. */
+  @Override
+  public synchronized boolean compareDigest(
+      TxnHeader header, Record transaction, @Nullable TxnDigest digest) {
+    lastAppliedZxid = header.getZxid();
+    if (digest != null) {
+      hasComparedDigest = true;
+      hasMismatch = digest.getTreeDigest() != getTreeDigest();
+    }
+    if (hasMismatch && !isReplaying) {
+      var mismatch = new DigestMismatchException(header.getZxid());
+      mismatchListener.accept(mismatch);
+      throw new UncheckedIOException(mismatch);
+    }
+    return true;
+  }
+
+  /** ZooKeeper calls this if the digest at the end of a snapshot file differs. */
+  @Override
+  public synchronized void reportDigestMismatch(long zxid) {
+    hasMismatch = true;
+  }
+
+  @Override
+  public void shutdownWatcher() {
+    isDiscarded = true;
+    super.shutdownWatcher();
   }
 }

@@ -101,6 +101,19 @@ abstract class EnsembleFixture {
     ensemble.callUntilDefinite(store -> store.create(path, new byte[] {1}));
   }
 
+  /** Asserts that all three members serve {@code path}, and which have replaced their data. */
+  void assertRecovered(String path, int... retiredIndexes) {
+    IntStream.of(retiredIndexes).forEach(ensemble::waitUntilDataIsRetired);
+    ensemble.waitUntilAllServe();
+    assertThat(IntStream.range(0, 3)).allMatch(index -> ensemble.hasRecord(index, path));
+    assertThat(IntStream.range(0, 3).filter(ensemble::hasRetiredData).toArray())
+        .isEqualTo(retiredIndexes);
+  }
+
+  Path getZooKeeperDirectory(int index) {
+    return ensemble.getDirectory(index).resolve("zookeeper/version-2");
+  }
+
   void assertRecordExists(String path) {
     var record = ensemble.callUntilDefinite(store -> store.read(path));
     assertThat(record).isPresent();

@@ -1,6 +1,7 @@
 package io.regionstore.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -46,23 +47,25 @@ class SnapshotAwareTreeTest {
 
   @Test
   void reportsOnlyADivergence() throws IOException {
-    var follower = new SnapshotAwareTree();
+    var mismatchZxids = new ArrayList<Long>();
+    var follower = new SnapshotAwareTree(mismatch -> mismatchZxids.add(mismatch.getZxid()));
     assertThat(replayOverSnapshot(follower)).containsOnly(true);
+    follower.finishReplay();
 
     commitCreate(5);
 
-    assertThat(applyAndCompare(follower, commitCreate(6))).isFalse();
+    Transaction transaction = commitCreate(6);
+    assertThatThrownBy(() -> applyAndCompare(follower, transaction))
+        .hasCauseInstanceOf(DigestMismatchException.class);
+    assertThat(mismatchZxids).containsExactly(6L);
   }
 
   @Test
   void reportsASnapshotThatNeverMatches() {
-    var follower = new SnapshotAwareTree();
-    Transaction last = transactions.getLast();
-    for (int count = 0; count < SnapshotAwareTree.MAX_REPLAYED_COUNT; count++) {
-      follower.compareDigest(last.header, last.body, last.digest);
-    }
+    var follower = new SnapshotAwareTree(_ -> {});
+    applyAndCompare(follower, transactions.getLast());
 
-    assertThat(applyAndCompare(follower, last)).isFalse();
+    assertThatThrownBy(follower::finishReplay).isInstanceOf(DigestMismatchException.class);
   }
 
   private Transaction commitCreate(int zxid) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -41,6 +42,7 @@ final class TestEnsemble implements AutoCloseable {
   private final Path directory;
   private final List<Address> addresses;
   private final Map<Integer, Member> membersByIndex = new HashMap<>();
+  private final Map<Integer, DiskHook> diskHooksByIndex = new ConcurrentHashMap<>();
   private final NettyRuntime clientRuntime = NettyRuntime.create("client", 1, 1);
   private ZooKeeperStore store;
   private Settings settings;
@@ -96,7 +98,11 @@ final class TestEnsemble implements AutoCloseable {
               addresses.get(index),
               getDirectory(index),
               environment,
-              runtime.getTransport());
+              runtime.getTransport(),
+              operation ->
+                  diskHooksByIndex
+                      .getOrDefault(index, DiskHook.NONE)
+                      .interceptOperation(operation));
       membersByIndex.put(index, new Member(runtime, coordinator));
       runtime.listen(new Ensemble(addresses, index).getTransportAddress(index));
       runOnLoop(environment, coordinator::start);
@@ -108,8 +114,12 @@ final class TestEnsemble implements AutoCloseable {
    */
   void runUnguardedMember(int index, Runnable action) throws IOException {
     var zooKeeper =
-        new EmbeddedZooKeeper(settings, new Ensemble(addresses, index), getDirectory(index));
-    assertThat(zooKeeper.start(_ -> true, _ -> false)).isTrue();
+        new EmbeddedZooKeeper(
+            settings,
+            new Ensemble(addresses, index),
+            getDirectory(index),
+            new DiskMonitor(DiskHook.NONE, TIMEOUT));
+    assertThat(zooKeeper.start(readDiskEpochs(index), _ -> true, _ -> false)).isTrue();
     try {
       action.run();
     } finally {
@@ -126,6 +136,47 @@ final class TestEnsemble implements AutoCloseable {
       member.runtime().close();
       waitUntilPortsAreFree(index);
     }
+  }
+
+  void setDiskHook(int index, DiskHook hook) {
+    diskHooksByIndex.put(index, hook);
+  }
+
+  /** Returns the tree in the memory of a running member. */
+  SnapshotAwareTree getTree(int index) {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(GuardedPeer.class::isInstance)
+        .map(GuardedPeer.class::cast)
+        .filter(GuardedPeer::isRunning)
+        .filter(peer -> peer.getFiles().getSnapDir().toPath().startsWith(getDirectory(index)))
+        .findAny()
+        .orElseThrow()
+        .getTree();
+  }
+
+  void waitUntilUnready(int index, String expectedText) {
+    Member member = membersByIndex.get(index);
+    Supplier<CompletableFuture<String>> query =
+        () ->
+            CompletableFuture.completedFuture(member.coordinator().findUnreadyReason().orElse(""));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> runOnLoop(member.runtime().getEnvironment(), query).contains(expectedText));
+  }
+
+  /** Removes from a stopped member's record the fields that release 0.2.0 did not store. */
+  void downgradeDiskEpochs(int index) throws IOException {
+    DiskEpochRecord record =
+        readDiskEpochs(index).toBuilder().clearIdentity().clearSyncedZxid().build();
+    Files.write(getDiskEpochPath(index), DiskEpochFile.encodeRecord(record));
+  }
+
+  boolean hasRetiredData(int index) {
+    return Files.exists(getDirectory(index).resolve("zookeeper.old"));
+  }
+
+  void waitUntilDataIsRetired(int index) {
+    await().atMost(TIMEOUT).until(() -> hasRetiredData(index));
   }
 
   void wipeDisk(int index) throws IOException {

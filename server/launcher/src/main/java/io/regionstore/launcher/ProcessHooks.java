@@ -1,6 +1,7 @@
 package io.regionstore.launcher;
 
 import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.DiskHook;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
@@ -34,5 +35,10 @@ public interface ProcessHooks {
    */
   default Disk wrapDisk(Disk disk, Path directory) {
     return disk;
+  }
+
+  /** Called only for a coordinator. */
+  default DiskHook createDiskHook() {
+    return DiskHook.NONE;
   }
 }

@@ -57,7 +57,8 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
                   configuration.address(),
                   configuration.dataDirectory(),
                   shard.environment(),
-                  shard.transport());
+                  shard.transport(),
+                  hooks.createDiskHook());
         };
     if (service instanceof ShardedRegionServer regionServer) {
       accessControl.ifPresent(control -> control.setTableNameFinder(regionServer::findTableName));

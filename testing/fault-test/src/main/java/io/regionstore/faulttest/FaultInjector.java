@@ -27,6 +27,7 @@ final class FaultInjector {
   private static final Duration FAILURE_DETECTION_TIME = Duration.ofMillis(1500);
   private static final int MAX_LINK_DELAY_MILLIS = 400;
   private static final int MAX_SYNC_DELAY_MILLIS = 1500;
+  private static final int MAX_TORN_RECORD_BYTES = 1 << 16;
 
   private final FaultyCluster cluster;
   private final RandomGenerator random;
@@ -105,6 +106,9 @@ final class FaultInjector {
       case WIPED_DISK -> diskFaults.wipeDisk(target);
       case ROLLED_BACK_DISK -> diskFaults.rollBackDisk(target);
       case CORRUPTED_DISK -> diskFaults.corruptDisk(target);
+      case COORDINATOR_FULL_DISK, COORDINATOR_FAILED_DISK, COORDINATOR_TORN_LOG -> {
+        return Optional.of(failCoordinatorDisks(kind, target));
+      }
     }
     return Optional.of(name);
   }
@@ -136,6 +140,8 @@ final class FaultInjector {
       case WIPED_DISK, ROLLED_BACK_DISK, CORRUPTED_DISK ->
           diskFaults.selectTarget(
               chooseProcess(random.nextInt(3) == 0 ? Role.COORDINATOR : Role.FILE_SERVER));
+      case COORDINATOR_FULL_DISK, COORDINATOR_FAILED_DISK, COORDINATOR_TORN_LOG ->
+          chooseProcess(Role.COORDINATOR);
       case MINORITY_CLOCK_JUMP -> cluster.getProcess(masterName);
       case CLOCK_JUMP ->
           chooseAmongRoles(masterName, Role.REGION_SERVER, Role.MASTER, Role.FILE_SERVER);
@@ -155,6 +161,27 @@ final class FaultInjector {
           cluster.findLeadingCoordinator().filter(_ -> prefersLeader).orElse(randomProcess);
       default -> randomProcess;
     };
+  }
+
+  /** Returns a description of the targets. */
+  private String failCoordinatorDisks(FaultKind kind, ProcessStatus target) throws IOException {
+    List<ProcessStatus> targets = addOtherTargets(target, cluster.listProcesses(Role.COORDINATOR));
+    if (kind == FaultKind.COORDINATOR_TORN_LOG) {
+      cluster.cutPower(targets, random.nextLong());
+      int payloadBytes = random.nextInt(1, MAX_TORN_RECORD_BYTES);
+      for (ProcessStatus process : targets) {
+        CoordinatorLogs.appendTornRecord(process.dataDirectory(), payloadBytes);
+      }
+      return formatNames(targets);
+    }
+    Effect effect =
+        kind == FaultKind.COORDINATOR_FULL_DISK
+            ? Effect.DISK_FULL
+            : chooseElement(List.of(Effect.DISK_SYNC_ERRORS, Effect.DISK_HANG));
+    for (ProcessStatus process : targets) {
+      addProcessFault(process.name(), effect, 0);
+    }
+    return formatNames(targets) + " with " + effect;
   }
 
   /** A step of a recovery is reached by killing another process first. */

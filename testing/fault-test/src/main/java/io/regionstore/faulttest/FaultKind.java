@@ -1,6 +1,7 @@
 package io.regionstore.faulttest;
 
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
@@ -37,7 +38,16 @@ enum FaultKind {
   POWER_LOSS(1),
   WIPED_DISK(2),
   ROLLED_BACK_DISK(2),
-  CORRUPTED_DISK(2);
+  CORRUPTED_DISK(2),
+  /** Every write fails on one, some or all coordinators. */
+  COORDINATOR_FULL_DISK(2),
+  /** Every sync fails, or every write and sync hangs, on one, some or all coordinators. */
+  COORDINATOR_FAILED_DISK(2),
+  /** One, some or all coordinators lose power, and have the same torn record in their logs. */
+  COORDINATOR_TORN_LOG(2);
+
+  /** The kinds of a run without {@code --faults}. A change here changes every seed's schedule. */
+  static final List<FaultKind> DEFAULT_KINDS = List.copyOf(EnumSet.range(KILL, CORRUPTED_DISK));
 
   private final int weight;
 
@@ -78,7 +88,9 @@ enum FaultKind {
           MINORITY_CLOCK_JUMP,
           SLOW_DISK,
           FULL_DISK,
-          FAILED_DISK ->
+          FAILED_DISK,
+          COORDINATOR_FULL_DISK,
+          COORDINATOR_FAILED_DISK ->
           false;
       default -> true;
     };

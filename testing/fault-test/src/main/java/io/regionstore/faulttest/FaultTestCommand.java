@@ -48,8 +48,8 @@ public final class FaultTestCommand implements Callable<Integer> {
       names = "--faults",
       paramLabel = "KIND",
       split = ",",
-      description = "Default: all of ${COMPLETION-CANDIDATES}.")
-  private List<FaultKind> kinds = List.of(FaultKind.values());
+      description = "Any of ${COMPLETION-CANDIDATES}. Default: all except coordinator-*.")
+  private List<FaultKind> kinds = FaultKind.DEFAULT_KINDS;
 
   @Option(
       names = "--seeds",

@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -39,7 +38,7 @@ final class SoakCommand implements Callable<Integer> {
 
   /** The faults that end no process but their target, which can therefore be exempt. */
   private static final List<FaultKind> KINDS =
-      Arrays.stream(FaultKind.values())
+      FaultKind.DEFAULT_KINDS.stream()
           .filter(
               kind -> !kind.endsProcess() || kind == FaultKind.KILL || kind == FaultKind.TERMINATE)
           .toList();

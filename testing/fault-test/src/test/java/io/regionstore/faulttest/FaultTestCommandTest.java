@@ -35,6 +35,19 @@ class FaultTestCommandTest {
   }
 
   @Test
+  void shortRunWithCoordinatorDiskFaultsHasNoViolation(@TempDir Path directory) throws IOException {
+    assertSuccess(
+        "--duration=10s",
+        "--seed=1",
+        "--faults=coordinator-full-disk,coordinator-failed-disk,coordinator-torn-log",
+        "--output-directory=" + directory);
+
+    Verdict verdict =
+        HistoryChecker.checkHistory(History.readEvents(directory.resolve("history.jsonl")));
+    assertThat(verdict.faultCount()).isPositive();
+  }
+
+  @Test
   void shortSoakSamplesEveryResource(@TempDir Path directory) throws IOException {
     assertSuccess(
         "soak", "--duration=1s", "--cycle=10s", "--rate=100", "--output-directory=" + directory);

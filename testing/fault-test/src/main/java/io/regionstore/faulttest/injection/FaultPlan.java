@@ -53,6 +53,8 @@ public record FaultPlan(
     DISK_ERRORS,
     /** Every disk call that changes or syncs data fails. */
     DISK_WRITE_ERRORS,
+    /** Every sync of a coordinator's log fails. */
+    DISK_SYNC_ERRORS,
     /** Every disk call blocks until the fault ends. */
     DISK_HANG,
     /** The process drops unsynced writes, chosen with the seed {@code amount}, and halts. */

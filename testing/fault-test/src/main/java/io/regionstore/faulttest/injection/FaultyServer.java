@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.DiskHook;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.launcher.ProcessHooks;
@@ -139,6 +140,23 @@ public final class FaultyServer implements ProcessHooks {
     var faultyDisk = new FaultyDisk(localDisk, directory, this::findAmount);
     disks.add(faultyDisk);
     return faultyDisk;
+  }
+
+  @Override
+  public DiskHook createDiskHook() {
+    return operation -> {
+      while (findAmount(FaultPlan.Effect.DISK_HANG).isPresent()) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+      FaultPlan.Effect effect =
+          switch (operation) {
+            case WRITE -> FaultPlan.Effect.DISK_FULL;
+            case SYNC -> FaultPlan.Effect.DISK_SYNC_ERRORS;
+          };
+      if (findAmount(effect).isPresent()) {
+        throw new IOException("injected " + effect);
+      }
+    };
   }
 
   /**

@@ -1,0 +1,87 @@
+package io.regionstore.coordination;
+
+import io.regionstore.coordination.CoordinatorMessages.DigestRejection;
+import io.regionstore.coordination.CoordinatorMessages.LogPosition;
+import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Decides whether this member must replace data that it can load.
+ *
+ * <p>A digest mismatch shows only that a follower and its leader differ. The one to retire its data
+ * is the one that a majority of the ensemble contradicts. Without such a majority both keep their
+ * data, and commit nothing together. Confined to the event loop.
+ */
+final class DivergenceEvidence {
+  /** After this time, no peer's status is from before the last election. */
+  private static final Duration EPOCH_CONFLICT_TIMEOUT = PeerExchange.CALL_TIMEOUT.multipliedBy(3);
+
+  private final Ensemble ensemble;
+  private final EmbeddedZooKeeper zooKeeper;
+  private final PeerExchange peers;
+  private Duration epochConflictDuration = Duration.ZERO;
+  private long lastAcceptedEpoch;
+
+  DivergenceEvidence(Ensemble ensemble, EmbeddedZooKeeper zooKeeper, PeerExchange peers) {
+    this.ensemble = ensemble;
+    this.zooKeeper = zooKeeper;
+    this.peers = peers;
+  }
+
+  /** Called once per {@code stepInterval}. */
+  Optional<String> findRetirementReason(Duration stepInterval) {
+    if (hasLastingEpochConflict(stepInterval)) {
+      return Optional.of(
+          "acceptedEpoch=%d is above the epoch of the quorum".formatted(lastAcceptedEpoch));
+    }
+    if (isReportedByMajority(this::rejectsOwnProposal)) {
+      return Optional.of("a majority has rejected the digest of this member's tree");
+    }
+    return zooKeeper
+        .findRejection()
+        .filter(this::isLoggedByMajority)
+        .map(_ -> "a majority has logged a transaction whose digest this member's tree lacks");
+  }
+
+  /** The file {@code acceptedEpoch} has no checksum, and a member follows no lower epoch. */
+  private boolean hasLastingEpochConflict(Duration stepInterval) {
+    long acceptedEpoch = zooKeeper.getAcceptedEpoch();
+    boolean hasConflict =
+        acceptedEpoch == lastAcceptedEpoch
+            && isServedByMajority(position -> position.getEpoch() < acceptedEpoch);
+    lastAcceptedEpoch = acceptedEpoch;
+    epochConflictDuration = hasConflict ? epochConflictDuration.plus(stepInterval) : Duration.ZERO;
+    return epochConflictDuration.compareTo(EPOCH_CONFLICT_TIMEOUT) > 0;
+  }
+
+  private boolean rejectsOwnProposal(MemberStatus status) {
+    return status.hasRejection()
+        && status.getRejection().getLeaderIndex() == ensemble.ownIndex()
+        && zooKeeper
+            .findLogPosition()
+            .filter(position -> position.getZxid() >= status.getRejection().getZxid())
+            .isPresent();
+  }
+
+  private boolean isLoggedByMajority(DigestRejection rejection) {
+    return isServedByMajority(
+        position ->
+            position.getEpoch() == rejection.getEpoch()
+                && position.getZxid() >= rejection.getZxid());
+  }
+
+  private boolean isServedByMajority(Predicate<LogPosition> condition) {
+    return isReportedByMajority(
+        status ->
+            status.getIsServing()
+                && status.hasLogPosition()
+                && condition.test(status.getLogPosition()));
+  }
+
+  private boolean isReportedByMajority(Predicate<MemberStatus> condition) {
+    return peers.listCurrentStatuses().stream().filter(condition).count()
+        > ensemble.getQuorumPeerCount();
+  }
+}

@@ -1,0 +1,13 @@
+package io.regionstore.coordination;
+
+import java.io.IOException;
+
+/** This member's snapshots and logs cannot produce the tree at a zxid that it must have. */
+@SuppressWarnings("serial") // It is never serialized.
+final class IncompleteLogException extends IOException {
+  IncompleteLogException(long lastZxid, long expectedZxid) {
+    super(
+        "the snapshots and logs are readable up to zxid=0x%x, expected 0x%x"
+            .formatted(lastZxid, expectedZxid));
+  }
+}

@@ -1,0 +1,171 @@
+package io.regionstore.coordination;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.regionstore.coordination.DiskHook.Operation;
+import io.regionstore.rpc.LocalPorts;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A member whose tree may differ from the committed one recovers before it serves again. */
+class CoordinatorDiskFaultTest extends EnsembleFixture {
+  @ParameterizedTest
+  @EnumSource
+  void recoversAfterAllDisksHaveFailed(Operation failingOperation) {
+    formEnsembleWithRecord();
+    DiskHook hook =
+        operation -> {
+          if (operation == failingOperation) {
+            throw new IOException("injected failure of " + operation);
+          }
+        };
+    List<SnapshotAwareTree> initialTrees = Stream.of(0, 1, 2).map(ensemble::getTree).toList();
+    List.of(0, 1, 2).forEach(index -> ensemble.setDiskHook(index, hook));
+    boolean isCreated =
+        ensemble.call(store -> store.create("/unlogged", new byte[0]).exceptionally(_ -> false));
+    assertThat(isCreated).isFalse();
+
+    List.of(0, 1, 2).forEach(index -> ensemble.setDiskHook(index, DiskHook.NONE));
+    createRecord("/later");
+    ensemble.waitUntilAllServe();
+    assertThat(initialTrees).anyMatch(SnapshotAwareTree::isDiscarded);
+    ensemble.stopMembers(0, 1, 2);
+    ensemble.startMembers(0, 1, 2);
+
+    assertRecovered("/later");
+    assertRecordExists("/record");
+  }
+
+  @Test
+  void recoversFromTheSameTornRecordOnAllDisks() throws IOException {
+    formEnsembleWithRecord();
+    ensemble.stopMembers(0, 1, 2);
+    for (int index = 0; index < 3; index++) {
+      try (RandomAccessFile log = openAtEndOfLog(index)) {
+        // The first and last pages of the record are on disk, and those between them are not.
+        log.writeLong(0x1234_5678);
+        log.writeInt(20_000);
+        log.write(new byte[20_000]);
+        log.write('B');
+      }
+    }
+
+    ensemble.startMembers(0, 1, 2);
+
+    assertRecovered("/record");
+  }
+
+  @Test
+  void replacesALogThatIsDamagedBeforeASyncedRecord() throws IOException {
+    formEnsembleWithRecord();
+    long recordZxid = ensemble.getTree(2).getNode("/record").stat.getCzxid();
+    ensemble.waitUntilStored(2, record -> record.getSyncedZxid() >= recordZxid);
+    ensemble.stopMembers(2);
+    try (RandomAccessFile log = openAtEndOfLog(2)) {
+      log.seek(16);
+      log.write(new byte[12]);
+    }
+
+    ensemble.startMembers(2);
+
+    assertRecovered("/record", 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void retiresOnlyTheDivergedMember(boolean isLeader) throws KeeperException {
+    formEnsembleWithRecord();
+    int divergedIndex = (ensemble.findLeader() + (isLeader ? 0 : 1)) % 3;
+
+    ensemble.getTree(divergedIndex).deleteNode("/record", 0);
+
+    assertThat(ensemble.hasRecord(divergedIndex, "/record")).isTrue();
+    for (int index : List.of((divergedIndex + 1) % 3, (divergedIndex + 2) % 3)) {
+      assertThat(ensemble.hasRecord(index, "/record")).isTrue();
+      assertThat(ensemble.hasRetiredData(index)).isFalse();
+    }
+  }
+
+  @Test
+  void deposesALeaderWhoseDiskHangs() {
+    formEnsembleWithRecord();
+    int hungIndex = ensemble.findLeader();
+    var diskRecovery = new CompletableFuture<Void>();
+    ensemble.setDiskHook(hungIndex, _ -> diskRecovery.join());
+    try {
+      createRecord("/later");
+      ensemble.waitUntilUnready(hungIndex, "a write to its disk has not returned");
+      int electionPort =
+          new Ensemble(ensemble.getAddresses(), 0).getElectionAddress(hungIndex).port();
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .until(
+              () ->
+                  ensemble.findLeader() != hungIndex
+                      && LocalPorts.findBindError(electionPort, electionPort + 1).isEmpty());
+    } finally {
+      diskRecovery.complete(null);
+    }
+
+    assertRecovered("/later");
+  }
+
+  @Test
+  void replacesDataWhoseAcceptedEpochIsTooHigh() throws IOException {
+    formEnsembleWithRecord();
+    stopAndExclude(2);
+    Files.writeString(getZooKeeperDirectory(2).resolve("acceptedEpoch"), "81");
+
+    ensemble.startMembers(2);
+
+    ensemble.waitUntilAllServe();
+    assertThat(ensemble.hasRecord(2, "/record")).isTrue();
+  }
+
+  @Test
+  void keepsDataAfterACrashBeforeTheEpochWasStored() throws IOException {
+    formEnsembleWithRecord();
+    SnapshotAwareTree tree = ensemble.getTree(2);
+    ensemble.stopMembers(0, 1, 2);
+    long loggedEpoch = ZxidUtils.getEpochFromZxid(tree.getLastAppliedZxid());
+    Files.writeString(
+        getZooKeeperDirectory(2).resolve("acceptedEpoch"), Long.toString(loggedEpoch + 1));
+    Files.writeString(getZooKeeperDirectory(2).resolve("currentEpoch"), "0");
+
+    ensemble.startMembers(0, 1, 2);
+
+    assertRecovered("/record");
+  }
+
+  private void formEnsembleWithRecord() {
+    // An election that a busy machine causes would write a snapshot.
+    ensemble.setSetting(CoordinatorSettings.FAILURE_TIMEOUT, "5s");
+    formEnsemble();
+    createRecord("/record");
+    assertRecovered("/record");
+  }
+
+  private RandomAccessFile openAtEndOfLog(int index) throws IOException {
+    Path path =
+        List.of(FileTxnLog.getLogFiles(getZooKeeperDirectory(index).toFile().listFiles(), 0))
+            .getLast()
+            .toPath();
+    var log = new RandomAccessFile(path.toFile(), "rw");
+    log.seek(LogPrefix.scanFile(path, Long.MAX_VALUE).byteCount());
+    return log;
+  }
+}
