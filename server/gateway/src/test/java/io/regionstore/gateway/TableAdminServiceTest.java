@@ -14,6 +14,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.RegionStoreClient;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -39,7 +40,7 @@ class TableAdminServiceTest {
   @ValueSource(strings = {"createTable", "alterTable", "dropTable"})
   void passesDeadlineAndCancellationToClient(String methodName) throws Exception {
     Server server =
-        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .addService(new TableAdminService(createMock(RegionStoreClient.class)))
             .build()
             .start();
