@@ -95,7 +95,7 @@ public final class ServerProcess {
             Futures.logFailure(
                 binding.thenRunAsync(
                     () -> ProcessSecurity.startAccessControl(configuration, runtime, control),
-                    loop::execute),
+                    loop),
                 "starting the access control"));
     loop.execute(
         () -> startNodeHeartbeats(configuration, loop, target.transport(), service, accessControl));

@@ -112,6 +112,7 @@ public final class Main {
     commandLine.getCommandSpec().version("regionstore " + (version == null ? "(no jar)" : version));
     return commandLine
         .setExpandAtFiles(false) // A row key may start with @.
+        .setPosixClusteredShortOptionsAllowed(false) // Or a key such as -hX would request help.
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));

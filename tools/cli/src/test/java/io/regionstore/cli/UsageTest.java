@@ -113,4 +113,10 @@ class UsageTest {
     CommandResult.execute("server master --config", directory.resolve("absent").toString())
         .expectError(1, "cannot read", "absent");
   }
+
+  @Test
+  void keyThatStartsLikeTheHelpOptionIsWrongUsage() {
+    CommandResult.execute("put table -hX3k9 f:q=v").expectError(2, "for usage");
+    CommandResult.execute("delete table -hX3k9").expectError(2, "for usage");
+  }
 }
