@@ -86,6 +86,10 @@ public final class Admin {
     return caller.awaitRead(() -> admin.describeTable(tableName));
   }
 
+  public TableDefinition lookUpTable(String tableName) {
+    return caller.awaitRead(() -> admin.lookUpTable(tableName));
+  }
+
   public void flushTable(String tableName) {
     caller.awaitWrite(() -> admin.flushTable(tableName));
   }

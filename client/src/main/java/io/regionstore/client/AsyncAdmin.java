@@ -102,6 +102,12 @@ public interface AsyncAdmin {
 
   CompletableFuture<TableDefinition> describeTable(String tableName);
 
+  /**
+   * As {@link #describeTable}, but needs no active master. It may lack a change whose call has not
+   * succeeded.
+   */
+  CompletableFuture<TableDefinition> lookUpTable(String tableName);
+
   /** Writes the table's memtables to files. */
   CompletableFuture<Void> flushTable(String tableName);
 

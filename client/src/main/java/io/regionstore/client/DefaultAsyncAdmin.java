@@ -11,11 +11,13 @@ import io.regionstore.protocol.CloneSnapshotRequest;
 import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.CreateSnapshotRequest;
 import io.regionstore.protocol.CreateTableRequest;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ListSnapshotsRequest;
+import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.MergeRegionsRequest;
 import io.regionstore.protocol.MoveRegionRequest;
 import io.regionstore.protocol.ReadSnapshotRequest;
@@ -237,6 +239,24 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
         AdminMethods.LIST_TABLES,
         NO_ARGUMENTS,
         list -> list.getSchemasList().stream().map(AdminMessages::decodeTable).toList());
+  }
+
+  @Override
+  public CompletableFuture<TableDefinition> lookUpTable(String tableName) {
+    LocateRequest request =
+        LocateRequest.newBuilder().setTableName(tableName).setMaxLocationCount(1).build();
+    return startCall(
+        admin ->
+            admin
+                .submitCall(
+                    () ->
+                        new AnyServerCall<>(
+                            context,
+                            admin.scope,
+                            /* isWrite= */ false,
+                            DataMethods.LOCATE,
+                            request))
+                .thenApply(response -> AdminMessages.decodeTable(response.getSchema())));
   }
 
   @Override

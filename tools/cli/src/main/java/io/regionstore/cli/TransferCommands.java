@@ -203,7 +203,7 @@ final class TransferCommands {
 
     @Override
     void execute(RegionStoreClient client) throws IOException {
-      client.getAdmin().describeTable(tableName); // Fails before the header is printed.
+      client.getAdmin().lookUpTable(tableName); // Fails before the header is printed.
       Iterable<Row> rows =
           client
               .getTable(tableName)

@@ -8,6 +8,8 @@ import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
+import io.regionstore.launcher.LocalCluster;
+import io.regionstore.launcher.Signal;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -229,6 +231,26 @@ class TransferCommandsTest {
     assertThat(result.errors())
         .contains(
             "line 2: after its first 3 cells, the row 'key' is not written", "Imported 1 rows");
+  }
+
+  @Test
+  void importAndExportNeedNoMaster(@TempDir Path clusterDirectory) throws IOException {
+    var masterless =
+        new TestCluster(
+            clusterDirectory, TestCluster.STABLE_OPTIONS, "--region-servers 1 --file-servers 3");
+    try {
+      masterless.execute("table create served --family f").expectSuccess();
+      for (String name : List.of("master-1", "master-2")) {
+        LocalCluster.open(clusterDirectory).signalProcess(name, Signal.KILL);
+      }
+      String content = EXPORT_HEADER + "key,f,q,1,value\n";
+
+      masterless.execute("import served " + writeFile(content)).expectSuccess();
+
+      assertThat(masterless.execute("export served").expectSuccess()).isEqualTo(content);
+    } finally {
+      masterless.stop();
+    }
   }
 
   private Path writeFile(String content) throws IOException {

@@ -1,7 +1,11 @@
 package io.regionstore.importexport;
 
 import io.regionstore.client.Cell;
+import io.regionstore.protocol.ByteText;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -54,7 +58,7 @@ final class ColumnMapping {
       if (field == null || field.isBlank()) {
         throw new IllegalArgumentException("the key column '%s' has no value".formatted(name));
       }
-      if (field.contains(KEY_SEPARATOR) && !name.equals(options.keyColumns().getLast())) {
+      if (!name.equals(options.keyColumns().getLast()) && hasSeparator(field)) {
         throw new IllegalArgumentException(
             "the key column '%s' holds %s, but %s separates the parts of a key"
                 .formatted(name, FieldText.quoteText(field), KEY_SEPARATOR));
@@ -69,7 +73,23 @@ final class ColumnMapping {
     return FieldText.encodeText(key.toString(), options.hasEscapes());
   }
 
-  Column resolveColumn(String name) {
+  /** Returns a function for the names of one header or object, which rejects a repeated column. */
+  Function<String, Column> createColumnResolver() {
+    var namesByColumn = new HashMap<Map.Entry<String, ByteBuffer>, String>();
+    return name -> {
+      Column column = resolveColumn(name);
+      String earlierName =
+          namesByColumn.put(Map.entry(column.family(), ByteBuffer.wrap(column.qualifier())), name);
+      if (earlierName != null) {
+        throw new IllegalArgumentException(
+            "%s and %s name the same column"
+                .formatted(FieldText.quoteText(earlierName), FieldText.quoteText(name)));
+      }
+      return column;
+    };
+  }
+
+  private Column resolveColumn(String name) {
     if (!options.family().isEmpty()) {
       return createColumn(options.family(), name);
     }
@@ -112,6 +132,11 @@ final class ColumnMapping {
 
   private Column createColumn(String family, String qualifier) {
     return new Column(family, FieldText.encodeText(qualifier, options.hasEscapes()));
+  }
+
+  private boolean hasSeparator(String field) {
+    return (options.hasEscapes() ? ByteText.format(ByteText.parse(field)) : field)
+        .contains(KEY_SEPARATOR);
   }
 
   private static boolean isPadding(char character) {

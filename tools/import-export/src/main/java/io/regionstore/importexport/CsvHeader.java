@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
  */
 record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean isPadded) {
   private static final String DELIMITERS = ",;\t|";
+  private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*+\"");
 
   /**
    * Returns {@code line} as a header, if some delimiter makes it name all {@code requiredNames}.
@@ -76,6 +78,25 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
                     || DELIMITERS.indexOf(character) >= 0);
   }
 
+  /** Returns whether {@code fields} are this header again, as in concatenated files. */
+  boolean isRepeatedBy(List<String> fields) {
+    return fields.size() == names.size()
+        && IntStream.range(0, names.size())
+            .allMatch(index -> isSameName(fields.get(index), names.get(index)));
+  }
+
+  /** Behind a byte order mark, the parser takes quotes for text. */
+  private static boolean isSameName(String field, String name) {
+    return field.startsWith("\uFEFF")
+        ? normalizeName(field.substring(1).replace("\"", ""))
+            .equalsIgnoreCase(name.replace("\"", ""))
+        : normalizeName(field).equalsIgnoreCase(name);
+  }
+
+  private static String normalizeName(String field) {
+    return field.replace('\u00A0', ' ').replace("\r\n", "\n").strip();
+  }
+
   /** Lets a name that differs only in case represent a required name that the header lacks. */
   private CsvHeader matchNameCase(List<String> requiredNames) {
     List<String> missingNames =
@@ -94,12 +115,10 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
   private static Optional<CsvHeader> splitLine(long lineNumber, String line, char delimiter) {
     try {
       List<String> fields = createReaderBuilder(delimiter).ofSingleCsvRecord(line).getFields();
-      List<String> names =
-          fields.stream().map(name -> name.replace('\u00A0', ' ').strip()).toList();
+      List<String> names = fields.stream().map(CsvHeader::normalizeName).toList();
+      String unquotedText = QUOTED_TEXT.matcher(line).replaceAll("\"");
       boolean isPadded =
-          line.contains(delimiter + " \"")
-              || (fields.size() > 1
-                  && fields.stream().skip(1).allMatch(field -> field.startsWith(" ")));
+          fields.size() > 1 && unquotedText.replace(delimiter + " ", "").indexOf(delimiter) < 0;
       return Optional.of(new CsvHeader(lineNumber, delimiter, names, isPadded));
     } catch (CsvParseException wrongDelimiter) {
       return Optional.empty();

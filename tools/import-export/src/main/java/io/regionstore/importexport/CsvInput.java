@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import de.siegmar.fastcsv.reader.FieldModifiers;
 import io.regionstore.client.Cell;
 import io.regionstore.protocol.Limits;
@@ -31,6 +32,14 @@ final class CsvInput {
   /** The largest cell with every byte escaped. This bounds what an unclosed quote can buffer. */
   private static final int MAX_RECORD_LENGTH = 4 * (Limits.MAX_VALUE_BYTES + (1 << 20));
 
+  private static final FieldModifier STRIP_UNQUOTED_FIELDS =
+      new FieldModifier() {
+        @Override
+        public String modify(long lineNumber, int fieldIndex, boolean isQuoted, String field) {
+          return isQuoted ? field : field.strip();
+        }
+      };
+
   private final ColumnMapping mapping;
   private final CsvHeader header;
   private final Map<String, Integer> indexesByName = new HashMap<>();
@@ -41,6 +50,7 @@ final class CsvInput {
   private CsvInput(ColumnMapping mapping, CsvHeader header) {
     this.mapping = mapping;
     this.header = header;
+    Function<String, ColumnMapping.Column> resolver = mapping.createColumnResolver();
     for (int index = 0; index < header.names().size(); index++) {
       String name = header.names().get(index);
       if (name.isEmpty()) {
@@ -51,7 +61,7 @@ final class CsvInput {
             "the header names the column %s twice".formatted(FieldText.quoteText(name)));
       }
       if (!mapping.isExported() && !mapping.getRequiredColumns().contains(name)) {
-        valueColumns.add(new ValueColumn(index, mapping.resolveColumn(name)));
+        valueColumns.add(new ValueColumn(index, resolver.apply(name)));
       }
     }
     if (mapping.isExported() && indexesByName.size() != Exporter.CSV_COLUMNS.size()) {
@@ -192,7 +202,7 @@ final class CsvInput {
             CsvRecordHandler.builder()
                 .maxRecordSize(MAX_RECORD_LENGTH)
                 .maxFieldSize(MAX_RECORD_LENGTH)
-                .fieldModifier(header.isPadded() ? FieldModifiers.STRIP : FieldModifiers.NOP)
+                .fieldModifier(header.isPadded() ? STRIP_UNQUOTED_FIELDS : FieldModifiers.NOP)
                 .build(),
             input);
   }
@@ -222,7 +232,7 @@ final class CsvInput {
   /** Columns without a name are allowed, as spreadsheets save them, only while they are empty. */
   private void checkShape(List<String> fields) {
     List<String> names = header.names();
-    if (fields.equals(names)) {
+    if (header.isRepeatedBy(fields)) {
       throw new IllegalArgumentException("it repeats the header");
     }
     for (int index = 0; index < Math.max(fields.size(), names.size()); index++) {

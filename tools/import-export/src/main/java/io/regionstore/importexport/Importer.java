@@ -55,7 +55,7 @@ public final class Importer {
       ImportOptions options,
       Progress progress)
       throws IOException {
-    TableDefinition definition = client.getAdmin().describeTable(tableName);
+    TableDefinition definition = client.getAdmin().lookUpTable(tableName);
     List<String> families = definition.families().stream().map(FamilyDefinition::name).toList();
     var loader = new RowLoader(client.getTable(tableName), definition, options, progress);
     try (loader) {

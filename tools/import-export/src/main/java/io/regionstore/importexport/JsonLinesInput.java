@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Reads one object per line: named fields, or a row as {@link Exporter} writes it. */
 final class JsonLinesInput {
@@ -84,10 +85,11 @@ final class JsonLinesInput {
     Map<String, String> fields = readFields(parser, line);
     var cells = new ArrayList<Cell>();
     long timestampMicros = mapping.parseTimestamp(fields::get);
+    Function<String, ColumnMapping.Column> resolver = mapping.createColumnResolver();
     fields.forEach(
         (name, value) -> {
           if (!mapping.getRequiredColumns().contains(name)) {
-            cells.add(mapping.createCell(mapping.resolveColumn(name), timestampMicros, value));
+            cells.add(mapping.createCell(resolver.apply(name), timestampMicros, value));
           }
         });
     return new InputRow(lineNumber, mapping.createKey(fields::get), cells);

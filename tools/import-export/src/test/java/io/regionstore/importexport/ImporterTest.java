@@ -79,6 +79,45 @@ class ImporterTest {
   }
 
   @Test
+  void trimsOnlyUnquotedFieldsUnderAPaddedHeader() throws IOException {
+    readText("van,time,\"Size, \"\"EU\"\"\"\nv1,1, a \n");
+    readText("van,time, \"size\"\nv2,2, b \n");
+    readText("van, \"time\", size\nv3, 3, \" c \"\n");
+
+    assertThat(rows).containsExactly("v1#1 Size, \"EU\"= a ", "v2#2 size= b ", "v3#3 size= c ");
+  }
+
+  @Test
+  void rejectsTwoNamesOfOneColumn() throws IOException {
+    assertThatThrownBy(() -> readText("van,time,f:speed,speed\nv1,1,50,60\n"))
+        .hasMessageContaining("'f:speed' and 'speed' name the same column");
+
+    readText("{\"van\":\"v1\",\"time\":1,\"f:speed\":50,\"speed\":60}");
+    assertThat(rows).isEmpty();
+    assertThat(messages).singleElement().asString().contains("name the same column");
+  }
+
+  @Test
+  void rejectsTheHeadersOfConcatenatedFiles() throws IOException {
+    readText(
+        "VAN,time,depot\nv1,1,a\nVAN,time,depot\n\uFEFFVAN,time,depot\n\uFEFF\"VAN\",\"time\",\"depot\"\n");
+
+    assertThat(rows).containsExactly("v1#1 depot=a");
+    assertThat(messages).hasSize(3).allMatch(message -> message.endsWith("it repeats the header"));
+  }
+
+  @Test
+  void rejectsEscapedSeparatorInAKeyColumn() {
+    var mapping =
+        new ColumnMapping(
+            new ImportOptions(List.of("van", "time"), "", null, StandardCharsets.UTF_8, true, 100),
+            List.of("f"));
+
+    assertThatThrownBy(() -> mapping.createKey(_ -> "a\\x23b"))
+        .hasMessageContaining("separates the parts of a key");
+  }
+
+  @Test
   void valuesAreStoredAsWritten() throws IOException {
     readText("van,time,a,b,c\nv1,007,C:\\x64,\"x\r\n\"\"y\",\n");
     readText("{\"van\":\"v2\",\"time\":1.10,\"a\":1e3,\"b\":{\"c\": [1]},\"d\":true}");
