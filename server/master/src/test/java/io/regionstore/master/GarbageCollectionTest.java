@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.log.ReplicatedLogService;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +109,29 @@ class GarbageCollectionTest {
     lostCommits.remove();
     cluster.waitUntil(() -> Collections.disjoint(cluster.listStoreFileIds(), uncommittedFileIds));
     cluster.assertRows(ROW_COUNT);
+  }
+
+  @Test
+  void keepsFileOfLiveCreatorWhileCollectingOrphan() {
+    Map<String, Long> fileIdsByCreatorName =
+        cluster.listMetadataRows().stream()
+            .filter(MetadataRow::hasServer)
+            .collect(
+                Collectors.toMap(
+                    row -> row.getServer().getName(),
+                    row ->
+                        cluster
+                            .await(
+                                cluster.fileService.createFile(
+                                    FileKind.STORE_FILE, row.getServer().getServerId()))
+                            .getFileId()));
+
+    cluster.getProcess("server-0").kill();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.listStoreFileIds())
+        .contains(fileIdsByCreatorName.get("server-1"))
+        .doesNotContain(fileIdsByCreatorName.get("server-0"));
   }
 
   @Test
