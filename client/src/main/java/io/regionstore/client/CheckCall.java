@@ -2,6 +2,7 @@ package io.regionstore.client;
 
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.CheckReport;
+import io.regionstore.protocol.CheckReports;
 import io.regionstore.protocol.Empty;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -70,7 +71,7 @@ final class CheckCall implements AdminCall<CheckResult> {
           String consequence =
               "no master has completed the check, so the other invariants and the counts are not verified";
           completeWithWaits(
-              CheckReport.newBuilder().addViolations(formatViolation(consequence)).build(), waits);
+              CheckReports.createUnverifiedReport(formatViolation(consequence)), waits);
           masterCall.fail(ErrorCode.UNAVAILABLE, consequence);
         });
   }

@@ -134,8 +134,12 @@ class AdminTest extends SimulatedClientTest {
     firstServer.serve(
         AdminMethods.LIST_NODE_WAITS,
         _ -> NodeWaitList.newBuilder().addDescriptions("a wait").build());
-    assertThat(awaitWithinMillis(admin.checkCluster(), 6_000).violations())
-        .startsWith("AVAILABLE: a wait");
+    CheckResult result = awaitWithinMillis(admin.checkCluster(), 6_000);
+    assertThat(result.violations()).startsWith("AVAILABLE: a wait");
+    assertThat(
+            List.of(
+                result.splitsInTransition(), result.underReplicatedFiles(), result.garbageFiles()))
+        .containsOnly(-1);
   }
 
   @Test

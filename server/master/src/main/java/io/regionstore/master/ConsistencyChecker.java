@@ -7,6 +7,7 @@ import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.log.LogService;
 import io.regionstore.protocol.CheckReport;
+import io.regionstore.protocol.CheckReports;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RedoPoint;
@@ -88,11 +89,9 @@ final class ConsistencyChecker {
     List<String> serverNames = fileService.listServersBlockingMetadata();
     if (!serverNames.isEmpty()) {
       report.complete(
-          CheckReport.newBuilder()
-              .addViolations(
-                  "AVAILABLE: the disks of %s are too full for the metadata log, so the other invariants and the counts are not verified"
-                      .formatted(serverNames))
-              .build());
+          CheckReports.createUnverifiedReport(
+              "AVAILABLE: the disks of %s are too full for the metadata log, so the other invariants and the counts are not verified"
+                  .formatted(serverNames)));
     }
   }
 

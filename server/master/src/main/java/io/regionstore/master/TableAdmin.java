@@ -190,6 +190,7 @@ final class TableAdmin {
     TableRecord table = state.getTableById(tableId);
     edit.removeRow(MetadataRows.of(table));
     creator.recordDrop(table, edit);
+    undoSnapshots.supersedeEarlierDrops(table.getSchema().getName(), edit);
     removeSomeRegions(tableId, edit);
     return table;
   }

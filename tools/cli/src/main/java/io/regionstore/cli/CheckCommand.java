@@ -5,6 +5,7 @@ import io.regionstore.client.RegionStoreClient;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -15,9 +16,9 @@ final class CheckCommand extends ClientCommand {
   record Report(
       boolean ok,
       List<String> violations,
-      int splitsInTransition,
-      int underReplicatedFiles,
-      int garbageFiles,
+      @Nullable Integer splitsInTransition,
+      @Nullable Integer underReplicatedFiles,
+      @Nullable Integer garbageFiles,
       List<String> pendingFiles) {}
 
   @Override
@@ -27,14 +28,18 @@ final class CheckCommand extends ClientCommand {
         new Report(
             result.isOk(),
             result.violations(),
-            result.splitsInTransition(),
-            result.underReplicatedFiles(),
-            result.garbageFiles(),
+            findKnownCount(result.splitsInTransition()),
+            findKnownCount(result.underReplicatedFiles()),
+            findKnownCount(result.garbageFiles()),
             result.pendingFiles()));
     if (!result.isOk()) {
       throw new StoreException(
           ErrorCode.CORRUPTED,
           "the check found %d violations".formatted(result.violations().size()));
     }
+  }
+
+  private static @Nullable Integer findKnownCount(int count) {
+    return count < 0 ? null : count;
   }
 }
