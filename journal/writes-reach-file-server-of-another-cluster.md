@@ -5,10 +5,8 @@ The first cluster placed replicas there, and the second deleted them.
 
 **Cause.** A probe compared only the name, and its success revoked the declaration that the server was lost.
 
-**Fix.** A status counts only if it has the disk id of the server's record, which is read again after a mismatch. [Calls name that id](writes-reach-another-file-server.md) too, which covers the time between probes.
+**Fix.** A status counts only if it has the mount id of the server's record, which is read again after a mismatch. [Calls name that id](writes-reach-another-file-server.md) too, which covers the time between probes.
 
 **Cost.** One ZooKeeper read per probe of such an address.
-
-**What remains.** Two clusters that were started from copies of the same directories have the same ids.
 
 **Test.** `ServerIdentityTest.writesNothingToServerOfAnotherClusterWithSameAddressAndName` failed before the fix.

@@ -15,14 +15,15 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a call take effect only on the disk that its caller means. A disk id is random, so it also
- * identifies the cluster and the server, whereas addresses, names and incarnation numbers recur.
+ * Makes a call take effect only on the disk that its caller means. A mount id identifies one start
+ * of a server on one disk, whereas addresses, names and incarnation numbers recur, and a copy of a
+ * cluster has its disk ids.
  *
- * <p>A bound request is the disk id (8 bytes, big-endian), followed by the method's own request.
+ * <p>A bound request is the mount id (8 bytes, big-endian), followed by the method's own request.
  * Probes and reads are not bound: they change nothing, and each page carries its random file id.
  */
 public final class DiskBoundCalls {
-  private record BoundRequest<Q>(long diskId, Q request) {}
+  private record BoundRequest<Q>(long mountId, Q request) {}
 
   private static final Map<Integer, RpcMethod<?, ?>> BOUND_METHODS_BY_ID =
       FileMethods.listDiskBoundMethods().stream()
@@ -31,26 +32,26 @@ public final class DiskBoundCalls {
   private DiskBoundCalls() {}
 
   /**
-   * As {@link Transport#call}. A server with another disk than {@code diskId} is {@code
+   * As {@link Transport#call}. A server with another disk than {@code mountId} is {@code
    * UNAVAILABLE}.
    */
   public static <Q, R> CompletableFuture<R> callServer(
       Transport transport,
       Address address,
-      long diskId,
+      long mountId,
       RpcMethod<Q, R> method,
       Q request,
       Duration timeout) {
     RpcMethod<BoundRequest<Q>, R> boundMethod = findBoundMethod(method);
     return boundMethod == null
         ? transport.call(address, method, request, timeout)
-        : transport.call(address, boundMethod, new BoundRequest<>(diskId, request), timeout);
+        : transport.call(address, boundMethod, new BoundRequest<>(mountId, request), timeout);
   }
 
-  /** As {@link Transport#serve}, for a server whose disk has {@code diskId}. */
+  /** As {@link Transport#serve}, for a server whose disk has {@code mountId}. */
   public static <Q, R> void serveMethod(
       Transport transport,
-      long diskId,
+      long mountId,
       RpcMethod<Q, R> method,
       Function<Q, CompletableFuture<R>> handler) {
     RpcMethod<BoundRequest<Q>, R> boundMethod = findBoundMethod(method);
@@ -61,12 +62,12 @@ public final class DiskBoundCalls {
     transport.serve(
         boundMethod,
         bound ->
-            bound.diskId() == diskId
+            bound.mountId() == mountId
                 ? handler.apply(bound.request())
                 : Futures.fail(
                     ErrorCode.UNAVAILABLE,
-                    "the file server at this address has diskId=%x, not %x"
-                        .formatted(diskId, bound.diskId())));
+                    "the file server at this address has mountId=%x, not %x"
+                        .formatted(mountId, bound.mountId())));
   }
 
   @SuppressWarnings(
@@ -88,12 +89,12 @@ public final class DiskBoundCalls {
   private record BoundCodec<Q>(Codec<Q> requestCodec) implements Codec<BoundRequest<Q>> {
     @Override
     public void encode(BoundRequest<Q> bound, ByteBuf output) {
-      requestCodec.encode(bound.request(), output.writeLong(bound.diskId()));
+      requestCodec.encode(bound.request(), output.writeLong(bound.mountId()));
     }
 
     @Override
     public ByteBuf encodeHead(BoundRequest<Q> bound, ByteBuf output) {
-      return requestCodec.encodeHead(bound.request(), output.writeLong(bound.diskId()));
+      return requestCodec.encodeHead(bound.request(), output.writeLong(bound.mountId()));
     }
 
     @Override

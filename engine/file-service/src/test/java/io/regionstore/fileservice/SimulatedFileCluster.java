@@ -279,9 +279,9 @@ public final class SimulatedFileCluster {
       Client client, Node node, RpcMethod<Q, R> method, Q request) {
     String path = "/file-service/servers/" + node.name;
     byte[] stored = simulation.getCoordination().read(path).orElseThrow().value();
-    long diskId = StoredMessages.parse(ServerRecord.parser(), stored, path).getDiskId();
+    long mountId = StoredMessages.parse(ServerRecord.parser(), stored, path).getMountId();
     return DiskBoundCalls.callServer(
-        client.process().getContext().transport(), node.address, diskId, method, request, TIMEOUT);
+        client.process().getContext().transport(), node.address, mountId, method, request, TIMEOUT);
   }
 
   public List<ReplicaSummary> listReplicas(Client client, Node node) {

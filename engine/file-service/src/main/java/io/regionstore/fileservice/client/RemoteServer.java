@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one client knows about one file server. It guides choices, and never decides safety. */
 public final class RemoteServer {
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration WRITE_PENALTY = Duration.ofSeconds(5);
   private static final Duration READ_PENALTY = Duration.ofSeconds(2);
   private static final int PROBES_PER_FREE_SPACE = 32;
@@ -182,7 +182,7 @@ public final class RemoteServer {
       return loadRecord().thenCompose(_ -> call(method, request, timeout));
     }
     return DiskBoundCalls.callServer(
-            context.transport(), address, published.getDiskId(), method, request, timeout)
+            context.transport(), address, published.getMountId(), method, request, timeout)
         .thenApply(
             response -> {
               isUnresponsiveSinceReadFailure = false;
@@ -194,6 +194,9 @@ public final class RemoteServer {
               ErrorCode code = StoreException.getCode(failure);
               if (code == ErrorCode.CONNECTION_REFUSED) {
                 status = null;
+              } else if (code == ErrorCode.UNAVAILABLE && !method.equals(FileMethods.PROBE)) {
+                // The server may have restarted with a new mount id.
+                Futures.logFailure(probeStatus(), "probing " + name);
               }
               return Futures.fail(code, name + ": " + Futures.unwrap(failure).getMessage());
             });
@@ -204,7 +207,7 @@ public final class RemoteServer {
     if (probe == null || probe.isDone()) {
       probe =
           call(FileMethods.PROBE, NoContent.getDefaultInstance(), PROBE_TIMEOUT)
-              .thenCompose(this::reloadRecordIfDiskDiffers)
+              .thenCompose(this::reloadRecordIfMountIdDiffers)
               .exceptionally(failure -> ServerStatus.getDefaultInstance())
               .thenAccept(this::acceptStatus);
     }
@@ -236,20 +239,20 @@ public final class RemoteServer {
     isDeclaredLost = server.getIsDeclaredLost();
   }
 
-  private CompletableFuture<ServerStatus> reloadRecordIfDiskDiffers(ServerStatus newStatus) {
-    return hasPublishedDisk(newStatus)
+  private CompletableFuture<ServerStatus> reloadRecordIfMountIdDiffers(ServerStatus newStatus) {
+    return hasPublishedMountId(newStatus)
         ? completedFuture(newStatus)
         : loadRecord().thenApply(_ -> newStatus);
   }
 
-  private boolean hasPublishedDisk(ServerStatus newStatus) {
+  private boolean hasPublishedMountId(ServerStatus newStatus) {
     return published != null
         && newStatus.getServerName().equals(name)
-        && newStatus.getDiskId() == published.getDiskId();
+        && newStatus.getMountId() == published.getMountId();
   }
 
   private void acceptStatus(ServerStatus newStatus) {
-    if (!hasPublishedDisk(newStatus)) {
+    if (!hasPublishedMountId(newStatus)) {
       status = null;
       return;
     }

@@ -4,6 +4,7 @@ import static io.regionstore.fileservice.server.DiskHistory.isCurrent;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.Versioned;
@@ -14,7 +15,9 @@ import io.regionstore.fileservice.journal.JournalRecovery;
 import io.regionstore.fileservice.wire.DiskIdentity;
 import io.regionstore.fileservice.wire.DiskRecord;
 import io.regionstore.fileservice.wire.JournalCheckpoint;
+import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerRecord;
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -201,13 +204,21 @@ final class Registration {
     if (publishedAddress.isEmpty() || publishedAddress.equals(context.address().toString())) {
       return Futures.completedVoid();
     }
-    var publishedServer = new RemoteServer(context, catalog, context.name());
-    return publishedServer
-        .probeStatus()
-        .thenRun(
-            () ->
+    // A server with another mount id counts too: this process may be on a copy of its cluster.
+    return context
+        .transport()
+        .call(
+            Address.parse(publishedAddress),
+            FileMethods.PROBE,
+            NoContent.getDefaultInstance(),
+            RemoteServer.PROBE_TIMEOUT)
+        .handle(
+            (status, _) ->
+                status != null && status.getDiskId() == getHistory(stored).server().getDiskId())
+        .thenAccept(
+            isRunning ->
                 StoreException.checkArgument(
-                    !publishedServer.isResponsive(),
+                    !isRunning,
                     "file server %s is running at %s: give this process another server.name"
                         .formatted(context.name(), publishedAddress)));
   }
@@ -227,8 +238,10 @@ final class Registration {
           hasLostWrites);
     }
     String failureDomain = context.settings().get(FileServiceSettings.FAILURE_DOMAIN);
+    DiskRecord disk = currentDisk.orElseGet(this::createDisk);
     return history
-        .switchToDisk(currentDisk.orElseGet(this::createDisk))
+        .switchToDisk(disk)
+        .setMountId(disk.getDiskId() + context.environment().getWallClockMicros())
         .setFormatVersion(Catalog.SERVER_FORMAT_VERSION)
         .setAddress(context.address().toString())
         .setFailureDomain(failureDomain.isEmpty() ? context.address().host() : failureDomain)

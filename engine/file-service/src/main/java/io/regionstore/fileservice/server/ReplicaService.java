@@ -249,6 +249,7 @@ final class ReplicaService {
         .setFirstCurrentIncarnation(published.getFirstCurrentIncarnation())
         .addAllEarlierCurrentIncarnations(published.getEarlierCurrentIncarnationsList())
         .setDiskId(published.getDiskId())
+        .setMountId(published.getMountId())
         .setDiskEpoch(published.getDiskEpoch())
         .setAcceptsLogSegments(acceptsReplicas && store.getSpace().hasSpace(true))
         .setAcceptsStoreFiles(acceptsReplicas && store.getSpace().hasSpace(false))
@@ -278,7 +279,7 @@ final class ReplicaService {
   private <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
     DiskBoundCalls.serveMethod(
         context.transport(),
-        registration.getPublishedRecord().getDiskId(),
+        registration.getPublishedRecord().getMountId(),
         method,
         request ->
             isStopped

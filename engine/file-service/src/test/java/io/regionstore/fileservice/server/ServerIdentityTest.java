@@ -10,8 +10,11 @@ import io.regionstore.fileservice.SimulatedFileCluster;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.client.RemoteServer;
+import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.simulation.NetworkRule;
+import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +62,26 @@ class ServerIdentityTest {
 
     assertThat(first.findReplicaName(fileId)).isEmpty();
     assertThat(client.files().getLiveFileServerCount()).isEqualTo(2);
+  }
+
+  @Test
+  void rejectsClientOfCatalogThatWasCopiedBeforeRestart() {
+    Client client = cluster.startClient();
+    long fileId = cluster.writeStoreFile(client, CONTENT);
+    var copiedCatalog = new Catalog(new LocalFileCluster.MemoryStore());
+    ServerRecord stored =
+        cluster.await(client.files().getCatalog().readServer(first.name)).orElseThrow().value();
+    cluster.await(copiedCatalog.replaceServer(first.name, Optional.empty(), stored));
+    first.restartAfter(() -> {});
+    var server =
+        new RemoteServer(cluster.startClient().process().getContext(), copiedCatalog, first.name);
+
+    cluster.await(server.probeStatus());
+    FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
+    cluster.awaitFailure(server.call(FileMethods.DELETE, request, Duration.ofSeconds(5)));
+
+    assertThat(server.isResponsive()).isFalse();
+    cluster.assertReplica(cluster.startClient(), first, fileId, CONTENT);
   }
 
   @Test
