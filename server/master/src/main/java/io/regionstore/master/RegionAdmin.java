@@ -119,13 +119,15 @@ final class RegionAdmin {
   }
 
   private CompletableFuture<Void> splitAtKey(RegionRecord record, ByteString key) {
-    if (record.getStartKey().equals(key)) {
-      return reconciler.openRegions(List.of(record));
-    }
     SplitAtKeyRequest request =
         SplitAtKeyRequest.newBuilder().setTableId(record.getTableId()).setKey(key).build();
-    return monitor
-        .callServer(record.getOwnerId(), ClusterMethods.SPLIT_AT_KEY, request, SPLIT_TIMEOUT)
+    return (record.getStartKey().equals(key)
+            ? reconciler.openRegions(List.of(record))
+            : Futures.completedVoid())
+        .thenCompose(
+            _ ->
+                monitor.callServer(
+                    record.getOwnerId(), ClusterMethods.SPLIT_AT_KEY, request, SPLIT_TIMEOUT))
         .thenAccept(response -> {});
   }
 

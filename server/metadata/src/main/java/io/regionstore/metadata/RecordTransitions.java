@@ -10,6 +10,7 @@ import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RedoPoint;
+import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SplitInTransition;
 import java.util.Arrays;
@@ -66,6 +67,10 @@ public final class RecordTransitions {
   /** Rolls back a split or a move: its commit, however delayed, can no longer succeed. */
   public static RegionRecord raiseEpoch(RegionRecord record) {
     return startNextEpoch(record).build();
+  }
+
+  public static RegionRecord setStartBoundary(RegionRecord record, RegionBoundary boundary) {
+    return startNextVersion(record).setStartBoundary(boundary).build();
   }
 
   /** Adds the owner's log, whose entries up to {@code fromLsn} do not concern the region. */

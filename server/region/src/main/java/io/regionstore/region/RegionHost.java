@@ -235,7 +235,7 @@ public final class RegionHost {
         "key=" + ByteText.format(keyBytes),
         region ->
             region.getRange().start().equals(key)
-                ? Futures.completedVoid()
+                ? splitter.markBoundaryRequested(region)
                 : splitter.splitAtKey(region, key, RegionBoundary.Cause.REQUEST));
   }
 

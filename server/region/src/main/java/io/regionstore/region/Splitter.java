@@ -73,6 +73,30 @@ final class Splitter {
     return runTransition(parent, () -> runSplit(parent, splitKey, cause));
   }
 
+  /** Protects the start of {@code region} from automatic merges, as a requested split does. */
+  CompletableFuture<Void> markBoundaryRequested(Region region) {
+    return commitQueue.runExclusively(
+        () -> {
+          if (!region.isOnline() || region.getLastTransition().isRunning()) {
+            throw createRollbackError(region);
+          }
+          if (region.getRecord().getStartBoundary().getCause() == Cause.LOAD) {
+            return Futures.completedVoid(); // It is protected permanently.
+          }
+          RegionRecord marked =
+              RecordTransitions.setStartBoundary(region.getRecord(), createBoundary(Cause.REQUEST));
+          return commitQueue
+              .commit(List.of(region), List.of(marked))
+              .thenAccept(
+                  outcome -> {
+                    if (!(outcome instanceof CommitQueue.Committed(var records))) {
+                      throw createRollbackError(region);
+                    }
+                    Region.setRecords(List.of(region), records);
+                  });
+        });
+  }
+
   /** Keeps {@code parent} out of any other transition while {@code protocol} runs. */
   private CompletableFuture<Void> runTransition(
       Region parent, Supplier<CompletableFuture<Void>> protocol) {
@@ -209,10 +233,14 @@ final class Splitter {
         .setLowerDaughterId(idAllocator.allocateId())
         .setUpperDaughterId(idAllocator.allocateId())
         .setOwnerId(host.getServerId())
-        .setBoundary(
-            RegionBoundary.newBuilder()
-                .setCause(cause)
-                .setCreationTimeMicros(host.cluster().getClusterTimeMicros()))
+        .setBoundary(createBoundary(cause))
+        .build();
+  }
+
+  private RegionBoundary createBoundary(Cause cause) {
+    return RegionBoundary.newBuilder()
+        .setCause(cause)
+        .setCreationTimeMicros(host.cluster().getClusterTimeMicros())
         .build();
   }
 

@@ -5,6 +5,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.RegionInfo;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
 import java.math.BigInteger;
@@ -43,6 +44,23 @@ class AutomaticMergeTest {
 
     assertThat(script.listRegions()).hasSize(1);
     assertThat(script.scanKeys(Scan.ALL)).containsExactly("10", "59");
+  }
+
+  @Test
+  void keepsBoundaryOfSplitBySizeOnceItIsRequested() {
+    var random = new Random(1);
+    KEYS.forEach(key -> script.put(key, new BigInteger(30_000, random).toString(36)));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    byte[] boundary = script.listRegions().get(1).startKey();
+
+    script.await(script.admin.splitRegion(TABLE, boundary));
+
+    KEYS.forEach(key -> script.await(script.table.deleteRow(key)));
+    script.await(script.admin.compactTable(TABLE));
+    script.simulation.runFor(Duration.ofSeconds(25));
+    assertThat(script.listRegions())
+        .map(RegionInfo::startKey)
+        .containsExactly(new byte[0], boundary);
   }
 
   @Test
