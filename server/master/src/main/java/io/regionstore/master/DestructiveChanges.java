@@ -52,7 +52,7 @@ final class DestructiveChanges {
     };
   }
 
-  private static Optional<FamilySchema> findFamily(TableSchema schema, int familyId) {
+  static Optional<FamilySchema> findFamily(TableSchema schema, int familyId) {
     return schema.getFamiliesList().stream()
         .filter(family -> family.getFamilyId() == familyId)
         .findAny();

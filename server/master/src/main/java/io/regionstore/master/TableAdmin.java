@@ -133,12 +133,16 @@ final class TableAdmin {
     }
     TableSchema next = SchemaRules.alterSchema(current, request, clock::getConfirmedTimes);
     Function<MetadataEdit, TableSchema> change = edit -> changeTable(request, edit);
+    boolean suspendsReads = ReadSuspender.canRelaxAgeLimit(current, next);
     if (request.getIsPurge() || !DestructiveChanges.canDestroyCells(current, next)) {
-      return store.transact(change);
+      return suspendsReads
+          ? undoSnapshots.commitWithSuspendedReads(current.getTableId(), change)
+          : store.transact(change);
     }
     PendingDrop drop =
         PendingDrop.newBuilder()
             .addAllFamilyIds(DestructiveChanges.listDroppedFamilyIds(current, next))
+            .setSuspendsReads(suspendsReads)
             .build();
     return undoSnapshots.commitWithSnapshot(current.getTableId(), drop, change);
   }

@@ -34,6 +34,7 @@ final class UndoSnapshots {
   private final RegionAdmin regionAdmin;
   private final SnapshotWriter writer;
   private final UndoExpirer expirer;
+  private final ReadSuspender suspender;
 
   UndoSnapshots(
       MasterTerm term,
@@ -49,6 +50,7 @@ final class UndoSnapshots {
     this.regionAdmin = regionAdmin;
     this.writer = writer;
     this.expirer = expirer;
+    suspender = new ReadSuspender(store, monitor);
   }
 
   static boolean isReservedName(String snapshotName) {
@@ -69,11 +71,15 @@ final class UndoSnapshots {
    * meanwhile. Fails with {@code UNAVAILABLE}, and changes nothing, unless every region is flushed.
    */
   <T> CompletableFuture<T> commitWithSnapshot(
-      long tableId, PendingDrop drop, Function<MetadataEdit, T> change) {
+      long tableId, PendingDrop mark, Function<MetadataEdit, T> change) {
+    PendingDrop drop = mark.toBuilder().clearSuspendsReads().build();
     // A table with an unavailable region fails here, before the mark rejects any write.
     return runStep(tableId, regionAdmin::awaitTableServing)
         .thenCompose(_ -> store.update(edit -> setPendingDrop(tableId, drop, edit)))
         .thenCompose(_ -> runStep(tableId, regionAdmin::flushRegions))
+        .thenCompose(
+            _ ->
+                mark.getSuspendsReads() ? suspender.suspendReads(tableId) : Futures.completedVoid())
         .thenCompose(
             _ ->
                 writer.writeSnapshot(
@@ -83,10 +89,21 @@ final class UndoSnapshots {
                       addSnapshot(snapshot, drop, edit);
                       return change.apply(edit);
                     }))
-        .exceptionallyCompose(
-            failure ->
-                term.bind(store.update(edit -> clearPendingDrop(tableId, edit)))
-                    .thenCompose(_ -> failedFuture(failure)));
+        .exceptionallyCompose(failure -> rollBackMark(tableId, failure));
+  }
+
+  /** Commits {@code change}, which relaxes an age limit, without a snapshot. */
+  <T> CompletableFuture<T> commitWithSuspendedReads(
+      long tableId, Function<MetadataEdit, T> change) {
+    return suspender
+        .suspendReads(tableId)
+        .thenCompose(_ -> store.transact(change))
+        .exceptionallyCompose(failure -> rollBackMark(tableId, failure));
+  }
+
+  private <T> CompletableFuture<T> rollBackMark(long tableId, Throwable failure) {
+    return term.bind(store.update(edit -> clearPendingDrop(tableId, edit)))
+        .thenCompose(_ -> failedFuture(failure));
   }
 
   /** Marks the snapshots of drops of {@code tableName}, except one that {@code edit} adds. */

@@ -81,7 +81,7 @@ final class ReadHandler {
 
   private GetResponse readRows(GetRequest request, ReadContext context) {
     RequestRouter.Routes routes =
-        router.getRoutes(request.getTableId(), request.getSchemaVersion());
+        router.getReadRoutes(request.getTableId(), request.getSchemaVersion());
     long nowMicros = host.cluster().getClusterTimeMicros();
     GetResponse.Builder response = GetResponse.newBuilder();
     var rejections = new Rejections();
@@ -131,7 +131,7 @@ final class ReadHandler {
 
   ScanResponse readPage(ScanRequest request, ReadContext context) {
     RequestRouter.Routes routes =
-        router.getRoutes(request.getTableId(), request.getSchemaVersion());
+        router.getReadRoutes(request.getTableId(), request.getSchemaVersion());
     boolean isReverse = request.getIsReverse();
     byte[] firstBound = getFirstBound(request).toByteArray();
     Region region = routes.findServingRegion(firstBound, isReverse);

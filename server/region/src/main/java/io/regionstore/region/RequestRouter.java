@@ -41,6 +41,14 @@ final class RequestRouter {
         : new Routes(schema);
   }
 
+  /** As {@link #getRoutes}, for a request whose result depends on which cells have expired. */
+  Routes getReadRoutes(long tableId, int schemaVersion) {
+    Routes routes = getRoutes(tableId, schemaVersion);
+    return routes.schema.getPendingDrop().getSuspendsReads()
+        ? new Routes(tableId, Rejections.OFFLINE)
+        : routes;
+  }
+
   /** The serving regions of one table. */
   final class Routes {
     private final long tableId;

@@ -81,7 +81,7 @@ final class UpdateHandler {
       UpdateRequest request, byte[] key, ReadContext context) {
     UpdateResponse.Builder response = createResponse();
     RequestRouter.Routes routes =
-        router.getRoutes(request.getTableId(), request.getSchemaVersion());
+        router.getReadRoutes(request.getTableId(), request.getSchemaVersion());
     Region region = routes.findServingRegion(key, false);
     if (region == null) {
       response.setRejection(routes.createRejection(key, false));

@@ -3,11 +3,14 @@ package io.regionstore.faulttest.simulation;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.OutcomeUnknownException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.Row;
+import io.regionstore.client.RowMutation;
+import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
@@ -16,10 +19,12 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** No server acknowledges, opens or compacts under a schema that has been replaced. */
@@ -112,6 +117,54 @@ class SchemaFencingTest {
     script.await(relaxAgeLimit());
 
     assertThat(script.get("a")).contains("initial");
+  }
+
+  @Test
+  void rowThatAScanOmitsDuringRelaxationDoesNotReturn() {
+    startCluster(Map.of());
+    long startMicros =
+        script.await(staleTable.get("a")).orElseThrow().getCells().getFirst().timestampMicros();
+    for (int index = 0; index < 200; index++) {
+      script.await(
+          script.table.mutate(
+              RowMutation.create("row-" + index)
+                  .setCell(FAMILY, "q", startMicros + 10_000L * index, "value")));
+    }
+    script.simulation.runUntil(
+        () ->
+            owner.getProcess().getContext().environment().getWallClockMicros()
+                > startMicros + MAX_AGE.toNanos() / 1_000,
+        MAX_AGE);
+    network.delayMessages(
+        NetworkRule.matchRequests(ClusterMethods.HEARTBEAT), Duration.ofMillis(200));
+
+    CompletableFuture<?> alteration = relaxAgeLimit();
+    var rowCounts = new ArrayList<Long>();
+    while (!alteration.isDone()) {
+      rowCounts.add(script.await(staleTable.countRows(Scan.ALL)));
+    }
+    script.await(alteration);
+    rowCounts.add(script.await(staleTable.countRows(Scan.ALL)));
+
+    assertThat(rowCounts.getLast()).isBetween(1L, 199L);
+    assertThat(rowCounts.reversed()).isSorted();
+  }
+
+  /** See journal/relaxed-age-limit-returns-expired-rows.md. */
+  @Test
+  @Tag("expected-failure")
+  void rowThatAnUnfencedServerOmitsDuringRelaxationDoesNotReturn() {
+    startCluster(Map.of("master.failure-timeout", "10m"));
+    partitionFromMasters(owner);
+    CompletableFuture<?> alteration = relaxAgeLimit();
+    script.simulation.runFor(MAX_AGE.plusSeconds(1));
+    assertThat(script.await(staleTable.get("a"))).isEmpty();
+
+    network.healAll();
+    script.await(alteration);
+
+    Optional<String> value = script.get("a");
+    assertThatThrownBy(() -> assertThat(value).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   private void startCluster(Map<String, String> settings) {
