@@ -44,6 +44,14 @@ test('reassembles a value of several chunks', async () => {
   assert.equal(String(row.data.f.small[0].value), 'after');
 });
 
+test('decodes text whose characters span the chunk size', async () => {
+  for (const text of ['€'.repeat(800_000), 'a' + '😀'.repeat(600_000)]) {
+    await table.row('x').save({f: {text}});
+    const [row] = await table.row('x').get(['f:text']);
+    assert.ok(row.f.text[0].value === text, 'the decoded text differs from the written text');
+  }
+});
+
 test('increments and mutates conditionally', async () => {
   const row = table.row('counter');
   await row.increment('f:count', 5);

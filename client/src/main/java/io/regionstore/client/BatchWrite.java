@@ -4,7 +4,9 @@ import io.regionstore.client.TableWriter.OutcomeListener;
 import io.regionstore.client.TableWriter.RowWrite;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchWrite implements OutcomeListener {
   private final int rowCount;
   private final List<RowFailure> failures = new ArrayList<>();
+  private final Map<String, RegionStoreException> failuresByMessage = new HashMap<>();
   private final CompletableFuture<BatchResult> result = new CompletableFuture<>();
   private int finishedCount;
 
@@ -44,10 +47,17 @@ final class BatchWrite implements OutcomeListener {
   @Override
   public void handleOutcome(RowWrite write, @Nullable RegionStoreException failure) {
     if (failure != null) {
-      failures.add(new RowFailure(write.index, write.key.clone(), failure));
+      failures.add(new RowFailure(write.index, write.key.clone(), deduplicateFailure(failure)));
     }
     finishedCount++;
     completeIfFinished();
+  }
+
+  /** The stack trace of an exception takes several times the heap of a small row. */
+  private RegionStoreException deduplicateFailure(RegionStoreException failure) {
+    RegionStoreException first =
+        failuresByMessage.putIfAbsent(Failures.getMessage(failure), failure);
+    return first != null && first.getCode() == failure.getCode() ? first : failure;
   }
 
   private void completeIfFinished() {

@@ -38,7 +38,7 @@ final class ClientContext {
    */
   final Set<TableRouter> activeRouters = new LinkedHashSet<>();
 
-  private final SubmissionQueue submissions;
+  final SubmissionQueue submissions;
   private volatile boolean isClosed;
 
   ClientContext(Environment environment, Transport transport, ClientOptions options) {

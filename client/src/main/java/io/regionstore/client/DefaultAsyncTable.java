@@ -102,13 +102,7 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public CompletableFuture<List<Optional<Row>>> getAll(List<byte[]> keys, Selection selection) {
-    return Futures.invoke(
-        () -> {
-          List<byte[]> copies = keys.stream().map(Arguments::copyKey).toList();
-          return submitOperation(
-              (long) copies.size() * ClientContext.OPERATION_OVERHEAD_BYTES,
-              scope -> MultiGet.start(router, copies, selection, scope));
-        });
+    return submitKeys(keys, (copies, scope) -> MultiGet.start(router, copies, selection, scope));
   }
 
   @Override
@@ -167,7 +161,22 @@ final class DefaultAsyncTable implements AsyncTable {
         rowCount::get);
   }
 
-  private <T> CompletableFuture<T> submitScans(
+  RowSetReader createRowSetReader() {
+    return new DefaultRowSetReader(this, router);
+  }
+
+  <T> CompletableFuture<T> submitKeys(
+      List<byte[]> keys, BiFunction<List<byte[]>, CallerScope, CompletableFuture<T>> action) {
+    return Futures.invoke(
+        () -> {
+          List<byte[]> copies = keys.stream().map(Arguments::copyKey).toList();
+          return submitOperation(
+              (long) copies.size() * ClientContext.OPERATION_OVERHEAD_BYTES,
+              scope -> action.apply(copies, scope));
+        });
+  }
+
+  <T> CompletableFuture<T> submitScans(
       List<Scan> scans, BiFunction<List<Scan>, CallerScope, CompletableFuture<T>> action) {
     List<Scan> copies = List.copyOf(scans);
     return submitOperation(

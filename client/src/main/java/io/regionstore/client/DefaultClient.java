@@ -5,9 +5,10 @@ import io.regionstore.runtime.Environment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Wires the parts of one client together. Thread-safe. */
-final class DefaultClient implements RegionStoreClient {
+final class DefaultClient implements GatewayClient {
   /** A table that has left the cache keeps working for callers that reference it. */
   static final int MAX_CACHED_TABLE_COUNT = 10_000;
 
@@ -55,6 +56,23 @@ final class DefaultClient implements RegionStoreClient {
   @Override
   public AsyncAdmin getAsyncAdmin() {
     return admin;
+  }
+
+  @Override
+  public RowSetReader createRowSetReader(AsyncTable table) {
+    return ((DefaultAsyncTable) table).createRowSetReader();
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return context.submissions.getPendingBytes();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> refreshServers() {
+    return context
+        .submit(0, context.directory::fetchClusterInfo)
+        .thenApply(info -> info.getRegionServerAddressesCount() > 0);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,12 +17,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a list of keys, with one request per server. It fails as soon as one row does. */
 final class MultiGet {
+  /** Receives the row of the key at {@code index}, which was read under {@code schema}. */
+  interface RowConsumer {
+    void acceptRow(int index, Optional<Row> row, Schema schema);
+  }
+
   final class RowRead extends Operation {
     private final int index;
 
     RowRead(byte[] key, int index, CallerScope scope) {
       super(key, /* isReverse= */ false, scope);
       this.index = index;
+      this.attemptSchema = boundSchema;
+    }
+
+    @Override
+    boolean isBoundToTable() {
+      return boundSchema != null;
     }
 
     @Override
@@ -33,8 +45,7 @@ final class MultiGet {
     void sendAttempt(Schema schema, Address owner) {
       schema.checkFamilies(selection);
       int sizeBytes = key.length + ESTIMATED_ROW_BYTES;
-      if (rows.size() > 1
-          || !router.getCoalescer.tryAdd(schema, owner, selection, this, sizeBytes)) {
+      if (keyCount > 1 || !router.getCoalescer.tryAdd(schema, owner, selection, this, sizeBytes)) {
         getGrouper().add(schema, owner, this, sizeBytes);
       }
     }
@@ -48,9 +59,9 @@ final class MultiGet {
       return selection;
     }
 
-    private void acceptRow(Optional<Row> row) {
+    private void acceptRow(Optional<Row> row, Schema schema) {
       router.finish(this);
-      rows.set(index, row);
+      consumer.acceptRow(index, row, schema);
       finishedCount++;
       completeIfFinished();
     }
@@ -61,20 +72,43 @@ final class MultiGet {
 
   private final TableRouter router;
   private final Selection selection;
-  private final List<Optional<Row>> rows;
-  private final CompletableFuture<List<Optional<Row>>> result = new CompletableFuture<>();
+  private final int keyCount;
+  private final @Nullable Schema boundSchema;
+  private final RowConsumer consumer;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
   private @Nullable RequestGrouper<RowRead> grouper;
   private int finishedCount;
 
-  private MultiGet(TableRouter router, Selection selection, int keyCount) {
+  private MultiGet(
+      TableRouter router,
+      Selection selection,
+      int keyCount,
+      @Nullable Schema boundSchema,
+      RowConsumer consumer) {
     this.router = router;
     this.selection = selection;
-    this.rows = new ArrayList<>(Collections.nCopies(keyCount, Optional.empty()));
+    this.keyCount = keyCount;
+    this.boundSchema = boundSchema;
+    this.consumer = consumer;
   }
 
   static CompletableFuture<List<Optional<Row>>> start(
       TableRouter router, List<byte[]> keys, Selection selection, CallerScope scope) {
-    var multiGet = new MultiGet(router, selection, keys.size());
+    List<Optional<Row>> rows = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
+    return streamRows(
+            router, keys, selection, scope, null, (index, row, schema) -> rows.set(index, row))
+        .thenApply(unused -> Collections.unmodifiableList(rows));
+  }
+
+  /** With a {@code boundSchema}, it fails instead of reading a new table of the same name. */
+  static CompletableFuture<Void> streamRows(
+      TableRouter router,
+      List<byte[]> keys,
+      Selection selection,
+      CallerScope scope,
+      @Nullable Schema boundSchema,
+      RowConsumer consumer) {
+    var multiGet = new MultiGet(router, selection, keys.size(), boundSchema, consumer);
     for (int index = 0; index < keys.size(); index++) {
       router.start(multiGet.new RowRead(keys.get(index), index, scope));
     }
@@ -123,15 +157,15 @@ final class MultiGet {
       if (call.tryRelease(read)) {
         boolean isPresent = !cells.isEmpty() || presentRowIndexes.contains(index);
         read.acceptRow(
-            isPresent ? Optional.of(schema.decodeRow(read.key, cells)) : Optional.empty());
+            isPresent ? Optional.of(schema.decodeRow(read.key, cells)) : Optional.empty(), schema);
       }
     }
     call.releaseRemaining().forEach(router::route);
   }
 
   private void completeIfFinished() {
-    if (finishedCount == rows.size()) {
-      result.complete(Collections.unmodifiableList(rows));
+    if (finishedCount == keyCount) {
+      Futures.forward(Futures.completedVoid(), result);
     }
   }
 }

@@ -23,7 +23,7 @@ final class MultiScan {
   private final Map<CellSelection, RequestGrouper<PageRead>> groupers = new HashMap<>();
   private boolean hasFailed;
 
-  private MultiScan(TableRouter router, int maxPageBytes, CallerScope scope) {
+  MultiScan(TableRouter router, int maxPageBytes, CallerScope scope) {
     this.router = router;
     this.scope = scope;
     this.sender = new ScanSender(router, maxPageBytes);

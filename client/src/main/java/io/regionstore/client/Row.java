@@ -7,14 +7,19 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The selected cells of one row, as of one instant. Immutable. Each call decodes what it returns
  * from the response's buffer, which the row keeps reachable.
  */
 public final class Row {
+  private static final long OBJECT_OVERHEAD_BYTES = 64;
+
   private final byte[] key;
   private final byte[] buffer;
   private final int cellsOffset;
@@ -45,6 +50,36 @@ public final class Row {
       cells.add(reader.decodeCell());
     }
     return Collections.unmodifiableList(cells);
+  }
+
+  /** As {@link #getCells}, but decodes one cell at a time, so a wide row needs no more heap. */
+  public Iterator<Cell> iterateCells() {
+    var reader = new CellReader();
+    return new Iterator<>() {
+      private boolean hasCell = reader.advance();
+
+      @Override
+      public boolean hasNext() {
+        return hasCell;
+      }
+
+      @Override
+      public Cell next() {
+        if (!hasCell) {
+          throw new NoSuchElementException();
+        }
+        Cell cell = reader.decodeCell();
+        hasCell = reader.advance();
+        return cell;
+      }
+    };
+  }
+
+  /** Returns the heap that this row retains beyond what {@code previous} retains. */
+  @SuppressWarnings("ReferenceEquality") // Only the same array is shared.
+  long estimateHeapBytes(@Nullable Row previous) {
+    boolean sharesBuffer = previous != null && previous.buffer == buffer;
+    return OBJECT_OVERHEAD_BYTES + key.length + (sharesBuffer ? 0 : buffer.length);
   }
 
   /** Returns the newest selected version of a column. */

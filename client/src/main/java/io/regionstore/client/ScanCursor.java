@@ -9,6 +9,7 @@ import io.regionstore.protocol.ScanResponse;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +39,7 @@ final class ScanCursor {
   private CompletableFuture<Void> latestRead = Futures.completedVoid();
 
   /** The schema of the latest page. All pages come from the same table. */
-  private @Nullable Schema pageSchema;
+  @Nullable Schema pageSchema;
 
   ScanCursor(TableRouter router, Scan scan, CallerScope scope) {
     this(router, scan, scope, null);
@@ -75,13 +76,18 @@ final class ScanCursor {
   /** Reads exactly one page, unless the scan has ended. */
   CompletableFuture<ScanPage> readPage() {
     isReadByPage = true;
-    var rows = new ArrayList<Row>();
+    // The finished PageRead stays reachable from its call, and must not retain the rows.
+    var pages = new ArrayDeque<List<Row>>(1);
     return readPagesWhile(
             page -> {
-              rows.addAll(page);
+              pages.add(page);
               return false;
             })
-        .thenApply(unused -> new ScanPage(rows, getResumeKey().toByteArray()));
+        .thenApply(
+            unused ->
+                new ScanPage(
+                    pages.isEmpty() ? new ArrayList<>() : pages.remove(),
+                    getResumeKey().toByteArray()));
   }
 
   private ByteString getResumeKey() {

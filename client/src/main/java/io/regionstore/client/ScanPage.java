@@ -15,6 +15,17 @@ public record ScanPage(List<Row> rows, byte[] resumeKey) {
     return resumeKey.length == 0;
   }
 
+  /** Returns the heap that the rows retain, including the buffers of their responses. */
+  public long estimateHeapBytes() {
+    long sizeBytes = resumeKey.length;
+    Row previous = null;
+    for (Row row : rows) {
+      sizeBytes += row.estimateHeapBytes(previous);
+      previous = row;
+    }
+    return sizeBytes;
+  }
+
   @Override
   public String toString() {
     return "ScanPage[rows=%s, resumeKey=%s]".formatted(rows, ByteText.format(resumeKey));

@@ -17,12 +17,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 
 /**
  * One version of a table's schema, which translates between family names and ids. Immutable. A
  * method throws {@link InvalidRequestException} if it meets an unknown family name.
  */
 final class Schema {
+  private static final int MAX_FAMILY_LIST_LENGTH = 150;
+
   private final TableSchema message;
   private final Map<String, Integer> familyIdsByName = new LinkedHashMap<>();
   private final Map<Integer, String> familyNamesById = new HashMap<>();
@@ -49,9 +52,21 @@ final class Schema {
       throw new InvalidRequestException(
           InvalidRequestException.Reason.UNKNOWN_FAMILY,
           "table '%s' has no family '%s'; its families are %s"
-              .formatted(message.getName(), family, familyIdsByName.keySet()));
+              .formatted(message.getName(), family, formatFamilyNames()));
     }
     return familyId;
+  }
+
+  /** The text is bounded, since each row of a batch may fail with a copy of it. */
+  private String formatFamilyNames() {
+    var names = new StringJoiner(", ", "[", "]");
+    for (String name : familyIdsByName.keySet()) {
+      if (names.length() + name.length() > MAX_FAMILY_LIST_LENGTH) {
+        return names.add("... (" + familyIdsByName.size() + " in total)").toString();
+      }
+      names.add(name);
+    }
+    return names.toString();
   }
 
   /** Returns {@code #id} for a dropped family, which the stored result of a retry may name. */

@@ -71,6 +71,10 @@ final class SubmissionQueue {
         : rejectCall(new RequestRefusedException(rejectionReason));
   }
 
+  synchronized long getPendingBytes() {
+    return submittedBytes - releasedBytes.get();
+  }
+
   /** Returns whether the caller must schedule a step. */
   private boolean addSubmission(Submission<?> submission) {
     submittedBytes += submission.sizeBytes();

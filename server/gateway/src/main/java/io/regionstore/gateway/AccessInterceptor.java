@@ -80,6 +80,7 @@ final class AccessInterceptor extends ServerTransportFilter implements ServerInt
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     Caller caller = requireNonNull(call.getAttributes().get(CONNECTION_CALLER));
+    var _ = caller.getRights(); // Denies a client without rights before its request is parsed.
     return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(
         Contexts.interceptCall(
             Context.current().withValue(CURRENT_CALLER, caller), call, headers, next)) {

@@ -41,7 +41,14 @@ final class AuditInterceptor implements ServerInterceptor {
             super.close(status, trailers);
           }
         };
-    return new SimpleForwardingServerCallListener<>(next.startCall(auditedCall, headers)) {
+    ServerCall.Listener<Q> listener;
+    try {
+      listener = next.startCall(auditedCall, headers);
+    } catch (RuntimeException denial) {
+      AuditLog.logFailure(client, methodName, Statuses.convertFailure(denial).getCode());
+      throw denial;
+    }
+    return new SimpleForwardingServerCallListener<>(listener) {
       @Override
       public void onMessage(Q request) {
         AuditLog.logRequest(client, methodName, (Message) request);

@@ -7,13 +7,20 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.client.Cell;
+import io.regionstore.client.Row;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes rows as the cell chunks of {@code ReadRows}. A chunk omits the key, family and qualifier
  * that it shares with the one before it, and a long value spans several chunks.
+ *
+ * <p>It encodes one response at a time, since the chunks of a wide row take many times its size.
  */
 final class ChunkEncoder {
   /** Keeps every response below gRPC's default limit of 4 MiB. */
@@ -22,62 +29,106 @@ final class ChunkEncoder {
   /** A response of this size is serialized while its values are still in the processor's cache. */
   private static final int TARGET_RESPONSE_BYTES = 64 << 10;
 
-  private final Consumer<ReadRowsResponse> responseConsumer;
-  private ReadRowsResponse.Builder response = ReadRowsResponse.newBuilder();
-  private int responseBytes;
+  private static final int MAX_CONTINUATION_BYTES = 3;
 
-  ChunkEncoder(Consumer<ReadRowsResponse> responseConsumer) {
-    this.responseConsumer = responseConsumer;
+  private final Deque<Row> remainingRows = new ArrayDeque<>();
+  private Iterator<Cell> remainingCells = Collections.emptyIterator();
+
+  /** The cell of the latest chunk, or null between rows. */
+  private @Nullable Cell currentCell;
+
+  /** The bytes of the current value that are encoded, or 0 between cells. */
+  private int valueOffset;
+
+  /** Each row has at least one cell. */
+  void addRows(List<Row> rows) {
+    remainingRows.addAll(rows);
   }
 
-  /** {@code cells} is not empty. The responses share the arrays of the arguments. */
-  void encodeRow(byte[] key, List<Cell> cells) {
-    for (int index = 0; index < cells.size(); index++) {
-      Cell cell = cells.get(index);
-      CellChunk.Builder chunk = CellChunk.newBuilder().setTimestampMicros(cell.timestampMicros());
-      if (index == 0) {
-        chunk.setRowKey(UnsafeByteOperations.unsafeWrap(key));
-      }
-      if (index == 0 || !cell.family().equals(cells.get(index - 1).family())) {
-        chunk.setFamilyName(StringValue.of(cell.family()));
-      }
-      if (chunk.hasFamilyName()
-          || !Arrays.equals(cell.qualifier(), cells.get(index - 1).qualifier())) {
-        chunk.setQualifier(BytesValue.of(UnsafeByteOperations.unsafeWrap(cell.qualifier())));
-      }
-      if (!cell.label().isEmpty()) {
-        chunk.addLabels(cell.label());
-      }
-      encodeValue(chunk, cell.value(), index == cells.size() - 1);
-    }
+  boolean hasNextResponse() {
+    return currentCell != null || !remainingRows.isEmpty();
   }
 
-  /** Emits the chunks that no response holds yet. */
-  void flushResponse() {
-    if (response.getChunksCount() > 0) {
-      responseConsumer.accept(response.build());
-      response = ReadRowsResponse.newBuilder();
-      responseBytes = 0;
+  ReadRowsResponse encodeNextResponse() {
+    var response = ReadRowsResponse.newBuilder();
+    for (int sizeBytes = 0; sizeBytes < TARGET_RESPONSE_BYTES && hasNextResponse(); ) {
+      CellChunk chunk = encodeNextChunk();
+      response.addChunks(chunk);
+      sizeBytes +=
+          CodedOutputStream.computeMessageSize(ReadRowsResponse.CHUNKS_FIELD_NUMBER, chunk);
     }
+    return response.build();
   }
 
-  private void encodeValue(CellChunk.Builder chunk, byte[] value, boolean isLastCell) {
-    int offset = 0;
-    for (; value.length - offset > MAX_FRAGMENT_BYTES; offset += MAX_FRAGMENT_BYTES) {
-      chunk.setValue(UnsafeByteOperations.unsafeWrap(value, offset, MAX_FRAGMENT_BYTES));
-      addChunk(chunk.setValueSize(value.length).build());
-      chunk.clear();
-    }
-    chunk.setValue(UnsafeByteOperations.unsafeWrap(value, offset, value.length - offset));
-    addChunk((isLastCell ? chunk.setCommitRow(true) : chunk).build());
+  void discardRows() {
+    remainingRows.clear();
+    endRow();
   }
 
-  private void addChunk(CellChunk chunk) {
-    response.addChunks(chunk);
-    responseBytes +=
-        CodedOutputStream.computeMessageSize(ReadRowsResponse.CHUNKS_FIELD_NUMBER, chunk);
-    if (responseBytes >= TARGET_RESPONSE_BYTES) {
-      flushResponse();
+  private CellChunk encodeNextChunk() {
+    CellChunk.Builder chunk = CellChunk.newBuilder();
+    if (currentCell == null || valueOffset == 0) {
+      currentCell = startNextCell(chunk, currentCell);
     }
+    byte[] value = currentCell.value();
+    int endOffset = findFragmentEnd(value, valueOffset);
+    chunk.setValue(UnsafeByteOperations.unsafeWrap(value, valueOffset, endOffset - valueOffset));
+    if (endOffset < value.length) {
+      chunk.setValueSize(value.length);
+      valueOffset = endOffset;
+    } else if (remainingCells.hasNext()) {
+      valueOffset = 0;
+    } else {
+      chunk.setCommitRow(true);
+      endRow();
+    }
+    return chunk.build();
+  }
+
+  private void endRow() {
+    remainingCells = Collections.emptyIterator();
+    currentCell = null;
+    valueOffset = 0;
+  }
+
+  private Cell startNextCell(CellChunk.Builder chunk, @Nullable Cell previous) {
+    if (previous == null) {
+      Row row = remainingRows.removeFirst();
+      remainingCells = row.iterateCells();
+      chunk.setRowKey(UnsafeByteOperations.unsafeWrap(row.getKey()));
+    }
+    Cell cell = remainingCells.next();
+    chunk.setTimestampMicros(cell.timestampMicros());
+    if (previous == null || !cell.family().equals(previous.family())) {
+      chunk.setFamilyName(StringValue.of(cell.family()));
+    }
+    if (previous == null
+        || chunk.hasFamilyName()
+        || !Arrays.equals(cell.qualifier(), previous.qualifier())) {
+      chunk.setQualifier(BytesValue.of(UnsafeByteOperations.unsafeWrap(cell.qualifier())));
+    }
+    if (!cell.label().isEmpty()) {
+      chunk.addLabels(cell.label());
+    }
+    return cell;
+  }
+
+  /**
+   * Google's Node client decodes each fragment separately, so none ends inside a UTF-8 character.
+   */
+  private static int findFragmentEnd(byte[] value, int startOffset) {
+    int maxEndOffset = startOffset + MAX_FRAGMENT_BYTES;
+    if (maxEndOffset >= value.length) {
+      return value.length;
+    }
+    for (int endOffset = maxEndOffset;
+        endOffset >= maxEndOffset - MAX_CONTINUATION_BYTES;
+        endOffset--) {
+      boolean isContinuationByte = (value[endOffset] & 0xc0) == 0x80;
+      if (!isContinuationByte) {
+        return endOffset;
+      }
+    }
+    return maxEndOffset;
   }
 }

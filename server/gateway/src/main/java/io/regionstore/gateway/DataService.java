@@ -20,28 +20,30 @@ import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Condition;
-import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.GatewayClient;
 import io.regionstore.client.RowMutation;
 import java.util.concurrent.CompletableFuture;
 
 /** The service {@code google.bigtable.v2.Bigtable}. Inherited methods return UNIMPLEMENTED. */
 final class DataService extends BigtableGrpc.BigtableImplBase {
-  private final RegionStoreClient client;
-  private final ReadPermits readPermits;
+  private final GatewayClient client;
+  private final ReadResources readResources;
 
-  DataService(RegionStoreClient client, ReadPermits readPermits) {
+  DataService(GatewayClient client, ReadResources readResources) {
     this.client = client;
-    this.readPermits = readPermits;
+    this.readResources = readResources;
   }
 
   @Override
   public void readRows(ReadRowsRequest request, StreamObserver<ReadRowsResponse> observer) {
     try {
-      var plan = new ReadPlan(getTable(request.getTableName()), request);
+      AsyncTable table = getTable(request.getTableName());
+      var plan = new ReadPlan(table.getName(), client.createRowSetReader(table), request);
       new ReadRowsCall(
-              plan, readPermits, request, (ServerCallStreamObserver<ReadRowsResponse>) observer)
+              plan, readResources, request, (ServerCallStreamObserver<ReadRowsResponse>) observer)
           .start();
     } catch (RuntimeException failure) {
       Calls.sendFailure(observer, failure);
@@ -114,9 +116,9 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
         () -> {
           Statuses.checkSupported(
               request.getUnknownFields().asMap().isEmpty(), "row_range, or an unknown field,");
-          return client
-              .getAsyncAdmin()
-              .listRegions(ResourceNames.parseTableName(request.getTableName()))
+          return Calls.cancelWithCall(
+                  Calls.applyDeadline(client.getAsyncAdmin(), AsyncAdmin::withDeadlineAfter)
+                      .listRegions(ResourceNames.parseTableName(request.getTableName())))
               .thenApply(DataMessages::encodeSamples);
         });
   }

@@ -6,7 +6,8 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
-import io.regionstore.protocol.Limits;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.ServerChannel;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
@@ -34,12 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each connection belongs to one {@link GatewayShard}. Its socket, its handlers and the shard's
  * client share an event loop, so a call crosses no thread. All mutable state in this package is
- * confined to one such loop.
+ * confined to one such loop, except for {@link GatewayMemory}.
  */
 public final class Gateway implements Service {
-  /** Twice the largest mutation of one row. The batches of Google's Java client reach 20 MiB. */
-  private static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_MUTATION_BYTES;
-
   private static final int MAX_CALLS_PER_CONNECTION = 1_000;
 
   /** Google's clients ping every 30 s, and gRPC by default disconnects them for that. */
@@ -69,16 +67,22 @@ public final class Gateway implements Service {
     this.address = address;
     this.blockingExecutor = runtime.getEnvironment().getBackgroundExecutor();
     this.runtime = runtime;
+    long clientTimeoutNanos = settings.get(GatewaySettings.CLIENT_TIMEOUT).toNanos();
+    var channelFactory =
+        new ReflectiveChannelFactory<ServerChannel>(runtime.getServerChannelClass());
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
-            .channelType(runtime.getServerChannelClass())
+            .channelFactory(() -> ResetCodeRewriter.addToConnections(channelFactory.newChannel()))
             .bossEventLoopGroup(runtime.getNettyEventLoop())
             .workerEventLoopGroup(runtime.createShardLoopGroup())
             .directExecutor()
             .addStreamTracerFactory(
                 new CallTracerFactory(
                     runtime.getEnvironment().getEventLoop(), () -> getCurrentShard().getMetrics()))
-            .maxInboundMessageSize(MAX_REQUEST_BYTES)
+            .addStreamTracerFactory(RequestTracer.FACTORY)
+            .maxInboundMessageSize(RequestLimits.MAX_DATA_REQUEST_BYTES)
+            .keepAliveTime(clientTimeoutNanos, TimeUnit.NANOSECONDS)
+            .keepAliveTimeout(clientTimeoutNanos, TimeUnit.NANOSECONDS)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .permitKeepAliveTime(MIN_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true);
@@ -98,6 +102,8 @@ public final class Gateway implements Service {
     interceptors.add(new ViewInterceptor());
     int readPermitCount =
         Math.ceilDiv(settings.get(GatewaySettings.MAX_READ_PAGES), transports.size());
+    var shardLoops = runtime.createShardLoopGroup().iterator();
+    var memory = new GatewayMemory(Runtime.getRuntime().maxMemory());
     for (int index = 0; index < transports.size(); index++) {
       shards.add(
           new GatewayShard(
@@ -105,6 +111,8 @@ public final class Gateway implements Service {
               runtime.getShards().get(index).getEnvironment(),
               transports.get(index),
               readPermitCount,
+              memory,
+              new RejectionInterceptor(memory, shardLoops.next(), this::sumPendingBytes),
               interceptors));
     }
     this.server = builder.fallbackHandlerRegistry(new ShardMethodRegistry()).build();
@@ -112,6 +120,7 @@ public final class Gateway implements Service {
 
   @Override
   public CompletableFuture<Void> start() {
+    shards.forEach(GatewayShard::refreshServersPeriodically);
     return CompletableFuture.runAsync(this::bindServer, blockingExecutor);
   }
 
@@ -134,6 +143,10 @@ public final class Gateway implements Service {
 
   private GatewayShard getCurrentShard() {
     return shards.get(runtime.getCurrentShardIndex());
+  }
+
+  private long sumPendingBytes() {
+    return shards.stream().mapToLong(GatewayShard::getPendingBytes).sum();
   }
 
   private void bindServer() {

@@ -29,6 +29,14 @@ public final class GatewaySettings {
           "The pages of rows that all `ReadRows` calls may read or buffer at a time. A call needs at"
               + " least one until it ends, also while its caller does not read. Further calls wait. Each shard has an equal part.");
 
+  public static final Setting<Duration> CLIENT_TIMEOUT =
+      Setting.ofDuration(
+          "gateway.client-timeout",
+          "30s",
+          "A connection that is idle for this long, and at least 10 s, is pinged, and is closed if the response takes as"
+              + " long again. A `ReadRows` call whose caller reads nothing for this long fails with"
+              + " `UNAVAILABLE` if other reads wait for memory.");
+
   /** Bounds the memory of the shards' clients, and their connections to each region server. */
   public static final Setting<Integer> MAX_SHARD_COUNT =
       Setting.ofCount(
@@ -37,7 +45,7 @@ public final class GatewaySettings {
           "A gateway has one shard for every two CPUs, up to this count. Each has an event loop and a client, and serves a part of the connections.");
 
   public static final List<Setting<?>> ALL =
-      List.of(SEEDS, OPERATION_TIMEOUT, MAX_READ_PAGES, MAX_SHARD_COUNT);
+      List.of(SEEDS, OPERATION_TIMEOUT, MAX_READ_PAGES, CLIENT_TIMEOUT, MAX_SHARD_COUNT);
 
   private GatewaySettings() {}
 

@@ -4,11 +4,14 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.regionstore.client.ClientOptions;
-import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.GatewayClient;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.RpcMetrics;
 import io.regionstore.runtime.Settings;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,28 +19,44 @@ import org.jspecify.annotations.Nullable;
 
 /** The client, services and metrics of one of a gateway's event loops. */
 final class GatewayShard implements AutoCloseable {
-  private final RegionStoreClient client;
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration REFRESH_RETRY_DELAY = Duration.ofMillis(250);
+
+  private final GatewayClient client;
+  private final EventLoop loop;
   private final RpcMetrics metrics = new RpcMetrics();
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByName = new HashMap<>();
+  private volatile boolean isClosed;
 
   GatewayShard(
       Settings settings,
       Environment environment,
       Transport transport,
       int readPermitCount,
+      GatewayMemory memory,
+      RejectionInterceptor rejectionInterceptor,
       List<ServerInterceptor> interceptors) {
+    loop = environment.getEventLoop();
     client =
-        RegionStoreClient.create(
+        GatewayClient.createClient(
             environment,
             transport,
             ClientOptions.forSeeds(settings.get(GatewaySettings.SEEDS))
+                // RejectionInterceptor rejects writes well before this limit would reject reads
+                // too.
+                .withMaxPendingBytes(2 * memory.maxPendingBytes)
                 .withOperationTimeout(settings.get(GatewaySettings.OPERATION_TIMEOUT)));
-    var readPermits = new ReadPermits(environment.getEventLoop(), readPermitCount);
+    var readResources =
+        new ReadResources(
+            loop,
+            new ReadPermits(loop, readPermitCount),
+            memory,
+            settings.get(GatewaySettings.CLIENT_TIMEOUT));
     for (ServerServiceDefinition service :
         List.of(
-            new DataService(client, readPermits).bindService(),
+            new DataService(client, readResources).bindService(),
             new TableAdminService(client).bindService())) {
-      for (var method : RejectionInterceptor.wrapService(service, interceptors).getMethods()) {
+      for (var method : rejectionInterceptor.wrapService(service, interceptors).getMethods()) {
         methodsByName.put(method.getMethodDescriptor().getFullMethodName(), method);
       }
     }
@@ -47,12 +66,33 @@ final class GatewayShard implements AutoCloseable {
     return methodsByName.get(fullMethodName);
   }
 
+  /** Keeps a shard without calls independent of the seeds, which may be only the masters. */
+  void refreshServersPeriodically() {
+    if (!isClosed) {
+      loop.execute(
+          () ->
+              Futures.handleOutcome(
+                  client.refreshServers(),
+                  hasServers ->
+                      loop.schedule(
+                          hasServers ? REFRESH_INTERVAL : REFRESH_RETRY_DELAY,
+                          this::refreshServersPeriodically),
+                  _ -> loop.schedule(REFRESH_RETRY_DELAY, this::refreshServersPeriodically)));
+    }
+  }
+
+  /** Thread-safe. */
+  long getPendingBytes() {
+    return client.getPendingBytes();
+  }
+
   RpcMetrics getMetrics() {
     return metrics;
   }
 
   @Override
   public void close() {
+    isClosed = true;
     client.close();
   }
 }

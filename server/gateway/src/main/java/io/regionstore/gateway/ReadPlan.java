@@ -1,9 +1,8 @@
 package io.regionstore.gateway;
 
 import com.google.bigtable.v2.ReadRowsRequest;
-import io.regionstore.client.AsyncTable;
-import io.regionstore.client.PageReader;
-import io.regionstore.client.Row;
+import com.google.protobuf.ByteString;
+import io.regionstore.client.RowSetReader;
 import io.regionstore.client.Scan;
 import io.regionstore.client.ScanPage;
 import io.regionstore.client.Selection;
@@ -12,8 +11,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.IntSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Divides a row set into scans, batches of scans and batches of gets, in the order of the response.
@@ -21,14 +20,21 @@ import java.util.function.IntSupplier;
 final class ReadPlan {
   private static final int MAX_KEYS_PER_GET = 32;
 
-  private final AsyncTable table;
+  private static final int MAX_RANGES_PER_SCAN = 32;
+
+  /** The first pages of a batch of scans together have the size of one page. */
+  private static final int FIRST_PAGE_BYTES = (256 << 10) / MAX_RANGES_PER_SCAN;
+
+  private final String tableName;
+  private final RowSetReader reader;
   private final boolean isReverse;
   private final Selection selection;
   private final Deque<KeyRange> remainingRanges;
   private final boolean batchesRanges;
 
-  ReadPlan(AsyncTable table, ReadRowsRequest request) {
-    this.table = table;
+  ReadPlan(String tableName, RowSetReader reader, ReadRowsRequest request) {
+    this.tableName = tableName;
+    this.reader = reader;
     this.isReverse = request.getReversed();
     Selection allCells = Selection.NEWEST.withAllVersions();
     this.selection =
@@ -41,31 +47,55 @@ final class ReadPlan {
   }
 
   String getTableName() {
-    return table.getName();
+    return tableName;
   }
 
   boolean hasNextReader() {
     return !remainingRanges.isEmpty();
   }
 
-  /** Returns the reader of the next ranges, or of the next run of single keys. */
-  PageReader openNextReader(long maxRowCount, IntSupplier prefetchReserver) {
-    var keys = new ArrayList<byte[]>();
-    while (keys.size() < MAX_KEYS_PER_GET
+  /** A closed call stays reachable until its caller has read the status. */
+  void discardRanges() {
+    remainingRanges.clear();
+  }
+
+  /**
+   * Removes the next ranges, or the next run of single keys, which share one request per server.
+   */
+  List<KeyRange> takeNextBatch() {
+    var ranges = new ArrayList<KeyRange>();
+    while (ranges.size() < MAX_KEYS_PER_GET
         && hasNextReader()
         && RowSets.isSingleKey(remainingRanges.getFirst())) {
-      keys.add(remainingRanges.removeFirst().start().toByteArray());
+      ranges.add(remainingRanges.removeFirst());
     }
-    if (!keys.isEmpty()) {
-      return () -> table.getAll(keys, selection).thenApply(ReadPlan::createLastPage);
+    if (ranges.isEmpty()) {
+      do {
+        ranges.add(remainingRanges.removeFirst());
+      } while (batchesRanges && ranges.size() < MAX_RANGES_PER_SCAN && hasNextReader());
     }
-    var scans = new ArrayList<Scan>();
-    do {
-      scans.add(createScan(remainingRanges.removeFirst(), maxRowCount));
-    } while (batchesRanges && scans.size() < RangeBatchReader.MAX_RANGE_COUNT && hasNextReader());
-    return scans.size() == 1
-        ? table.newPageReader(scans.getFirst())
-        : new RangeBatchReader(table, scans, isReverse, prefetchReserver);
+    return ranges;
+  }
+
+  /** Passes the first page of each range to {@code consumer}, as {@link RowSetReader} does. */
+  CompletableFuture<Void> readFirstPages(
+      List<KeyRange> ranges, long maxRowCount, ObjIntConsumer<ScanPage> consumer) {
+    if (ranges.stream().allMatch(RowSets::isSingleKey)) {
+      return reader.readRows(
+          ranges.stream().map(range -> range.start().toByteArray()).toList(), selection, consumer);
+    }
+    return reader.readFirstPages(
+        ranges.stream().map(range -> createScan(range, maxRowCount)).toList(),
+        ranges.size() == 1 ? 0 : FIRST_PAGE_BYTES,
+        consumer);
+  }
+
+  /** Returns the part of {@code range} that follows {@code page}, which is not its last page. */
+  KeyRange getRemainingRange(KeyRange range, ScanPage page) {
+    ByteString resumeKey = ByteString.copyFrom(page.resumeKey());
+    return isReverse
+        ? new KeyRange(range.start(), resumeKey)
+        : new KeyRange(resumeKey, range.end());
   }
 
   private Scan createScan(KeyRange range, long maxRowCount) {
@@ -74,9 +104,5 @@ final class ReadPlan {
             .withLimit(maxRowCount)
             .withSelection(selection);
     return isReverse ? scan.withReverseOrder() : scan;
-  }
-
-  private static ScanPage createLastPage(List<Optional<Row>> rows) {
-    return new ScanPage(rows.stream().flatMap(Optional::stream).toList(), new byte[0]);
   }
 }

@@ -7,59 +7,58 @@ import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
-import io.regionstore.client.PageReader;
 import io.regionstore.client.Row;
 import io.regionstore.client.ScanPage;
-import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.security.Right;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code ReadRows}. It takes the next page only when the transport has accepted all
  * responses of the previous one, so a slow caller holds a bounded number of pages. The caller's
- * right is checked again before each response, so a revocation ends the stream.
+ * right is checked again before each response, so a revocation ends the stream. So does a caller
+ * that has stopped reading while other calls wait for memory.
  */
 final class ReadRowsCall {
-  /**
-   * The parts of a row set that are read concurrently. Each has one page in flight or in memory.
-   */
+  /** The parts of a row set that are read concurrently. */
   static final int MAX_OPEN_READER_COUNT = 8;
 
-  private record PendingPage(PageReader reader, CompletableFuture<ScanPage> page) {
-    PendingPage(PageReader reader) {
-      this(reader, reader.readPage());
-    }
-  }
-
   private final ReadPlan plan;
+  private final ReadResources resources;
   private final ReadPermits permits;
   private final boolean isReverse;
   private final ServerCallStreamObserver<ReadRowsResponse> observer;
   private final Context context = Context.current();
-  private final Deque<PendingPage> pendingPages = new ArrayDeque<>();
+  private final Deque<RangeBatchReader> readers = new ArrayDeque<>();
 
-  /** Encoded only when the transport is ready, so that the many objects of a response die young. */
-  private final Deque<Row> pendingRows = new ArrayDeque<>();
+  /** Encodes only when the transport is ready, so that the many objects of a response die young. */
+  private final ChunkEncoder encoder = new ChunkEncoder();
 
-  private final Deque<ReadRowsResponse> responses = new ArrayDeque<>();
   private final Runnable permitWaiter = this::handleFirstPermit;
+  private @Nullable ReadRowsResponse progressResponse;
+  private EventLoop.@Nullable ScheduledTask stallCheck;
+  private long latestResponseNanos;
   private long remainingRowCount;
   private int permitCount;
   private int prefetchPermitCount;
-  private boolean isAwaitingPage;
+  private boolean isRunning;
   private boolean isClosed;
 
   ReadRowsCall(
       ReadPlan plan,
-      ReadPermits permits,
+      ReadResources resources,
       ReadRowsRequest request,
       ServerCallStreamObserver<ReadRowsResponse> observer) {
     checkArgument(request.getRowsLimit() >= 0, "rows_limit is negative");
     this.plan = plan;
-    this.permits = permits;
+    this.resources = resources;
+    this.permits = resources.permits();
     this.isReverse = request.getReversed();
     this.observer = observer;
     this.remainingRowCount = request.getRowsLimit() == 0 ? Long.MAX_VALUE : request.getRowsLimit();
@@ -82,6 +81,13 @@ final class ReadRowsCall {
 
   private void closeCall() {
     isClosed = true;
+    readers.forEach(RangeBatchReader::closeReader);
+    readers.clear();
+    encoder.discardRows();
+    plan.discardRanges();
+    if (stallCheck != null) {
+      stallCheck.cancel();
+    }
     permits.removeWaiter(permitWaiter);
     permits.releasePermits(permitCount + prefetchPermitCount);
     permitCount = 0;
@@ -90,63 +96,94 @@ final class ReadRowsCall {
 
   /** Runs until the call ends, or has to wait for a permit, a page or the caller. */
   private void continueCall() {
+    if (isRunning) {
+      return;
+    }
+    isRunning = true;
     try {
-      while (!isClosed
-          && permitCount > 0
-          && !isAwaitingPage
-          && (!hasOutput() || observer.isReady())) {
-        if (!hasOutput()) {
-          takeNextPage();
-        } else if (responses.isEmpty()) {
-          encodePendingRows();
-        } else {
-          AccessInterceptor.getCurrentRights().checkRight(Right.READ, plan.getTableName());
-          observer.onNext(responses.removeFirst());
+      while (!isClosed && permitCount > 0) {
+        if (!observer.isReady()) {
+          scheduleStallCheck();
+          return;
+        } else if (progressResponse != null || encoder.hasNextResponse()) {
+          sendNextResponse();
+        } else if (!takeNextPage()) {
+          return;
         }
       }
     } catch (RuntimeException failure) {
-      closeCall();
-      Calls.sendFailure(observer, failure);
+      failCall(failure);
+    } finally {
+      isRunning = false;
     }
   }
 
-  private boolean hasOutput() {
-    return !responses.isEmpty() || !pendingRows.isEmpty();
+  private void failCall(RuntimeException failure) {
+    closeCall();
+    Calls.sendFailure(observer, failure);
   }
 
-  /** Encodes rows until they fill a response. */
-  private void encodePendingRows() {
-    var encoder = new ChunkEncoder(responses::addLast);
-    while (responses.isEmpty() && !pendingRows.isEmpty()) {
-      Row row = pendingRows.removeFirst();
-      encoder.encodeRow(row.getKey(), row.getCells());
+  private void sendNextResponse() {
+    AccessInterceptor.getCurrentRights().checkRight(Right.READ, plan.getTableName());
+    observer.onNext(progressResponse != null ? progressResponse : encoder.encodeNextResponse());
+    progressResponse = null;
+    latestResponseNanos = resources.loop().getMonotonicNanos();
+  }
+
+  private void scheduleStallCheck() {
+    if (stallCheck == null) {
+      stallCheck =
+          resources.loop().schedule(resources.stallTimeout().dividedBy(4), this::checkStall);
     }
-    encoder.flushResponse();
   }
 
-  private void takeNextPage() {
+  private void checkStall() {
+    stallCheck = null;
+    if (observer.isReady()) {
+      return;
+    }
+    long stallNanos = resources.loop().getMonotonicNanos() - latestResponseNanos;
+    if (stallNanos < resources.stallTimeout().toNanos() || !resources.memory().hasWaitingReads()) {
+      scheduleStallCheck();
+      return;
+    }
+    failCall(
+        new StoreException(
+            ErrorCode.UNAVAILABLE,
+            "the caller has read no response for %d ms, and other reads wait for memory"
+                .formatted(TimeUnit.NANOSECONDS.toMillis(stallNanos))));
+  }
+
+  /** Returns false if the call has to wait for a page. */
+  private boolean takeNextPage() {
+    if (!readers.isEmpty() && readers.getFirst().isFinished()) {
+      readers.removeFirst().closeReader();
+    }
     while (remainingRowCount > 0 && plan.hasNextReader() && tryReserveReader()) {
-      pendingPages.addLast(
-          new PendingPage(plan.openNextReader(remainingRowCount, this::reservePrefetchPermits)));
+      readers.addLast(
+          new RangeBatchReader(
+              plan, resources.memory(), resources.loop(), remainingRowCount, this::resumeCall));
+      readers.getLast().startBatch();
     }
-    if (remainingRowCount == 0 || pendingPages.isEmpty()) {
+    if (remainingRowCount == 0 || readers.isEmpty()) {
       closeCall();
       observer.onCompleted();
-    } else if (pendingPages.getFirst().page().isDone()) {
-      acceptPage(pendingPages.removeFirst());
-    } else {
-      isAwaitingPage = true;
-      Futures.handleOutcome(pendingPages.getFirst().page(), _ -> resumeCall(), _ -> resumeCall());
+      return true;
     }
+    ScanPage page = readers.getFirst().pollPage();
+    if (page != null) {
+      acceptPage(page);
+    }
+    return page != null;
   }
 
   private boolean tryReserveReader() {
-    if (pendingPages.size() == permitCount
+    if (readers.size() == permitCount
         && permitCount < MAX_OPEN_READER_COUNT
         && permits.tryAcquireExtraPermit()) {
       permitCount++;
     }
-    return pendingPages.size() < permitCount;
+    return readers.size() < permitCount;
   }
 
   /** Returns how many further pages the first reader may hold. No other reader calls it. */
@@ -158,19 +195,17 @@ final class ReadRowsCall {
   }
 
   private void resumeCall() {
-    isAwaitingPage = false;
     context.run(this::continueCall);
   }
 
-  private void acceptPage(PendingPage completedPage) {
-    ScanPage page = completedPage.page().join();
+  private void acceptPage(ScanPage page) {
     List<Row> rows = page.rows().subList(0, (int) Math.min(page.rows().size(), remainingRowCount));
     remainingRowCount -= rows.size();
-    if (!page.isLast() && remainingRowCount > 0) {
-      pendingPages.addFirst(new PendingPage(completedPage.reader()));
+    if (remainingRowCount > 0) {
+      readers.getFirst().prefetchPages(this::reservePrefetchPermits);
     }
     if (!rows.isEmpty()) {
-      pendingRows.addAll(rows);
+      encoder.addRows(rows);
     } else if (!page.isLast() && FeatureInterceptor.getFeatures().getLastScannedRowResponses()) {
       reportProgress(ByteString.copyFrom(page.resumeKey()));
     }
@@ -180,7 +215,7 @@ final class ReadRowsCall {
   private void reportProgress(ByteString resumeKey) {
     ByteString lastScannedKey = isReverse ? resumeKey : RowSets.findPredecessor(resumeKey);
     if (!lastScannedKey.isEmpty()) {
-      responses.addLast(ReadRowsResponse.newBuilder().setLastScannedRowKey(lastScannedKey).build());
+      progressResponse = ReadRowsResponse.newBuilder().setLastScannedRowKey(lastScannedKey).build();
     }
   }
 }

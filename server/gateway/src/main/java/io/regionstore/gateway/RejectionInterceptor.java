@@ -1,21 +1,27 @@
 package io.regionstore.gateway;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
-import io.grpc.Status;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 
 /**
- * Ends a call whose request cannot be parsed, or is rejected by another interceptor, with a status
- * that names the cause. gRPC itself would respond with {@code UNKNOWN}.
+ * Runs each call as a {@link BoundedCall}, which ends it with a status that names the cause if its
+ * request exceeds a limit, cannot be parsed, or is rejected by another interceptor. gRPC itself
+ * would respond with {@code UNKNOWN}.
  */
 final class RejectionInterceptor implements ServerInterceptor {
   /** Postpones the parsing until an interceptor has run, and copies nothing. */
@@ -32,49 +38,54 @@ final class RejectionInterceptor implements ServerInterceptor {
         }
       };
 
-  private RejectionInterceptor() {}
+  private final GatewayMemory memory;
+  private final ScheduledExecutorService loop;
+  private final LongSupplier pendingBytesSupplier;
+  private final Map<String, RequestLimits> limitsByMethodName = new HashMap<>();
+
+  /**
+   * {@code pendingBytesSupplier} returns the heap of the operations in the clients of all shards.
+   */
+  RejectionInterceptor(
+      GatewayMemory memory, ScheduledExecutorService loop, LongSupplier pendingBytesSupplier) {
+    this.memory = memory;
+    this.loop = loop;
+    this.pendingBytesSupplier = pendingBytesSupplier;
+  }
 
   /** {@code interceptors} see parsed requests, last one first, and throw to reject a request. */
-  static ServerServiceDefinition wrapService(
+  ServerServiceDefinition wrapService(
       ServerServiceDefinition service, List<ServerInterceptor> interceptors) {
+    for (MethodDescriptor<?, ?> method : service.getServiceDescriptor().getMethods()) {
+      limitsByMethodName.put(method.getFullMethodName(), RequestLimits.selectLimits(method));
+    }
     return ServerInterceptors.intercept(
         ServerInterceptors.useMarshalledMessages(
             ServerInterceptors.intercept(service, interceptors), IDENTITY_MARSHALLER),
-        new RejectionInterceptor());
+        this);
   }
 
   @Override
+  @SuppressWarnings("unchecked") // In a wrapped service, Q and R are InputStream.
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-      private boolean isRejected;
-
-      @Override
-      public void onMessage(Q request) {
-        if (isRejected) {
-          return;
-        }
-        try {
-          super.onMessage(request);
-        } catch (RuntimeException rejection) {
-          isRejected = true;
-          call.close(convertRejection(rejection), new Metadata());
-        }
-      }
-
-      // Every method takes one request, and its handler runs here.
-      @Override
-      public void onHalfClose() {
-        if (!isRejected) {
-          super.onHalfClose();
-        }
-      }
-    };
+    RequestLimits limits =
+        Objects.requireNonNull(
+            limitsByMethodName.get(call.getMethodDescriptor().getFullMethodName()));
+    Runnable admissionCheck = limits.isRowWrite() ? this::checkPendingBytes : () -> {};
+    return (ServerCall.Listener<Q>)
+        new BoundedCall(
+                (ServerCall<InputStream, InputStream>) call, limits, memory, loop, admissionCheck)
+            .startCall((ServerCallHandler<InputStream, InputStream>) next, headers);
   }
 
-  private static Status convertRejection(RuntimeException rejection) {
-    return rejection.getCause() instanceof InvalidProtocolBufferException malformed
-        ? Status.INVALID_ARGUMENT.withDescription("malformed request: " + malformed.getMessage())
-        : Statuses.convertFailure(rejection);
+  private void checkPendingBytes() {
+    long pendingBytes = pendingBytesSupplier.getAsLong();
+    if (pendingBytes > memory.maxPendingBytes) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "the gateway's outstanding operations hold %d bytes, and the limit is %d"
+              .formatted(pendingBytes, memory.maxPendingBytes));
+    }
   }
 }

@@ -5,7 +5,8 @@ import java.util.regex.Pattern;
 
 /** Maps Bigtable's resource names to table names. Every project and instance is the one cluster. */
 final class ResourceNames {
-  private static final Pattern INSTANCE = Pattern.compile("projects/[^/]+/instances/[^/]+");
+  private static final Pattern INSTANCE =
+      Pattern.compile("projects/[^/]{1,256}/instances/[^/]{1,256}");
   private static final Pattern TABLE =
       Pattern.compile(INSTANCE.pattern() + "/tables/([^/]{1,128})");
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
-import io.regionstore.client.AsyncTable;
+import io.regionstore.client.RowSetReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,9 +23,9 @@ class ReadPlanTest {
           .setEndKeyOpen(ByteString.copyFromUtf8(vehicle + "$"));
     }
     var calls = new ArrayList<String>();
-    AsyncTable table =
+    RowSetReader reader =
         Reflection.newProxy(
-            AsyncTable.class,
+            RowSetReader.class,
             (_, method, arguments) -> {
               calls.add(
                   "%s(%d scans, %s)"
@@ -33,8 +33,9 @@ class ReadPlanTest {
               return new CompletableFuture<>();
             });
 
-    for (var plan = new ReadPlan(table, request.build()); plan.hasNextReader(); ) {
-      assertThat(plan.openNextReader(Long.MAX_VALUE, () -> 0).readPage()).isNotDone();
+    for (var plan = new ReadPlan("t", reader, request.build()); plan.hasNextReader(); ) {
+      assertThat(plan.readFirstPages(plan.takeNextBatch(), Long.MAX_VALUE, (_, _) -> {}))
+          .isNotDone();
     }
 
     assertThat(calls)

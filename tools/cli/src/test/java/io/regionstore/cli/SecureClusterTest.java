@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.admin.v2.ListTablesRequest;
 import com.google.bigtable.admin.v2.ListTablesResponse;
 import com.google.bigtable.v2.BigtableGrpc;
@@ -258,6 +259,16 @@ class SecureClusterTest {
                 .hasMessageStartingWith("PERMISSION_DENIED"));
     cluster.executeAs("admin", "security revoke denied").expectSuccess();
     cluster.executeAs("denied", "security grant denied * admin").expectError(1, "has no rights");
+    // The request exceeds its size limit, so only a denial before its receipt has this status.
+    var oversizedRequest = DropRowRangeRequest.newBuilder().setName("x".repeat(3 << 20)).build();
+    cluster.callGateway(
+        "denied",
+        channel ->
+            assertThatThrownBy(
+                    () ->
+                        BigtableTableAdminGrpc.newBlockingStub(channel)
+                            .dropRowRange(oversizedRequest))
+                .hasMessageStartingWith("PERMISSION_DENIED"));
 
     var auditLines = new ArrayList<String>();
     for (ProcessStatus process : cluster.getProcesses().listProcesses()) {
@@ -271,6 +282,7 @@ class SecureClusterTest {
             "failed in FlushTable with PERMISSION_DENIED",
             "/DeleteTable name: ",
             "/DeleteTable with PERMISSION_DENIED",
+            "/DropRowRange with PERMISSION_DENIED",
             "failed in ChangePolicy with PERMISSION_DENIED");
   }
 

@@ -1,0 +1,29 @@
+package io.regionstore.client;
+
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Environment;
+import java.util.concurrent.CompletableFuture;
+
+/** What the Bigtable gateway needs beyond the client's API. Applications must not depend on it. */
+public interface GatewayClient extends RegionStoreClient {
+  /** As {@link RegionStoreClient#create}. */
+  static GatewayClient createClient(
+      Environment environment, Transport transport, ClientOptions options) {
+    return new DefaultClient(environment, transport, options, () -> {});
+  }
+
+  /** Returns a reader with the deadline of {@code table}, which must belong to this client. */
+  RowSetReader createRowSetReader(AsyncTable table);
+
+  /**
+   * Returns the estimated heap of all outstanding operations. It includes cancelled ones until they
+   * have left their queues.
+   */
+  long getPendingBytes();
+
+  /**
+   * Fetches the addresses of region servers, which later lookups use in place of the seeds.
+   * Completes with whether it has received any.
+   */
+  CompletableFuture<Boolean> refreshServers();
+}

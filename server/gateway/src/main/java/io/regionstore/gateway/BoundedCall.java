@@ -1,0 +1,221 @@
+package io.regionstore.gateway;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Context;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.KnownLength;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.Status;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces the deadline and the memory limits of one call, whose messages are still encoded. The
+ * handler receives the request once its parsed form fits in memory.
+ */
+final class BoundedCall extends SimpleForwardingServerCall<InputStream, InputStream> {
+  private static final int DECOMPRESSION_STEP_BYTES = 64 << 10;
+
+  private final RequestLimits limits;
+  private final CallMemory memory;
+  private final Executor loop;
+  private final Runnable admissionCheck;
+  private final Context.CancellableContext context;
+  private Listener<InputStream> handler = new Listener<>() {};
+  private @Nullable ByteString request;
+  private long receivedBytes;
+  private long unsentBytes;
+  private boolean isClosed;
+
+  /** {@code admissionCheck} runs before the request is parsed, and throws to reject it. */
+  BoundedCall(
+      ServerCall<InputStream, InputStream> call,
+      RequestLimits limits,
+      GatewayMemory gatewayMemory,
+      ScheduledExecutorService loop,
+      Runnable admissionCheck) {
+    super(call);
+    this.limits = limits;
+    this.memory = new CallMemory(gatewayMemory, limits);
+    this.loop = loop;
+    this.admissionCheck = admissionCheck;
+    this.context = RequestTracer.getCurrentTracer().createCallContext(loop);
+  }
+
+  Listener<InputStream> startCall(
+      ServerCallHandler<InputStream, InputStream> next, Metadata headers) {
+    RequestTracer.getCurrentTracer().setDataListener(this::recordReceivedBytes);
+    // It precedes the listeners of the handler, which would report CANCELLED.
+    context.addListener(_ -> handleCancellation(), Runnable::run);
+    runStep(
+        () -> {
+          memory.reserveUnparsedBytes(0);
+          handler = next.startCall(this, headers);
+        });
+    return new TransportListener();
+  }
+
+  @Override
+  public void sendHeaders(Metadata headers) {
+    if (!isClosed) {
+      super.sendHeaders(headers);
+    }
+  }
+
+  @Override
+  public void sendMessage(InputStream response) {
+    runStep(
+        () -> {
+          unsentBytes = (isReady() ? 0 : unsentBytes) + response.available();
+          memory.reserveUnsentBytes(unsentBytes);
+          super.sendMessage(response);
+        });
+  }
+
+  @Override
+  public void close(Status status, Metadata trailers) {
+    if (!isClosed) {
+      isClosed = true;
+      request = null;
+      memory.releaseRequest();
+      super.close(status, trailers);
+    }
+  }
+
+  private void recordReceivedBytes(long sizeBytes) {
+    receivedBytes += sizeBytes;
+    runStep(() -> memory.reserveUnparsedBytes(receivedBytes));
+  }
+
+  private void handleCancellation() {
+    if (context.cancellationCause() instanceof TimeoutException) {
+      abortCall(Status.DEADLINE_EXCEEDED.withDescription("the deadline of the call has passed"));
+    }
+  }
+
+  /** Runs {@code step} unless the call has ended, and ends the call if it throws. */
+  private void runStep(CallStep step) {
+    if (isClosed) {
+      return;
+    }
+    Context previous = context.attach();
+    try {
+      step.runStep();
+    } catch (IOException malformed) {
+      abortCall(createMalformedStatus(malformed));
+    } catch (RuntimeException rejection) {
+      abortCall(
+          rejection.getCause() instanceof InvalidProtocolBufferException malformed
+              ? createMalformedStatus(malformed)
+              : Statuses.convertFailure(rejection));
+    } finally {
+      context.detach(previous);
+    }
+  }
+
+  private static Status createMalformedStatus(IOException cause) {
+    return Status.INVALID_ARGUMENT.withDescription("malformed request: " + cause.getMessage());
+  }
+
+  private void abortCall(Status status) {
+    if (!isClosed) {
+      close(status, new Metadata());
+      cancelHandler();
+    }
+  }
+
+  private void cancelHandler() {
+    context.close();
+    Listener<InputStream> cancelledHandler = handler;
+    handler = new Listener<>() {};
+    cancelledHandler.onCancel();
+  }
+
+  private ByteString readRequest(InputStream input) throws IOException {
+    if (input instanceof KnownLength) {
+      var bytes = new byte[input.available()];
+      return UnsafeByteOperations.unsafeWrap(bytes, 0, input.readNBytes(bytes, 0, bytes.length));
+    }
+    ByteString decompressed = ByteString.EMPTY;
+    byte[] part;
+    do {
+      part = input.readNBytes(DECOMPRESSION_STEP_BYTES);
+      decompressed = decompressed.concat(UnsafeByteOperations.unsafeWrap(part));
+      receivedBytes = Math.max(receivedBytes, decompressed.size());
+      memory.reserveUnparsedBytes(receivedBytes);
+    } while (part.length > 0);
+    return decompressed;
+  }
+
+  private void admitRequest() {
+    if (request == null) {
+      throw Statuses.createInvalidArgument("the call has no request message");
+    }
+    memory.acquireParsedBytes(
+        request.size(), limits.countFields(request), loop, () -> runStep(this::deliverRequest));
+  }
+
+  private void deliverRequest() {
+    admissionCheck.run();
+    handler.onMessage(Objects.requireNonNull(request).newInput());
+    request = null;
+    handler.onHalfClose();
+  }
+
+  private interface CallStep {
+    void runStep() throws IOException;
+  }
+
+  private final class TransportListener extends Listener<InputStream> {
+    @Override
+    public void onMessage(InputStream message) {
+      runStep(
+          () -> {
+            StoreException.checkArgument(
+                request == null, "the call has more than one request message");
+            request = readRequest(message);
+          });
+    }
+
+    @Override
+    public void onHalfClose() {
+      runStep(BoundedCall.this::admitRequest);
+    }
+
+    @Override
+    public void onReady() {
+      runStep(
+          () -> {
+            if (unsentBytes > 0 && isReady()) {
+              unsentBytes = 0;
+              memory.reserveUnsentBytes(0);
+            }
+            handler.onReady();
+          });
+    }
+
+    @Override
+    public void onCancel() {
+      isClosed = true;
+      memory.releaseAll();
+      cancelHandler();
+    }
+
+    @Override
+    public void onComplete() {
+      memory.releaseAll();
+      context.close();
+      handler.onComplete();
+    }
+  }
+}

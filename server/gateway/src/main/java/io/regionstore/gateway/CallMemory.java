@@ -1,0 +1,104 @@
+package io.regionstore.gateway;
+
+import io.regionstore.protocol.Limits;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.concurrent.Executor;
+
+/** The reservations of one call for its request and its unsent responses. */
+final class CallMemory {
+  /** The objects of gRPC and the gateway for one call. */
+  private static final int CALL_OVERHEAD_BYTES = 4 << 10;
+
+  private static final int MAX_SMALL_MESSAGE_BYTES = 128 << 10;
+
+  /** A parsed request, its packed mutations, and their copy with the ids of the schema. */
+  private static final int PARSED_COPY_COUNT = 3;
+
+  private static final int PARSED_FIELD_BYTES = 128;
+
+  /** An entry of a batch also has an operation in the client, and may fail with an exception. */
+  private static final int WRITE_FIELD_BYTES = 320;
+
+  private final RequestLimits limits;
+  private final long largeRequestCapacityBytes;
+  private final MemoryPool.Reservation baseReservation;
+  private final MemoryPool.Reservation largeRequestReservation;
+  private final MemoryPool.Reservation parsedReservation;
+  private final MemoryPool.Reservation responseReservation;
+
+  CallMemory(GatewayMemory memory, RequestLimits limits) {
+    this.limits = limits;
+    largeRequestCapacityBytes = memory.largeRequests.getCapacityBytes();
+    baseReservation =
+        (limits.isRowWrite() ? memory.writeCalls : memory.readCalls).createReservation();
+    largeRequestReservation = memory.largeRequests.createReservation();
+    parsedReservation =
+        (limits.isRowWrite() ? memory.parsedWrites : memory.parsedReads).createReservation();
+    responseReservation = memory.unsentResponses.createReservation();
+  }
+
+  /**
+   * Accounts for an unparsed request of which {@code sizeBytes} have arrived. It never waits, since
+   * partial requests would deadlock.
+   *
+   * @throws StoreException {@code INVALID_ARGUMENT} above the method's limit, and {@code
+   *     UNAVAILABLE} if a pool is exhausted
+   */
+  void reserveUnparsedBytes(long sizeBytes) {
+    Limits.checkLength("received part of the request", sizeBytes, limits.maxSizeBytes());
+    long largeBytes = Math.max(0, sizeBytes - MAX_SMALL_MESSAGE_BYTES);
+    resizeBaseReservation(sizeBytes - largeBytes);
+    // The threshold rises with a request's progress, so new requests cannot starve advanced ones.
+    if (largeBytes > 0
+        && !largeRequestReservation.tryResize(
+            largeBytes, largeRequestCapacityBytes / 3 + 4 * largeBytes)) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, largeRequestReservation.describeExhaustion());
+    }
+  }
+
+  /** Runs {@code callback} once the request may be parsed: at once, or later on {@code loop}. */
+  void acquireParsedBytes(long sizeBytes, long fieldCount, Executor loop, Runnable callback) {
+    long parsedBytes =
+        PARSED_COPY_COUNT * sizeBytes
+            + fieldCount * (limits.isRowWrite() ? WRITE_FIELD_BYTES : PARSED_FIELD_BYTES);
+    if (!limits.isRowWrite() && parsedBytes <= MAX_SMALL_MESSAGE_BYTES) {
+      resizeBaseReservation(parsedBytes);
+      callback.run();
+      return;
+    }
+    parsedReservation.acquireBytes(
+        parsedBytes,
+        loop,
+        () -> {
+          largeRequestReservation.releaseBytes();
+          resizeBaseReservation(0);
+          callback.run();
+        });
+  }
+
+  /** Accounts for the {@code sizeBytes} of responses that the transport holds. */
+  void reserveUnsentBytes(long sizeBytes) {
+    if (!responseReservation.tryResize(Math.max(0, sizeBytes - CALL_OVERHEAD_BYTES))) {
+      // UNAVAILABLE would state that the call had no effect.
+      throw new StoreException(ErrorCode.OUTCOME_UNKNOWN, responseReservation.describeExhaustion());
+    }
+  }
+
+  void releaseRequest() {
+    largeRequestReservation.releaseBytes();
+    parsedReservation.releaseBytes();
+  }
+
+  void releaseAll() {
+    releaseRequest();
+    baseReservation.releaseBytes();
+    responseReservation.releaseBytes();
+  }
+
+  private void resizeBaseReservation(long requestBytes) {
+    if (!baseReservation.tryResize(CALL_OVERHEAD_BYTES + requestBytes)) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, baseReservation.describeExhaustion());
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.regionstore.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowResponse;
+import com.google.bigtable.v2.PingAndWarmRequest;
+import com.google.bigtable.v2.PingAndWarmResponse;
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.regionstore.rpc.NettyRuntime;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs a service that holds its writes, as during an outage, with the pools of a small heap. */
+@Timeout(120)
+class BoundedCallTest {
+  private static final int HEAP_BYTES = 16 << 20;
+
+  private final GatewayMemory memory = new GatewayMemory(HEAP_BYTES);
+  private final NettyRuntime runtime = NettyRuntime.create("gateway", 1, 1);
+  private final CompletableFuture<MutateRowResponse> writeResult = new CompletableFuture<>();
+  private final BlockingQueue<Status.Code> statusCodes = new LinkedBlockingQueue<>();
+  private final AtomicLong deliveredBytes = new AtomicLong();
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private Server server;
+  private ManagedChannel channel;
+
+  private final class HoldingService extends BigtableGrpc.BigtableImplBase {
+    @Override
+    public void mutateRow(MutateRowRequest request, StreamObserver<MutateRowResponse> observer) {
+      deliveredBytes.addAndGet(request.getRowKey().size());
+      Calls.sendResponse(observer, () -> writeResult);
+    }
+
+    @Override
+    public void pingAndWarm(
+        PingAndWarmRequest request, StreamObserver<PingAndWarmResponse> observer) {
+      observer.onNext(PingAndWarmResponse.getDefaultInstance());
+      observer.onCompleted();
+    }
+  }
+
+  @BeforeEach
+  void startServer() throws IOException {
+    var interceptor =
+        new RejectionInterceptor(memory, runtime.getNettyEventLoop(), pendingBytes::get);
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .channelType(runtime.getServerChannelClass())
+            .bossEventLoopGroup(runtime.getNettyEventLoop())
+            .workerEventLoopGroup(runtime.getNettyEventLoop())
+            .directExecutor()
+            .maxInboundMessageSize(RequestLimits.MAX_DATA_REQUEST_BYTES)
+            .addStreamTracerFactory(RequestTracer.FACTORY)
+            .addService(interceptor.wrapService(new HoldingService().bindService(), List.of()))
+            .build()
+            .start();
+    channel =
+        NettyChannelBuilder.forAddress(server.getListenSockets().getFirst()).usePlaintext().build();
+  }
+
+  @AfterEach
+  void stopServer() throws InterruptedException {
+    channel.shutdownNow();
+    server.shutdownNow().awaitTermination();
+    runtime.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 500_000})
+  void boundsWriteBacklogAndServesOtherCalls(int requestBytes) throws InterruptedException {
+    int callCount = 2 * HEAP_BYTES / requestBytes;
+    int minRejectedCount = callCount * 3 / 4;
+    IntStream.range(0, callCount).forEach(_ -> startWrite(requestBytes));
+
+    assertThat(takeStatusCodes(minRejectedCount)).containsOnly(Status.Code.UNAVAILABLE);
+    assertThat(sendPing("")).isEqualTo(PingAndWarmResponse.getDefaultInstance());
+    assertThat(deliveredBytes).hasValueLessThan(HEAP_BYTES / 10);
+
+    writeResult.complete(MutateRowResponse.getDefaultInstance());
+    List<Status.Code> remainingCodes = takeStatusCodes(callCount - minRejectedCount);
+    assertThat(remainingCodes)
+        .contains(Status.Code.OK)
+        .isSubsetOf(Status.Code.OK, Status.Code.UNAVAILABLE);
+    assertThat(deliveredBytes)
+        .hasValue((long) requestBytes * Collections.frequency(remainingCodes, Status.Code.OK));
+    awaitEmptyPools();
+  }
+
+  @Test
+  void admitsRequestLargerThanPoolsAndNeverDeliversCancelledWaiter() throws InterruptedException {
+    startWrite(HEAP_BYTES);
+    await().until(() -> deliveredBytes.get() > 0);
+    try (var context = Context.current().withCancellation()) {
+      context.run(() -> startWrite(HEAP_BYTES));
+      await().until(memory.parsedWrites::hasWaiters);
+    }
+    await().until(() -> !memory.parsedWrites.hasWaiters());
+
+    writeResult.complete(MutateRowResponse.getDefaultInstance());
+
+    assertThat(takeStatusCodes(2)).containsExactlyInAnyOrder(Status.Code.CANCELLED, Status.Code.OK);
+    awaitEmptyPools();
+    assertThat(deliveredBytes).hasValue(HEAP_BYTES);
+  }
+
+  @Test
+  void rejectsWriteWhileOperationsOfEndedCallsFillClients() throws InterruptedException {
+    pendingBytes.set(HEAP_BYTES);
+    startWrite(1);
+    assertThat(takeStatusCodes(1)).containsExactly(Status.Code.UNAVAILABLE);
+  }
+
+  @Test
+  void appliesSizeLimitOfMethod() {
+    assertThatThrownBy(() -> sendPing("x".repeat(3 << 20)))
+        .hasMessageStartingWith("INVALID_ARGUMENT")
+        .hasMessageEndingWith("the limit is 2097152");
+    awaitEmptyPools();
+  }
+
+  private PingAndWarmResponse sendPing(String name) {
+    return BigtableGrpc.newBlockingStub(channel)
+        .pingAndWarm(PingAndWarmRequest.newBuilder().setName(name).build());
+  }
+
+  private void startWrite(int keyBytes) {
+    var call = channel.newCall(BigtableGrpc.getMutateRowMethod(), CallOptions.DEFAULT);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            statusCodes.add(status.getCode());
+          }
+        },
+        new Metadata());
+    call.request(1);
+    call.sendMessage(
+        MutateRowRequest.newBuilder().setRowKey(ByteString.copyFrom(new byte[keyBytes])).build());
+    call.halfClose();
+  }
+
+  private List<Status.Code> takeStatusCodes(int count) throws InterruptedException {
+    var codes = new ArrayList<Status.Code>();
+    while (codes.size() < count) {
+      codes.add(statusCodes.take());
+    }
+    return codes;
+  }
+
+  private void awaitEmptyPools() {
+    for (MemoryPool pool :
+        List.of(memory.writeCalls, memory.readCalls, memory.largeRequests, memory.parsedWrites)) {
+      await().until(() -> pool.getUsedBytes() == 0);
+    }
+  }
+}
