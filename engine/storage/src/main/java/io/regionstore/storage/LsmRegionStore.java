@@ -174,7 +174,9 @@ final class LsmRegionStore implements RegionStore {
    */
   int getMinRetentionVersionAbove(List<FileReference> files) {
     return IntStream.concat(
-            sources.memtables().stream().mapToInt(ArenaMemtable::getMinRetentionVersion),
+            sources.memtables().stream()
+                .filter(memtable -> memtable.hasRowIn(sources.bounds()))
+                .mapToInt(ArenaMemtable::getMinRetentionVersion),
             sources.files().stream()
                 .map(SourceSet.BoundedFile::reference)
                 .takeWhile(file -> !files.contains(file))

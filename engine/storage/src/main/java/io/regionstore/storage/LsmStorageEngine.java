@@ -18,6 +18,7 @@ import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.cache.BlockCache;
 import io.regionstore.storage.cache.BlockLoader;
+import io.regionstore.storage.cache.ReadBudget;
 import io.regionstore.storage.file.FileExtent;
 import io.regionstore.storage.file.FileHistory;
 import io.regionstore.storage.file.FilePrefetcher;
@@ -32,7 +33,6 @@ import io.regionstore.storage.policy.ReclaimPolicy;
 import io.regionstore.storage.policy.SplitGuards;
 import io.regionstore.storage.policy.SplitKeyFinder;
 import io.regionstore.storage.read.LargeRowPacer;
-import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.RowReader;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.SourceSet;
@@ -67,6 +67,7 @@ public final class LsmStorageEngine implements StorageEngine {
   private final ChunkPool chunkPool = new ChunkPool();
   private final MergeJob.Resources jobResources;
   private final CompactionPacer compactionPacer;
+  private final ReadBudget readBudget;
   private final BlockLoader loader;
   private final DeduplicationRecordSplitter deduplicationRecordSplitter;
   private final RowReader rowReader;
@@ -99,7 +100,9 @@ public final class LsmStorageEngine implements StorageEngine {
             compactionPacer::awaitStepPermit,
             /* cachesDataBlocks= */ false,
             /* expectedOutputBytes= */ 0);
-    loader = new BlockLoader(fileAccess, cache);
+    readBudget =
+        new ReadBudget(environment.getEventLoop(), settings.get(StorageSettings.BLOCK_CACHE_SIZE));
+    loader = new BlockLoader(fileAccess, cache, readBudget);
     deduplicationRecordSplitter = new DeduplicationRecordSplitter(jobResources);
     rowReader =
         new RowReader(
@@ -125,6 +128,10 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public void reportMetrics(MetricSink sink) {
     jobResources.cache().reportMetrics(sink);
+    sink.addGauge(
+        "request.block.bytes",
+        "Blocks that requests load or retain outside the cache",
+        (double) readBudget.getUsedBytes());
   }
 
   @Override
@@ -134,7 +141,7 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public ReadContext createReadContext() {
-    return new RequestContext();
+    return loader.createContext();
   }
 
   @Override

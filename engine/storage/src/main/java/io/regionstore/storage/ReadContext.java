@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * What one request keeps between its attempts: the blocks that were loaded for it, so that it makes
- * progress however small the cache is. It is cheap to create and needs no release.
+ * progress however small the cache is. Its last use must be followed by {@link #releaseBlocks}.
  */
 public interface ReadContext {
   /** Work on more bytes of one row is a long step. */
@@ -46,4 +46,13 @@ public interface ReadContext {
 
   /** Precedes indivisible work on a large row. It may throw {@link WouldBlockException}. */
   void announceLongStep();
+
+  /**
+   * Returns whether the request should complete the rows that are blocked before it attempts
+   * further ones. A request of several rows checks this after each {@link WouldBlockException}.
+   */
+  boolean isAtLoadLimit();
+
+  /** Frees the blocks, for which other requests may be waiting. The context remains usable. */
+  void releaseBlocks();
 }

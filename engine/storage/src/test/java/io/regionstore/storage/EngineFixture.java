@@ -77,12 +77,16 @@ public final class EngineFixture {
   /** Repeats {@code attempt} with one context until it lacks no block. */
   public <T> T runRead(Function<ReadContext, T> attempt) {
     ReadContext context = engine.createReadContext();
-    while (true) {
-      try {
-        return attempt.apply(context);
-      } catch (WouldBlockException blocked) {
-        await(blocked.awaitReady());
+    try {
+      while (true) {
+        try {
+          return attempt.apply(context);
+        } catch (WouldBlockException blocked) {
+          await(blocked.awaitReady());
+        }
       }
+    } finally {
+      context.releaseBlocks();
     }
   }
 

@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
-import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestData.DeleteColumn;
 import java.nio.charset.StandardCharsets;
@@ -148,24 +147,63 @@ class LargeRowTest {
     region.flushMemtables();
     restartEngine();
 
-    assertThatThrownBy(
-            () ->
-                fixture.runRead(
-                    context -> {
-                      for (int index = 0; index < 12; index++) {
-                        region
-                            .openStore()
-                            .readRow(
-                                TestData.toBytes("row-" + index),
-                                CellSelection.getDefaultInstance(),
-                                fixture.schema,
-                                fixture.nowMicros,
-                                context);
-                      }
-                      return true;
-                    }))
-        .extracting(StoreException::getCode)
-        .isEqualTo(ErrorCode.UNAVAILABLE);
+    ReadContext context = fixture.engine.createReadContext();
+    int rowCount = 0;
+    while (rowCount < 12 && !context.isAtLoadLimit()) {
+      try {
+        region
+            .openStore()
+            .readRow(
+                TestData.toBytes("row-" + rowCount),
+                CellSelection.getDefaultInstance(),
+                fixture.schema,
+                fixture.nowMicros,
+                context);
+        rowCount++;
+      } catch (WouldBlockException blocked) {
+        fixture.await(blocked.awaitReady());
+      }
+    }
+
+    assertThat(rowCount).isEqualTo(8);
+  }
+
+  @Test
+  void rereadsARowOfWhoseValuesTheCacheHoldsOnlyOne() {
+    var owner =
+        new TestRegion(
+            new EngineFixture(1, fixture.schema, Map.of("storage.block-cache-size", "36MiB")),
+            KeyRange.ALL);
+    for (String qualifier : List.of("a", "b")) {
+      byte[] value = new byte[9 << 20];
+      random.nextBytes(value);
+      owner.writeRow(
+          "row", new Cell(1, qualifier, 1, new String(value, StandardCharsets.ISO_8859_1)));
+      owner.flushMemtables();
+    }
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(owner.readRow("row")).extracting(Cell::qualifier).containsExactly("a", "b");
+    }
+  }
+
+  @Test
+  void attributesALargeValueToTheRangeOfItsRow() {
+    region.writeRow("a", new Cell(1, "q", 1, "small"));
+    writeValue("k", "q");
+    region.writeRow("z", new Cell(1, "q", 1, "small"));
+    region.flushMemtables();
+
+    assertThat(estimateRangeBytes("", "k")).isLessThan(1_000);
+    assertThat(estimateRangeBytes("k", "l")).isGreaterThan(VALUE_BYTES);
+    assertThat(estimateRangeBytes("l", "")).isLessThan(1_000);
+  }
+
+  private long estimateRangeBytes(String startKey, String endKey) {
+    return FileReferences.sumSizes(
+        fixture.await(
+            fixture.engine.narrowReferences(
+                region.files, TestData.createRange(startKey, endKey), fixture.nowMicros)));
   }
 
   @Test

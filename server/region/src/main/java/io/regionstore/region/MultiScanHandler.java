@@ -98,6 +98,7 @@ final class MultiScanHandler {
         costBytes += context.takeFilterCostBytes();
         if (costBytes >= RESPONSE_TARGET_BYTES
             || loads.size() >= MAX_BLOCKED_PAGE_COUNT
+            || (!loads.isEmpty() && context.isAtLoadLimit())
             || runner.isStepBudgetSpent()) {
           maxPageCount = index + 1;
         }

@@ -108,6 +108,11 @@ final class MutationResolver {
     }
     if (partlyDeletedColumns != null) {
       wasEntryCostly = true;
+      if (isDuplicate(entry, region, context)) {
+        // It will not be applied. Reading its row would keep a retried batch from making progress.
+        return;
+      }
+
       seekEntry(output, entryOffset);
       replaceMutations(output, rewriteColumns(partlyDeletedColumns, region, schema, context));
     }
@@ -131,6 +136,15 @@ final class MutationResolver {
   /** Returns whether the last entry was large, or needed a read of its row. */
   boolean wasEntryCostly() {
     return wasEntryCostly;
+  }
+
+  private static boolean isDuplicate(RowEntryCursor entry, Region region, ReadContext context) {
+    return entry.getClientId() != RowEntryCursor.NO_CLIENT_ID
+        && region
+                .getStore()
+                .findDeduplicationRecord(
+                    entry.copyKey(), entry.getClientId(), entry.getOperationTimeNanos(), context)
+            != null;
   }
 
   /** Positions {@link #copy} on the last entry of {@code output}. */

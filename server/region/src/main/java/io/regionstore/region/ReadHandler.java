@@ -18,6 +18,7 @@ import io.regionstore.storage.WouldBlockException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Serves gets and scans.
@@ -50,13 +51,14 @@ final class ReadHandler {
   CompletableFuture<GetResponse> get(GetRequest request) {
     CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
     ByteString firstKey = request.getKeysCount() == 0 ? ByteString.EMPTY : request.getKeys(0);
+    var keyCount = new AtomicInteger(Math.min(request.getKeysCount(), MAX_KEYS_PER_GET_RESPONSE));
     return runner.runScheduled(
         host.statistics().startTrace(SlowRequest.Kind.GET, request.getTableId(), firstKey),
         request.getKeysCount() > DataMethods.MAX_SMALL_ROW_COUNT,
         request::getSerializedSize,
         rejection -> GetResponse.newBuilder().addRejections(rejection).build(),
         context -> {
-          GetResponse response = readRows(request, context);
+          GetResponse response = readRows(request, keyCount, context);
           return isOnlyOpening(response)
               ? router.rejectRequest(response, response.getRejectionsList())
               : holdResponse(response, barrier, context);
@@ -79,14 +81,15 @@ final class ReadHandler {
         });
   }
 
-  private GetResponse readRows(GetRequest request, ReadContext context) {
+  /** Lowers {@code maxKeyCount} at the load limit, so that later attempts load no further rows. */
+  private GetResponse readRows(GetRequest request, AtomicInteger maxKeyCount, ReadContext context) {
     RequestRouter.Routes routes =
         router.getReadRoutes(request.getTableId(), request.getSchemaVersion());
     long nowMicros = host.cluster().getClusterTimeMicros();
     GetResponse.Builder response = GetResponse.newBuilder();
     var rejections = new Rejections();
     var loads = new ArrayList<CompletableFuture<Void>>();
-    int keyCount = Math.min(request.getKeysCount(), MAX_KEYS_PER_GET_RESPONSE);
+    int keyCount = maxKeyCount.get();
     long responseBytes = 0;
     for (int index = 0; index < keyCount && responseBytes < GET_RESPONSE_TARGET_BYTES; index++) {
       byte[] key = request.getKeys(index).toByteArray();
@@ -109,6 +112,10 @@ final class ReadHandler {
           host.statistics().recordRowRead(request.getTableId(), key);
         } catch (WouldBlockException blocked) {
           loads.add(blocked.awaitReady());
+          if (context.isAtLoadLimit()) {
+            maxKeyCount.set(index + 1);
+            break;
+          }
         } catch (StoreException exception) {
           rejections.add(index, Rejections.createFromFailure(exception));
         }

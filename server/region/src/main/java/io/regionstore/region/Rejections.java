@@ -38,6 +38,11 @@ final class Rejections {
     rowIndexesByRejection.computeIfAbsent(rejection, _ -> new ArrayList<>()).add(rowIndex);
   }
 
+  void addAll(Rejections other) {
+    other.rowIndexesByRejection.forEach(
+        (rejection, rowIndexes) -> rowIndexes.forEach(rowIndex -> add(rowIndex, rejection)));
+  }
+
   boolean hasInvalidRow() {
     return !rowIndexesByRejection.isEmpty()
         && rowIndexesByRejection.keySet().stream()

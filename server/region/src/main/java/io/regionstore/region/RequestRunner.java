@@ -34,6 +34,13 @@ final class RequestRunner {
      * WouldBlockException} it is called again when the wait has ended.
      */
     @Nullable CompletableFuture<T> runStep(ReadContext context);
+
+    /**
+     * Returns whether earlier steps have applied rows, which forbids rejecting the whole request.
+     */
+    default boolean hasPartialEffect() {
+      return false;
+    }
   }
 
   private final StorageEngine engine;
@@ -41,6 +48,9 @@ final class RequestRunner {
   private final RequestStatistics statistics;
   private final LongSupplier clusterTimeMicros;
   private final Runnable longStepListener;
+
+  /** The size of the scheduled requests that wait after a {@link WouldBlockException}. */
+  private long blockedBytes;
 
   RequestRunner(
       StorageEngine engine,
@@ -109,7 +119,7 @@ final class RequestRunner {
 
   private class Execution<T> {
     final CompletableFuture<T> result = new CompletableFuture<>();
-    private final Step<T> step;
+    final Step<T> step;
     private final ArrayScope arrays;
     private ReadContext context;
     private int failedLoadCount;
@@ -128,14 +138,24 @@ final class RequestRunner {
           resumeExecution();
         } else {
           endStep(Phase.LOG);
+          releaseBlocks();
           Futures.forward(response, result);
         }
       } catch (WouldBlockException blocked) {
         endStep(Phase.STORAGE);
-        Futures.handleOutcome(blocked.awaitReady(), _ -> resumeExecution(), this::handleFailedLoad);
+        resumeAfter(blocked.awaitReady());
       } catch (RuntimeException | Error failure) {
+        releaseBlocks();
         result.completeExceptionally(failure);
       }
+    }
+
+    void resumeAfter(CompletableFuture<Void> readiness) {
+      Futures.handleOutcome(readiness, _ -> resumeExecution(), this::handleFailedLoad);
+    }
+
+    void releaseBlocks() {
+      context.releaseBlocks();
     }
 
     /** Called when a step has run, with what the request waits for next. */
@@ -146,6 +166,7 @@ final class RequestRunner {
     }
 
     private void handleFailedLoad(Throwable failure) {
+      releaseBlocks();
       // A compaction may have replaced the file, and the collector deleted it.
       if (StoreException.getCode(failure) == ErrorCode.NOT_FOUND
           && failedLoadCount++ < MAX_FAILED_LOADS) {
@@ -163,6 +184,7 @@ final class RequestRunner {
     private final boolean isBulk;
     private final IntSupplier sizeBytes;
     private final Function<Rejection, T> createRejection;
+    private boolean wasBlocked;
 
     ScheduledExecution(
         RequestTrace trace,
@@ -226,7 +248,24 @@ final class RequestRunner {
 
     @Override
     public void reject(OverloadCause cause) {
+      releaseBlocks();
       result.complete(createRejection.apply(Rejections.createOverloaded(cause)));
+    }
+
+    /** Blocked requests are in no queue of the scheduler, so they have a limit of the same size. */
+    @Override
+    void resumeAfter(CompletableFuture<Void> readiness) {
+      if (!wasBlocked
+          && blockedBytes >= scheduler.getMaxQueuedBytes()
+          && !step.hasPartialEffect()) {
+        reject(OverloadCause.BLOCKED_REQUESTS);
+        return;
+      }
+
+      wasBlocked = true;
+      long requestBytes = RequestScheduler.OVERHEAD_BYTES_PER_STEP + getSizeBytes();
+      blockedBytes += requestBytes;
+      super.resumeAfter(readiness.whenComplete((_, _) -> blockedBytes -= requestBytes));
     }
 
     @Override

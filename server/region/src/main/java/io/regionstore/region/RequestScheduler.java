@@ -59,7 +59,7 @@ final class RequestScheduler {
   /** For all shards of a process. One table may fill half of the part of a shard. */
   static final long MAX_QUEUED_BYTES = 128 << 20;
 
-  private static final long OVERHEAD_BYTES_PER_STEP = 1 << 10;
+  static final long OVERHEAD_BYTES_PER_STEP = 1 << 10;
   private static final int MAX_FINISH_TIME_COUNT = 1_024;
 
   /**
@@ -98,7 +98,7 @@ final class RequestScheduler {
     /** Runs the next step, which should end once {@link #isStepBudgetSpent} is true. */
     void runStep();
 
-    /** Responds that the server is overloaded. No step of a write has run then. */
+    /** Responds that the server is overloaded. No row of a write has been applied then. */
     void reject(OverloadCause cause);
   }
 
@@ -206,6 +206,10 @@ final class RequestScheduler {
     } else if (!tryRunInline(request, nowNanos)) {
       enqueueStep(request, /* isFirst= */ false);
     }
+  }
+
+  long getMaxQueuedBytes() {
+    return maxQueuedBytes;
   }
 
   /** Returns whether the running step has taken {@link #STEP_BUDGET} or {@link #BULK_BUDGET}. */

@@ -219,6 +219,9 @@ final class WriteHandler {
   /**
    * The progress of one request. A pass, which takes one or more steps, applies the rows that need
    * no block load. Another pass follows the loads. Each key keeps its order.
+   *
+   * <p>The passes cover a window of rows, which ends where the request reaches its load limit. The
+   * blocks of a completed window are released before the next one starts.
    */
   private final class Batch implements RequestRunner.Step<WriteResponse> {
     private final WriteRequest request;
@@ -226,6 +229,13 @@ final class WriteHandler {
     private final BooleanSupplier shouldYield;
     private final BooleanSupplier isExpired;
     private final BitSet appliedRows = new BitSet();
+
+    /** The rejections of the completed windows. */
+    private final Rejections finalRejections = new Rejections();
+
+    private int windowStartIndex;
+    private int windowStartOffset;
+    private int windowEndOffset;
 
     // The state of the current pass.
     private final Map<ByteBuffer, CompletableFuture<Void>> loadsByKey = new HashMap<>();
@@ -242,6 +252,12 @@ final class WriteHandler {
       this.request = request;
       this.shouldYield = shouldYield;
       this.isExpired = isExpired;
+      this.windowEndOffset = request.length();
+    }
+
+    @Override
+    public boolean hasPartialEffect() {
+      return !appliedRows.isEmpty();
     }
 
     @Override
@@ -252,7 +268,7 @@ final class WriteHandler {
       } finally {
         applier.endBatch();
       }
-      if (nextOffset < request.length()) {
+      if (nextOffset < windowEndOffset) {
         return null;
       }
       if (!loadsByKey.isEmpty()) {
@@ -260,9 +276,16 @@ final class WriteHandler {
         resetPass();
         throw new WouldBlockException(loads);
       }
+      finalRejections.addAll(rejections);
+      if (windowEndOffset < request.length()) {
+        context.releaseBlocks();
+        startNextWindow();
+        return null;
+      }
+
       request.releaseEntries();
-      WriteResponse response = createResponse(rejections.toList());
-      if (rejections.hasInvalidRow()) {
+      WriteResponse response = createResponse(finalRejections.toList());
+      if (finalRejections.hasInvalidRow()) {
         return applier.respondAsRead(response);
       }
       return appliedRows.isEmpty()
@@ -277,11 +300,18 @@ final class WriteHandler {
           && shouldYield.getAsBoolean();
     }
 
+    private void startNextWindow() {
+      windowStartIndex = nextIndex;
+      windowStartOffset = nextOffset;
+      windowEndOffset = request.length();
+      resetPass();
+    }
+
     private void resetPass() {
       loadsByKey.clear();
       rejections = new Rejections();
-      nextIndex = 0;
-      nextOffset = 0;
+      nextIndex = windowStartIndex;
+      nextOffset = windowStartOffset;
     }
 
     private void applyRows(ReadContext context) {
@@ -298,7 +328,9 @@ final class WriteHandler {
       lookahead.reset(request.entries(), nextOffset, request.length() - nextOffset);
       Memtable memtable =
           hostRejection == null ? host.regions().findActiveMemtable(request.tableId()) : null;
-      for (int rowCount = 0; entry.advance() && !shouldYieldAfter(rowCount); rowCount++) {
+      for (int rowCount = 0;
+          nextOffset < windowEndOffset && entry.advance() && !shouldYieldAfter(rowCount);
+          rowCount++) {
         if (rowCount % PREFETCH_ROW_COUNT == 0 && memtable != null) {
           memtable.prefetchKeys(lookahead, PREFETCH_ROW_COUNT);
         }
@@ -322,6 +354,9 @@ final class WriteHandler {
           }
         } catch (WouldBlockException blocked) {
           loadsByKey.put(wrapKey(), blocked.awaitReady());
+          if (context.isAtLoadLimit()) {
+            windowEndOffset = nextOffset;
+          }
         } catch (StoreException exception) {
           rejections.add(index, Rejections.createFromFailure(exception));
         }

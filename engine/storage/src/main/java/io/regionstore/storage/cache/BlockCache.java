@@ -70,6 +70,11 @@ public final class BlockCache {
     return largeValueBudget;
   }
 
+  /** Returns the bytes of indexes and filters that one output file may add to the decoded tier. */
+  public long getMaxMetadataBytesPerFile() {
+    return decodedBlocks.getCapacityBytes() / 2;
+  }
+
   boolean containsBlock(BlockId id) {
     return decodedBlocks.findBlock(id.fileId(), id.offset(), /* countsAsUse= */ false) != null
         || compressedBlocks.containsBlock(id.fileId(), id.offset());

@@ -22,28 +22,45 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives requests the blocks of store files, on the event loop. A lookup that finds no block in
- * memory starts or joins a load, records it in the request's context, and returns null.
+ * memory starts or joins a load, or waits for the {@link ReadBudget}. It records that in the
+ * request's context, and returns null.
  */
 public final class BlockLoader {
   /** Holds the footer and, for all but large files, the summary. */
   private static final int TAIL_BYTES = 4 << 10;
 
+  /**
+   * The size of a summary is unknown before its load, and is estimated at this share of its file.
+   */
+  private static final int SUMMARY_SHARE_DIVISOR = 256;
+
   private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
 
   private final FileAccess fileAccess;
   private final BlockCache cache;
-  private final Map<BlockId, CompletableFuture<List<LoadedBlock>>> runningLoads = new HashMap<>();
+  private final ReadBudget budget;
+  private final Map<BlockId, RequestBlocks.Load> runningLoads = new HashMap<>();
 
-  public BlockLoader(FileAccess fileAccess, BlockCache cache) {
+  public BlockLoader(FileAccess fileAccess, BlockCache cache, ReadBudget budget) {
+    this.budget = budget;
     this.fileAccess = fileAccess;
     this.cache = cache;
+  }
+
+  public RequestContext createContext() {
+    return new RequestContext(new RequestBlocks(budget));
   }
 
   public @Nullable FileSummary findSummary(FileReference file, RequestContext context) {
     var id = new BlockId(file.getFileId(), BlockId.getSummaryOffset(file.getStartOffset()));
     Cacheable summary = findInMemory(id.fileId(), id.offset(), /* countsAsUse= */ true, context);
     if (summary == null && !joinLoad(id, context)) {
-      startLoad(List.of(id), () -> readSummary(file, id), context);
+      long estimatedBytes =
+          Math.clamp(
+              file.getFileSizeBytes() / SUMMARY_SHARE_DIVISOR,
+              TAIL_BYTES,
+              FileSummary.MAX_ROW_INDEX_BYTES);
+      startLoad(List.of(id), estimatedBytes, () -> readSummary(file, id), context);
     }
     return (FileSummary) summary;
   }
@@ -70,30 +87,26 @@ public final class BlockLoader {
    */
   public List<ExternalValue.Content> getExternalValues(
       List<ExternalValue> values, RequestContext context) {
-    context.admitExternalValues(
-        values.stream()
-            .filter(
-                value ->
-                    cache.findDecodedBlock(
-                            value.fileId(), value.handle().offset(), /* countsAsUse= */ false)
-                        == null)
-            .toList());
     var contents = new ArrayList<ExternalValue.Content>();
     for (ExternalValue value : values) {
       Cacheable content =
           findInMemory(value.fileId(), value.handle().offset(), /* countsAsUse= */ true, context);
       if (content != null) {
         contents.add((ExternalValue.Content) content);
-      } else if (!joinLoad(value.getBlockId(), context)) {
-        startLoad(
-            List.of(value.getBlockId()),
-            () ->
-                cache.getLargeValueBudget().runTask(value.length(), () -> readExternalValue(value)),
-            context);
+      } else if (joinLoad(value.getBlockId(), context) || startExternalLoad(value, context)) {
+        context.getBlocks().recordExternalValue();
       }
     }
     context.throwIfBlocked();
     return contents;
+  }
+
+  private boolean startExternalLoad(ExternalValue value, RequestContext context) {
+    return startLoad(
+        List.of(value.getBlockId()),
+        value.length(),
+        () -> cache.getLargeValueBudget().runTask(value.length(), () -> readExternalValue(value)),
+        context);
   }
 
   private CompletableFuture<List<LoadedBlock>> readExternalValue(ExternalValue value) {
@@ -141,23 +154,22 @@ public final class BlockLoader {
     return block != null ? block : decodeBlock(new BlockId(fileId, offset), countsAsUse, context);
   }
 
-  /** The context keeps the result, so that a request decodes no block twice. */
   private @Nullable Cacheable decodeBlock(BlockId id, boolean countsAsUse, RequestContext context) {
-    LoadedBlock loadedBlock = context.findLoadedBlock(id);
-    if (loadedBlock != null) {
-      return loadedBlock.decodeBlock();
+    Cacheable retainedBlock = context.getBlocks().findBlock(id);
+    if (retainedBlock != null) {
+      return retainedBlock;
     }
     Cacheable block = cache.decodeCompressedBlock(id, countsAsUse, context.getArrayScope());
     if (block != null) {
-      context.retainBlock(new LoadedBlock(id, block));
+      context.getBlocks().offerDecodedBlock(id, block);
     }
     return block;
   }
 
   private boolean joinLoad(BlockId id, RequestContext context) {
-    CompletableFuture<List<LoadedBlock>> load = runningLoads.get(id);
+    RequestBlocks.Load load = runningLoads.get(id);
     if (load != null) {
-      context.addPendingLoad(load);
+      context.addPendingLoad(context.getBlocks().joinLoad(load));
     }
     return load != null;
   }
@@ -194,24 +206,42 @@ public final class BlockLoader {
     var ids = new ArrayList<BlockId>(handles.size());
     handles.forEach(handle -> ids.add(new BlockId(fileId, handle.offset())));
     long offset = handles.getFirst().offset();
+    int length = (int) (handles.getLast().getEndOffset() - offset);
     startLoad(
         ids,
+        length,
         () ->
             fileAccess
-                .read(fileId, offset, (int) (handles.getLast().getEndOffset() - offset))
+                .read(fileId, offset, length)
                 .thenApply(bytes -> cacheBlocks(fileId, handles, bytes, countsAsUse)),
         context);
   }
 
-  private void startLoad(
+  /** Returns false if the request has to wait for {@code sizeBytes} of the budget instead. */
+  private boolean startLoad(
       List<BlockId> ids,
+      long sizeBytes,
       Supplier<CompletableFuture<List<LoadedBlock>>> read,
       RequestContext context) {
-    var load = new CompletableFuture<List<LoadedBlock>>();
+    CompletableFuture<Void> admission = context.getBlocks().requestAdmission(sizeBytes);
+    if (admission != null) {
+      context.addPendingLoad(admission);
+      return false;
+    }
+
+    var load = new RequestBlocks.Load(new CompletableFuture<>(), sizeBytes);
+    budget.chargeBytes(sizeBytes);
     ids.forEach(id -> runningLoads.put(id, load));
-    context.addPendingLoad(load);
+    context.addPendingLoad(context.getBlocks().joinLoad(load));
     Futures.forward(
-        Futures.invoke(read).whenComplete((_, _) -> ids.forEach(runningLoads::remove)), load);
+        Futures.invoke(read)
+            .whenComplete(
+                (_, _) -> {
+                  ids.forEach(runningLoads::remove);
+                  budget.releaseBytes(sizeBytes);
+                }),
+        load.blocks());
+    return true;
   }
 
   /** Verifies the adjacent blocks in {@code bytes}, and adds them to the cache. */
@@ -221,7 +251,8 @@ public final class BlockLoader {
     for (BlockHandle handle : handles) {
       int offset = (int) (handle.offset() - handles.getFirst().offset());
       BlockCodec.verifyBlock(bytes, offset, fileId, handle);
-      var block = new LoadedBlock(new BlockId(fileId, handle.offset()), bytes, offset);
+      var block =
+          new LoadedBlock(new BlockId(fileId, handle.offset()), bytes, offset, handle.length());
       boolean isCached = cache.addCompressedBlock(fileId, handle, bytes, offset);
       if (BlockCodec.getKind(bytes, offset) != BlockCodec.DATA_KIND || (countsAsUse && !isCached)) {
         cache.addDecodedBlock(block.getId(), block.decodeBlock());
@@ -250,7 +281,7 @@ public final class BlockLoader {
 
   private List<LoadedBlock> cacheSummary(BlockId id, BlockHandle handle, byte[] bytes, int offset) {
     BlockCodec.verifyBlock(bytes, offset, id.fileId(), handle);
-    var summary = new LoadedBlock(id, bytes, offset);
+    var summary = new LoadedBlock(id, BlockCodec.decodeBlock(bytes, offset, id.fileId()));
     cache.addDecodedBlock(id, summary.decodeBlock());
     return List.of(summary);
   }

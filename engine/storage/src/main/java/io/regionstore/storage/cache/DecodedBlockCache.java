@@ -39,6 +39,10 @@ public final class DecodedBlockCache {
     return entry;
   }
 
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   boolean hasFreeSpace(Cacheable block) {
     return sizeBytes + getEntryBytes(block) <= capacityBytes;
   }
@@ -113,7 +117,7 @@ public final class DecodedBlockCache {
     return (int) Math.unsignedMultiplyHigh(BlockId.computeHash(fileId, offset), buckets.length);
   }
 
-  private static long getEntryBytes(Cacheable block) {
+  public static long getEntryBytes(Cacheable block) {
     return block.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
   }
 

@@ -5,6 +5,7 @@ import io.regionstore.storage.FileAccess;
 import io.regionstore.storage.cache.BlockCache;
 import io.regionstore.storage.cache.BlockId;
 import io.regionstore.storage.cache.Cacheable;
+import io.regionstore.storage.cache.DecodedBlockCache;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
@@ -32,6 +33,21 @@ public final class FileBuffer {
   private final Map<Long, Cacheable> metadataBlocks = new LinkedHashMap<>();
 
   private final List<BlockHandle> pendingDataBlocks = new ArrayList<>();
+
+  private long remainingMetadataBytes;
+
+  /** Creates a buffer that keeps up to {@code maxMetadataBytes} of indexes and filters. */
+  public FileBuffer(long maxMetadataBytes) {
+    remainingMetadataBytes = maxMetadataBytes;
+  }
+
+  /** Keeps {@code block}, which is written next, if it fits the limit. */
+  private void retainForCache(Cacheable block) {
+    remainingMetadataBytes -= DecodedBlockCache.getEntryBytes(block);
+    if (remainingMetadataBytes >= 0) {
+      metadataBlocks.put(fileSizeBytes, block);
+    }
+  }
 
   private BlockHandle writeMetadataBlock(byte kind, byte[] content) {
     return writeBlock(kind, new AdaptiveCompressor(), content, content.length);
@@ -81,12 +97,12 @@ public final class FileBuffer {
   }
 
   BlockHandle writeIndex(byte[] content) {
-    metadataBlocks.put(fileSizeBytes, SortedBlock.decode(content));
+    retainForCache(SortedBlock.decode(content));
     return writeMetadataBlock(BlockCodec.INDEX_KIND, content);
   }
 
   BlockHandle writeFilter(BloomFilter filter) {
-    metadataBlocks.put(fileSizeBytes, filter);
+    retainForCache(filter);
     return writeMetadataBlock(BlockCodec.FILTER_KIND, filter.bits());
   }
 

@@ -146,11 +146,21 @@ public final class FileCursor extends SourceCursor {
     return requireNonNull(partition).getHandle(blockIndex, 0);
   }
 
-  /** Returns the offset of the current entry, as if its block were evenly compressed. */
+  /**
+   * Returns the offset of the current entry, as if its block were evenly compressed. An external
+   * value precedes the block in the file, but belongs to its last entry, so it counts as following.
+   */
   long estimateFileOffset() {
     BlockHandle handle = getBlockHandle();
-    return handle.offset()
-        + (long) handle.length() * key.getOffset() / requireNonNull(block).getContentLength();
+    SortedBlock entries = requireNonNull(block);
+    var lastValue = new Slice();
+    entries.readValue(entries.getEntryCount() - 1, lastValue);
+    long startOffset =
+        ExternalValue.isPointer(lastValue)
+            ? ExternalValue.decodePointer(file.getFileId(), lastValue).handle().offset()
+                - BlockCodec.SKIP_BLOCK_BYTES
+            : handle.offset();
+    return startOffset + (long) handle.length() * key.getOffset() / entries.getContentLength();
   }
 
   private void readValue() {

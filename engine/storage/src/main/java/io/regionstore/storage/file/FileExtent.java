@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the rows within some bounds lie in a file.
+ * Where the rows within some bounds lie in a file. It does not retain the summary, which can be
+ * large.
  *
  * @param startOffset the start of the first block that may hold one of the rows
  * @param endOffset the end of the last such block
@@ -24,13 +25,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record FileExtent(
     FileReference file,
-    FileSummary summary,
+    long deduplicationOffset,
+    long summaryOffset,
     long startOffset,
     long endOffset,
     long sizeEstimateBytes) {
   /** Locates the rows within the bounds of {@code file}. A whole file needs only its summary. */
   public static CompletableFuture<FileExtent> locateRows(BlockLoader loader, FileReference file) {
-    return RequestContext.runUntilLoaded(context -> locateRows(loader, file, context));
+    return RequestContext.runUntilLoaded(loader, context -> locateRows(loader, file, context));
   }
 
   private static FileExtent locateRows(
@@ -39,7 +41,13 @@ public record FileExtent(
     context.throwIfBlocked();
     long rowsEnd = requireNonNull(summary).deduplicationOffset();
     if (!file.getIsPartial()) {
-      return new FileExtent(file, summary, file.getStartOffset(), rowsEnd, file.getFileSizeBytes());
+      return new FileExtent(
+          file,
+          rowsEnd,
+          summary.summaryOffset(),
+          file.getStartOffset(),
+          rowsEnd,
+          file.getFileSizeBytes());
     }
     FileCursor lower = seekRow(loader, file, file.getLowerBound(), context);
     FileCursor upper =
@@ -48,13 +56,14 @@ public record FileExtent(
             : seekRow(loader, file, file.getUpperBound(), context);
     context.throwIfBlocked();
     if (lower == null) {
-      return new FileExtent(file, summary, rowsEnd, rowsEnd, 0);
+      return new FileExtent(file, rowsEnd, summary.summaryOffset(), rowsEnd, rowsEnd, 0);
     }
     long containedBytes =
         (upper == null ? rowsEnd : upper.estimateFileOffset()) - lower.estimateFileOffset();
     return new FileExtent(
         file,
-        summary,
+        rowsEnd,
+        summary.summaryOffset(),
         lower.getBlockHandle().offset(),
         upper == null ? rowsEnd : upper.getBlockHandle().getEndOffset(),
         Math.round(
@@ -68,17 +77,13 @@ public record FileExtent(
 
   /** Returns the stored size of all deduplication records of the file. */
   public long getDeduplicationRecordBytes() {
-    return summary.summaryOffset() - summary.deduplicationOffset();
+    return summaryOffset - deduplicationOffset;
   }
 
   /** Returns all deduplication records of the file, whatever their row keys. */
   public SourceCursor streamDeduplicationRecords(FileAccess fileAccess) {
     return new StreamingCursor(
-        fileAccess,
-        file.getFileId(),
-        summary.deduplicationOffset(),
-        summary.summaryOffset(),
-        KeyBounds.ALL);
+        fileAccess, file.getFileId(), deduplicationOffset, summaryOffset, KeyBounds.ALL);
   }
 
   /** Returns a cursor at the first row at or above {@code key}, if one exists and is in memory. */

@@ -20,6 +20,7 @@ public final class FilePrefetcher {
   public static CompletableFuture<FileSummary> prefetchFile(
       BlockLoader loader, FileReference file) {
     return RequestContext.runUntilLoaded(
+        loader,
         context -> {
           FileSummary summary = loader.findSummary(file, context);
           context.throwIfBlocked();

@@ -34,6 +34,11 @@ public record FileSummary(
     SortedBlock deduplicationRecordIndex,
     @Nullable SeriesIndex seriesIndex)
     implements Cacheable {
+  /**
+   * A job ends a file at this size of {@code rowIndex}. Files of 0.2.0 and earlier can exceed it.
+   */
+  public static final int MAX_ROW_INDEX_BYTES = 4 << 20;
+
   static final int FOOTER_BYTES = 16;
 
   // The handles in the value of a partition's entry. Only row partitions have filters.

@@ -8,6 +8,12 @@ import java.util.List;
 
 /** Writes the sorted entries of one section as data blocks, grouped into partitions. */
 final class SectionWriter {
+  /** An index entry holds a whole key, so longer keys enlarge blocks to keep the fan-out. */
+  private static final int MAX_SHORT_KEY_BYTES = 128;
+
+  private static final int MIN_KEYS_PER_DATA_BLOCK = 32;
+  private static final int MIN_KEYS_PER_INDEX_BLOCK = 128;
+
   private final FileBuffer buffer;
   private final int blockBytes;
   private final List<BloomFilter.Builder> filters;
@@ -42,7 +48,7 @@ final class SectionWriter {
 
   void addEntry(Slice key, Slice value) {
     appendEntry(key, value);
-    if (dataBlock.getLength() >= blockBytes) {
+    if (isBlockFull(dataBlock, MIN_KEYS_PER_DATA_BLOCK)) {
       finishFullBlock();
     }
   }
@@ -57,9 +63,20 @@ final class SectionWriter {
 
   private void finishFullBlock() {
     finishDataBlock();
-    if (partitionIndex.getLength() >= blockBytes) {
+    if (isBlockFull(partitionIndex, MIN_KEYS_PER_INDEX_BLOCK)) {
       finishPartition();
     }
+  }
+
+  private boolean isBlockFull(ByteWriter block, int minKeyCount) {
+    return block.getLength() >= blockBytes
+        && (lastKey.getLength() <= MAX_SHORT_KEY_BYTES
+            || block.getLength() >= minKeyCount * lastKey.getLength());
+  }
+
+  /** Returns the bytes that the finished partitions add to the file's summary. */
+  int getSummaryBytes() {
+    return sectionIndex.getLength();
   }
 
   /** Writes what remains, and returns the index of the partitions. */

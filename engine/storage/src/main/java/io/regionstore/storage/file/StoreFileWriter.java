@@ -67,6 +67,11 @@ public final class StoreFileWriter {
     }
   }
 
+  /** Returns whether the row index has reached {@link FileSummary#MAX_ROW_INDEX_BYTES}. */
+  public boolean isSummaryFull() {
+    return rows.getSummaryBytes() >= FileSummary.MAX_ROW_INDEX_BYTES;
+  }
+
   /** Ends the row section. Deduplication records follow. */
   public void finishRows() {
     rowIndex = rows.finishSection();

@@ -159,7 +159,7 @@ public final class MergeJob {
 
   /** Adds at most one store file to {@code file}. The caller finishes it and sets the file id. */
   CompletableFuture<JobOutput> writeInto(PhysicalFile file) {
-    return new OutputFile(file, input.bounds(), Long.MAX_VALUE)
+    return new OutputFile(file, input.bounds(), /* isPacked= */ true)
         .writeStoreFile()
         .thenApply(
             reference -> new JobOutput(reference.stream().toList(), discardedOperationTimeNanos));
@@ -168,7 +168,7 @@ public final class MergeJob {
   private CompletableFuture<Void> writeFiles(KeyBounds bounds) {
     var file = new PhysicalFile(resources);
     createdFiles.add(file);
-    var output = new OutputFile(file, bounds, resources.maxFileBytes());
+    var output = new OutputFile(file, bounds, /* isPacked= */ false);
     return output
         .writeStoreFile()
         .thenCompose(
@@ -208,7 +208,7 @@ public final class MergeJob {
   private final class OutputFile {
     private final PhysicalFile file;
     private final StoreFileWriter writer;
-    private final long maxSizeBytes;
+    private final boolean isPacked;
     private KeyBounds bounds;
     private boolean isFull;
     private boolean hasRows;
@@ -216,7 +216,7 @@ public final class MergeJob {
     /** The entry at which the last step stopped. */
     private @Nullable LargeEntry largeEntry;
 
-    OutputFile(PhysicalFile file, KeyBounds bounds, long maxSizeBytes) {
+    OutputFile(PhysicalFile file, KeyBounds bounds, boolean isPacked) {
       this.file = file;
       this.writer =
           new StoreFileWriter(
@@ -224,7 +224,7 @@ public final class MergeJob {
               resources.blockBytes(),
               input.filter().retention().schema().getSeriesPrefixLength());
       this.bounds = bounds;
-      this.maxSizeBytes = maxSizeBytes;
+      this.isPacked = isPacked;
     }
 
     CompletableFuture<Optional<FileReference>> writeStoreFile() {
@@ -355,7 +355,9 @@ public final class MergeJob {
       }
       writer.addRow(rows.key, delta);
       hasRows = true;
-      if (file.getBuffer().getFileSizeBytes() >= maxSizeBytes) {
+      if (!isPacked
+          && (file.getBuffer().getFileSizeBytes() >= resources.maxFileBytes()
+              || writer.isSummaryFull())) {
         endFileAt(rows.key.createSuccessor());
       }
     }

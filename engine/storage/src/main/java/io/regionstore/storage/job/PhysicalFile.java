@@ -15,11 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class PhysicalFile {
   private final MergeJob.Resources resources;
-  private final FileBuffer buffer = new FileBuffer();
+  private final FileBuffer buffer;
   private @Nullable FileOutput output;
 
   PhysicalFile(MergeJob.Resources resources) {
     this.resources = resources;
+    this.buffer = new FileBuffer(resources.cache().getMaxMetadataBytesPerFile());
   }
 
   FileBuffer getBuffer() {

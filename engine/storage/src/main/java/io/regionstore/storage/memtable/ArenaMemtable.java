@@ -104,8 +104,11 @@ public final class ArenaMemtable implements Memtable {
 
   @Override
   public boolean hasRowIn(KeyRange range) {
-    return openRows(SourceQuery.forFirstRows(KeyBounds.of(range)), null).advance()
-        == SourceCursor.Step.ENTRY;
+    return hasRowIn(KeyBounds.of(range));
+  }
+
+  public boolean hasRowIn(KeyBounds bounds) {
+    return openRows(SourceQuery.forFirstRows(bounds), null).advance() == SourceCursor.Step.ENTRY;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.regionstore.storage.policy;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.runtime.Futures;
 import io.regionstore.storage.file.BlockHandle;
 import io.regionstore.storage.file.FileSummary;
 import io.regionstore.storage.file.SortedBlock;
@@ -28,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class SplitKeyFinder {
   private static final int SAMPLES_PER_SOURCE = 128;
+
+  /** Many files share this number of samples, each of which holds a key of up to 4 KiB. */
+  private static final int MAX_FILE_SAMPLE_COUNT = 4_096;
 
   /** A file with more partitions in the range is sampled by partition, and not by block. */
   private static final int MAX_LOADED_PARTITION_COUNT = 24;
@@ -56,36 +60,50 @@ public final class SplitKeyFinder {
     lowestMemtableKeys =
         findLowestKeys(
             new SourceSet(sources.loader(), sources.bounds(), sources.memtables(), List.of()),
-            new RequestContext());
+            sources.loader().createContext());
     isMemtableAscending =
         sources.memtables().stream().anyMatch(memtable -> memtable.getRows().isWrittenAscending());
   }
 
   public CompletableFuture<Optional<ByteString>> findSplitKey() {
-    return RequestContext.runUntilLoaded(this::chooseKey);
+    return sampleSources()
+        .thenCombine(
+            RequestContext.runUntilLoaded(
+                fileSources.loader(), context -> findLowestKeys(fileSources, context)),
+            this::chooseKey);
   }
 
   /** Returns no guards if keys ascend, since the region then splits above its present files. */
   public CompletableFuture<List<ByteString>> findGuards(int fileCount) {
-    return RequestContext.runUntilLoaded(
-        context -> {
-          List<List<Sample>> samplesBySource = sampleSources(context);
-          context.throwIfBlocked();
-          return samplesBySource.isEmpty() || isAscending(samplesBySource)
-              ? List.of()
-              : createGuards(samplesBySource).selectGuards(fileCount);
-        });
+    return sampleSources()
+        .thenApply(
+            samplesBySource ->
+                samplesBySource.isEmpty() || isAscending(samplesBySource)
+                    ? List.of()
+                    : createGuards(samplesBySource).selectGuards(fileCount));
   }
 
   /**
    * Returns the samples of each source that has any, newest first. A job's files are one source.
    */
-  private List<List<Sample>> sampleSources(RequestContext context) {
+  private CompletableFuture<List<List<Sample>>> sampleSources() {
+    // One context for all files would hold all their indexes at once.
+    return Futures.collectAll(
+            fileSources.files().stream()
+                .map(
+                    file ->
+                        RequestContext.runUntilLoaded(
+                            fileSources.loader(), context -> sampleFile(file, context)))
+                .toList())
+        .thenApply(this::groupSamplesBySource);
+  }
+
+  private List<List<Sample>> groupSamplesBySource(List<List<Sample>> samplesByFile) {
     var samplesBySource = new ArrayList<>(memtableSamples);
     var runSamples = new ArrayList<Sample>();
-    for (SourceSet.BoundedFile file : fileSources.files()) {
-      runSamples.addAll(0, sampleFile(file, context));
-      if (!file.reference().getContinuesRun()) {
+    for (int index = 0; index < samplesByFile.size(); index++) {
+      runSamples.addAll(0, samplesByFile.get(index));
+      if (!fileSources.files().get(index).reference().getContinuesRun()) {
         samplesBySource.add(List.copyOf(runSamples));
         runSamples.clear();
       }
@@ -102,11 +120,11 @@ public final class SplitKeyFinder {
         quantile -> ByteString.copyFrom(findQuantile(samples, quantile)));
   }
 
-  private Optional<ByteString> chooseKey(RequestContext context) {
-    List<List<Sample>> samplesBySource = sampleSources(context);
+  private Optional<ByteString> chooseKey(
+      List<List<Sample>> samplesBySource, List<byte[]> lowestFileKeys) {
     var lowestKeys = new TreeSet<>(KEY_ORDER);
     lowestKeys.addAll(lowestMemtableKeys);
-    lowestKeys.addAll(findLowestKeys(fileSources, context));
+    lowestKeys.addAll(lowestFileKeys);
     if (lowestKeys.size() < 2) {
       return Optional.empty();
     }
@@ -187,15 +205,20 @@ public final class SplitKeyFinder {
     int lastIndex =
         Math.min(partitions.findEndIndex(file.bounds()), partitions.getEntryCount() - 1);
     int partitionCount = lastIndex - firstIndex + 1;
+    int maxSampleCount =
+        Math.clamp(
+            MAX_FILE_SAMPLE_COUNT / fileSources.files().size(),
+            MAX_LOADED_PARTITION_COUNT,
+            SAMPLES_PER_SOURCE);
     if (partitionCount > MAX_LOADED_PARTITION_COUNT) {
-      sampleIndex(partitions, file.bounds(), SAMPLES_PER_SOURCE, samples);
+      sampleIndex(partitions, file.bounds(), maxSampleCount, samples);
       return samples;
     }
     for (int index = firstIndex; index <= lastIndex; index++) {
       BlockHandle handle = partitions.getHandle(index, FileSummary.INDEX_HANDLE);
       if (fileSources.loader().findMetadataBlock(file.reference().getFileId(), handle, context)
           instanceof SortedBlock blocks) {
-        sampleIndex(blocks, file.bounds(), SAMPLES_PER_SOURCE / partitionCount, samples);
+        sampleIndex(blocks, file.bounds(), maxSampleCount / partitionCount, samples);
       }
     }
     return samples;

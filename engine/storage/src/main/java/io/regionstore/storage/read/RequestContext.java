@@ -3,21 +3,14 @@ package io.regionstore.storage.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.runtime.ArrayScope;
-import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.WouldBlockException;
-import io.regionstore.storage.cache.BlockId;
-import io.regionstore.storage.cache.LoadedBlock;
-import io.regionstore.storage.file.ExternalValue;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import io.regionstore.storage.cache.BlockLoader;
+import io.regionstore.storage.cache.RequestBlocks;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's {@link ReadContext}. It is confined to the event loop. */
@@ -25,10 +18,7 @@ public final class RequestContext implements ReadContext {
   /** Keeps cheap filters from reading the clock for each row. */
   private static final long COST_BYTES_PER_YIELD_CHECK = 16 << 10;
 
-  /** A request that holds more bytes of external values loads those of no further row. */
-  private static final long MAX_EXTERNAL_BYTES = 8 << 20;
-
-  private List<ExternalValue> externalValues = List.of();
+  private final RequestBlocks blocks;
   private ArrayScope arrays = ArrayScope.UNPOOLED;
   private long newestLsn;
   private long filterCostBytes;
@@ -38,10 +28,13 @@ public final class RequestContext implements ReadContext {
   private @Nullable Runnable longStepListener;
   private boolean requiresCurrentRows;
   private @Nullable BackgroundResults backgroundResults;
-  private @Nullable Map<BlockId, LoadedBlock> loadedBlocks;
 
   /** Completes when the loads that the current attempt lacks have. */
   private @Nullable CompletableFuture<Void> pendingLoads;
+
+  public RequestContext(RequestBlocks blocks) {
+    this.blocks = blocks;
+  }
 
   @Override
   public long getNewestLsn() {
@@ -128,37 +121,24 @@ public final class RequestContext implements ReadContext {
     newestLsn = Math.max(newestLsn, lsn);
   }
 
-  public @Nullable LoadedBlock findLoadedBlock(BlockId id) {
-    return loadedBlocks == null ? null : loadedBlocks.get(id);
+  public RequestBlocks getBlocks() {
+    return blocks;
   }
 
-  public void retainBlock(LoadedBlock block) {
-    if (loadedBlocks == null) {
-      loadedBlocks = new HashMap<>();
-    }
-    loadedBlocks.putIfAbsent(block.getId(), block);
+  @Override
+  public boolean isAtLoadLimit() {
+    return blocks.isAtLoadLimit();
   }
 
-  boolean hasExternalValues() {
-    return !externalValues.isEmpty();
+  @Override
+  public void releaseBlocks() {
+    blocks.releaseBlocks();
+    clearPendingLoads();
   }
 
-  /** Lets the request load the values of one row, or throws {@code UNAVAILABLE}. */
-  public void admitExternalValues(List<ExternalValue> values) {
-    if (externalValues.containsAll(values)) {
-      return;
-    }
-    if (externalValues.stream().mapToLong(ExternalValue::length).sum() > MAX_EXTERNAL_BYTES) {
-      throw new StoreException(
-          ErrorCode.UNAVAILABLE, "the request has loaded too many large rows to load another");
-    }
-    externalValues = Stream.concat(externalValues.stream(), values.stream()).distinct().toList();
-  }
-
-  public void addPendingLoad(CompletableFuture<List<LoadedBlock>> load) {
-    CompletableFuture<Void> retained = load.thenAccept(blocks -> blocks.forEach(this::retainBlock));
-    pendingLoads =
-        pendingLoads == null ? retained : CompletableFuture.allOf(pendingLoads, retained);
+  /** Makes the current attempt wait for {@code load}, which is a load or its admission. */
+  public void addPendingLoad(CompletableFuture<Void> load) {
+    pendingLoads = pendingLoads == null ? load : CompletableFuture.allOf(pendingLoads, load);
   }
 
   /** Ends an attempt that has a result although it started loads. */
@@ -176,8 +156,11 @@ public final class RequestContext implements ReadContext {
   }
 
   /** Repeats {@code attempt}, with a context of its own, until it lacks no block. */
-  public static <T> CompletableFuture<T> runUntilLoaded(Function<RequestContext, T> attempt) {
-    return Futures.invoke(() -> new RequestContext().runAttempt(attempt));
+  public static <T> CompletableFuture<T> runUntilLoaded(
+      BlockLoader loader, Function<RequestContext, T> attempt) {
+    RequestContext context = loader.createContext();
+    return Futures.invoke(() -> context.runAttempt(attempt))
+        .whenComplete((_, _) -> context.releaseBlocks());
   }
 
   private <T> CompletableFuture<T> runAttempt(Function<RequestContext, T> attempt) {

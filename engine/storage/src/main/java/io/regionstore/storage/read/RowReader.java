@@ -100,6 +100,8 @@ public final class RowReader {
       sources.emitRow(key, values, context);
       loadLargeRow(values, sources.loader(), filter, context);
     }
+
+    chargeRetiredRules(filter, context);
     byte[] row = selectCells(keySlice, filter, context).toByteArray();
     releaseLargeRow();
     return row;
@@ -184,7 +186,8 @@ public final class RowReader {
           }
           examinationCostBytes =
               ROW_COST_BYTES
-                  + merger.getInputBytes() / SKIPPED_BYTES_DIVISOR
+                  + (merger.getInputBytes() + merger.takeCombinedRuleBytes())
+                      / SKIPPED_BYTES_DIVISOR
                   + (filter.spans().size() - 1L) * merger.getDeltaCount();
         }
         long filterCostBytes = context.takeFilterCostBytes();
@@ -216,6 +219,8 @@ public final class RowReader {
       rows.emitValues(values);
       loadLargeRow(values, loader, filter, context);
     }
+
+    chargeRetiredRules(filter, context);
     if (filter.selection().getIsKeysOnly()) {
       boolean isSelected =
           filter.program() == null
@@ -247,6 +252,16 @@ public final class RowReader {
     return Slice.wrap(cellBuffer);
   }
 
+  /** Counts the merges, beyond one, that the retention versions of the merger's row need. */
+  private void chargeRetiredRules(CellFilter filter, RequestContext context) {
+    long copiedBytes = merger.estimateRetirementBytes(filter);
+    if (copiedBytes > ReadContext.LONG_STEP_BYTES) {
+      context.announceLongStep();
+    }
+
+    context.addFilterCostBytes(Math.max(0, copiedBytes - merger.getInputBytes()));
+  }
+
   private boolean isLargeRow() {
     return merger.lacksExternalValue() || merger.getInputBytes() > MIN_PACED_BYTES;
   }
@@ -257,7 +272,7 @@ public final class RowReader {
     values.omitUnusedValues(merger, filter);
     if (values.getSizeBytes() > MIN_PACED_BYTES) {
       context.announceLongStep();
-      if (filter.selectsEveryColumn() && !context.hasExternalValues()) {
+      if (filter.selectsEveryColumn() && !context.getBlocks().hasExternalValues()) {
         pacer.deferDuringPause();
       }
     }

@@ -32,6 +32,7 @@ public final class DeltaMerger implements ValueSink {
   private final ByteWriter trimDeletes = new ByteWriter(0);
 
   private CellWriter cellWriter = new CellWriter();
+  private @Nullable RetiredRuleCombiner ruleCombiner;
   private boolean recordsTrimDeletes;
   private boolean hasSelectedOlderCell;
   private int readerCount;
@@ -108,6 +109,39 @@ public final class DeltaMerger implements ValueSink {
 
   public int getDeltaCount() {
     return readerCount;
+  }
+
+  /**
+   * Returns an upper bound on the bytes that applying the retired rules of {@code filter} copies.
+   * Each retention version of the row is merged together with all older ones.
+   */
+  public long estimateRetirementBytes(CellFilter filter) {
+    int currentVersion = RetentionVersions.getCurrent(filter.retention().schema());
+    long olderBytes = 0;
+    long copiedBytes = 0;
+    for (int index = readerCount - 1;
+        index >= 0 && getRetentionVersion(index) < currentVersion;
+        index--) {
+      olderBytes += readers[index].getCells().getLength();
+      if (index == 0 || getRetentionVersion(index - 1) != getRetentionVersion(index)) {
+        copiedBytes += olderBytes;
+      }
+    }
+
+    return copiedBytes;
+  }
+
+  /** Returns the encoded size of the retired rules that were combined since the last call. */
+  public long takeCombinedRuleBytes() {
+    return ruleCombiner == null ? 0 : ruleCombiner.takeCombinedBytes();
+  }
+
+  RetiredRuleCombiner getRuleCombiner() {
+    if (ruleCombiner == null) {
+      ruleCombiner = new RetiredRuleCombiner();
+    }
+
+    return ruleCombiner;
   }
 
   int getRetentionVersion(int deltaIndex) {

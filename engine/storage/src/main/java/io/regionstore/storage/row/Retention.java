@@ -64,10 +64,13 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
       case MAX_AGE_MICROS ->
           timestampMicros < nowMicros
               && Long.compareUnsigned(nowMicros - timestampMicros, rule.getMaxAgeMicros()) > 0;
-      case ANY_OF -> countSelectingRules(rule.getAnyOf(), newerVersionCount, timestampMicros) > 0;
+      case ANY_OF ->
+          hasRuleWithResult(
+              rule.getAnyOf(), newerVersionCount, timestampMicros, /* result= */ true);
       case ALL_OF ->
-          countSelectingRules(rule.getAllOf(), newerVersionCount, timestampMicros)
-              == Math.max(1, rule.getAllOf().getRulesCount());
+          rule.getAllOf().getRulesCount() > 0
+              && !hasRuleWithResult(
+                  rule.getAllOf(), newerVersionCount, timestampMicros, /* result= */ false);
       case RULE_NOT_SET -> false;
     };
   }
@@ -105,12 +108,18 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
     return rules.getRulesList().stream().mapToLong(rule -> getMaxAgeMicros(rule));
   }
 
-  private int countSelectingRules(
-      RetentionRules rules, int newerVersionCount, long timestampMicros) {
-    int count = 0;
+  /**
+   * Evaluates {@code rules} in order, up to the first for which {@link #isExpired} is {@code
+   * result}.
+   */
+  private boolean hasRuleWithResult(
+      RetentionRules rules, int newerVersionCount, long timestampMicros, boolean result) {
     for (int index = 0; index < rules.getRulesCount(); index++) {
-      count += isExpired(rules.getRules(index), newerVersionCount, timestampMicros) ? 1 : 0;
+      if (isExpired(rules.getRules(index), newerVersionCount, timestampMicros) == result) {
+        return true;
+      }
     }
-    return count;
+
+    return false;
   }
 }

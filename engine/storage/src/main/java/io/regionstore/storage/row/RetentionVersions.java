@@ -2,7 +2,6 @@ package io.regionstore.storage.row;
 
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.PackedMutations;
-import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import java.util.function.Consumer;
 
@@ -128,14 +127,17 @@ public final class RetentionVersions {
       while (startIndex > 0 && row.getRetentionVersion(startIndex - 1) <= retentionVersion) {
         startIndex--;
       }
-      RetiredRules retired = schema.getRetiredRules(retentionVersion);
+      int endVersion =
+          startIndex == 0
+              ? getCurrent(schema)
+              : Math.min(getCurrent(schema), row.getRetentionVersion(startIndex - 1));
       var survivors = new ByteWriter(0);
       row.selectDeltas(startIndex, row.getDeltaCount())
           .writeCells(
               survivors,
               filter.forRewriteOfSameColumns(
-                  new Retention(retired.getRules(), retired.getRetiredAtMicros())));
-      row.replaceOldestDeltas(startIndex, Slice.wrap(survivors), retentionVersion + 1);
+                  row.getRuleCombiner().combineRules(schema, retentionVersion, endVersion)));
+      row.replaceOldestDeltas(startIndex, Slice.wrap(survivors), endVersion);
     }
   }
 
@@ -146,6 +148,7 @@ public final class RetentionVersions {
    * that they would count.
    */
   static void writeEachRetentionVersion(DeltaMerger row, ByteWriter output, CellFilter filter) {
+    var eraser = new DeletedValueEraser();
     int endIndex = 0;
     for (int startIndex = 0; startIndex < row.getDeltaCount(); startIndex = endIndex) {
       int retentionVersion = row.getRetentionVersion(startIndex);
@@ -158,7 +161,11 @@ public final class RetentionVersions {
       writeRetentionVersion(
           output,
           retentionVersion,
-          () -> deltas.writeSingleRetentionVersion(output, retentionVersionFilter));
+          () -> {
+            int offset = output.getLength();
+            deltas.writeSingleRetentionVersion(output, retentionVersionFilter);
+            eraser.eraseDeletedValues(output, offset);
+          });
     }
   }
 

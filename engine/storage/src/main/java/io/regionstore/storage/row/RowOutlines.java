@@ -32,7 +32,8 @@ public final class RowOutlines {
   public static BitSet collectSourceIndexes(Slice mergedOutline) {
     var sourceIndexes = new BitSet();
     for (MutationCursor mutation = openMutations(mergedOutline); mutation.advance(); ) {
-      if (mutation.getType() == MutationType.SET_CELL) {
+      // DeletedValueEraser removes the tag of a cell whose value is not needed.
+      if (mutation.getType() == MutationType.SET_CELL && mutation.getValueLength() > 0) {
         sourceIndexes.set(Bytes.getInt(mutation.getArray(), mutation.getValueOffset()));
       }
     }

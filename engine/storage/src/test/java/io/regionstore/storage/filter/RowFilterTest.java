@@ -18,7 +18,6 @@ import io.regionstore.storage.TestData;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestRegion;
 import io.regionstore.storage.WouldBlockException;
-import io.regionstore.storage.read.RequestContext;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -144,7 +143,7 @@ class RowFilterTest {
                         selection,
                         TableSchema.getDefaultInstance(),
                         0,
-                        new RequestContext()))
+                        fixture.engine.createReadContext()))
         .isInstanceOf(WouldBlockException.class);
     assertThat(formatCells(region.readRow("row", selection))).isEqualTo("b1");
     assertRejected("value_pattern: '(.{1000}){2}('", "invalid row filter");

@@ -1,0 +1,78 @@
+package io.regionstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.storage.TestData.Cell;
+import io.regionstore.storage.cache.Cacheable;
+import io.regionstore.storage.file.FileBuffer;
+import io.regionstore.storage.file.StoreFileWriter;
+import io.regionstore.storage.row.Slice;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The memory that the indexes of store files take. */
+class LongKeyTest {
+  private static final TableSchema SCHEMA = TestData.createSchema(0, TestData.KEEP_ALL);
+  private static final Cell CELL = new Cell(1, "q", 1, "v");
+
+  @Test
+  void keepsTheSummaryOfLongKeysSmall() {
+    var fixture = new EngineFixture(1, SCHEMA, Map.of());
+    List<String> keys = createKeys(10_000, 4_096);
+    TestRegion region = createCompactedRegion(fixture, keys);
+
+    assertThat(measureSummaryBytes(fixture, region.files.getFirst()))
+        .isLessThan(10_000 * 4_096 / 1_000);
+    assertThat(region.scanKeys()).isEqualTo(keys);
+    assertThat(region.readRow(keys.get(5_000))).containsExactly(CELL);
+    assertThat(keys.indexOf(region.findSplitKey().orElseThrow())).isBetween(4_000, 6_000);
+  }
+
+  @Test
+  void endsAFileWhoseSummaryIsFull() {
+    var fixture = new EngineFixture(1, SCHEMA, Map.of("storage.block-size", "64B"));
+    List<String> keys = createKeys(40_000, 128);
+    TestRegion region = createCompactedRegion(fixture, keys);
+
+    assertThat(region.files)
+        .allSatisfy(file -> assertThat(measureSummaryBytes(fixture, file)).isLessThan(5 << 20));
+    assertThat(region.scanKeys()).isEqualTo(keys);
+  }
+
+  @Test
+  void retainsABoundedPartOfTheIndexesWhileWriting() {
+    var buffer = new FileBuffer(/* maxMetadataBytes= */ 1 << 20);
+    var writer = new StoreFileWriter(buffer, 8 << 10, /* seriesPrefixLength= */ 0);
+    for (String key : createKeys(20_000, 4_096)) {
+      writer.addRow(
+          Slice.wrap(TestData.toBytes(key)), Slice.wrap(TestData.packMutations(List.of(CELL))));
+    }
+
+    assertThat(
+            buffer.getMetadataBlocks().values().stream().mapToLong(Cacheable::getSizeBytes).sum())
+        .isBetween(1L, 1L << 20);
+  }
+
+  private static List<String> createKeys(int keyCount, int keyBytes) {
+    return IntStream.range(0, keyCount)
+        .mapToObj(index -> "k".repeat(keyBytes - 8) + "%08d".formatted(index))
+        .toList();
+  }
+
+  private static TestRegion createCompactedRegion(EngineFixture fixture, List<String> keys) {
+    var region = new TestRegion(fixture, KeyRange.ALL);
+    keys.forEach(key -> region.writeRow(key, CELL));
+    region.flushMemtables();
+    region.compactFiles(0, region.files.size());
+    return region;
+  }
+
+  private static long measureSummaryBytes(EngineFixture fixture, FileReference file) {
+    return ((Cacheable) fixture.await(fixture.engine.prefetchFile(file))).getSizeBytes();
+  }
+}
