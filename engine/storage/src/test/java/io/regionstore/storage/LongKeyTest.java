@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.cache.Cacheable;
@@ -40,8 +42,42 @@ class LongKeyTest {
     TestRegion region = createCompactedRegion(fixture, keys);
 
     assertThat(region.files)
+        .hasSize(2)
         .allSatisfy(file -> assertThat(measureSummaryBytes(fixture, file)).isLessThan(5 << 20));
     assertThat(region.scanKeys()).isEqualTo(keys);
+  }
+
+  /** A packed file has no limit on its summary, like the files of 0.2.0. */
+  @Test
+  void readsAndCompactsAFileWithAnOversizedSummary() {
+    var fixture = new EngineFixture(1, SCHEMA, Map.of("storage.block-size", "64B"));
+    List<String> keys = createKeys(40_000, 128);
+    var region = new TestRegion(fixture, TestData.createRange("", "z"));
+    keys.forEach(key -> region.writeRow(key, CELL));
+    RowEntryCursor entry =
+        TestData.createEntry(keys.getFirst(), 7, fixture.nowMicros * 1000, "", List.of(CELL));
+    region.applyEntry(entry);
+    TestRegion.flushTogether(
+        List.of(region, new TestRegion(fixture, TestData.createRange("z", ""))));
+    fixture.restartEngine();
+
+    assertThat(measureSummaryBytes(fixture, region.files.getFirst())).isLessThan(2 << 20);
+    assertThat(region.scanKeys()).isEqualTo(keys);
+    assertThat(region.scanKeys(ScanRequest.newBuilder().setIsReverse(true)))
+        .isEqualTo(keys.reversed());
+    assertThat(keys)
+        .allMatch(
+            key ->
+                region.readRow(key).equals(List.of(CELL))
+                    && region.readRow(key + "absent").isEmpty());
+    assertThat(region.applyEntry(entry)).isFalse();
+
+    String splitKey = region.findSplitKey().orElseThrow();
+    TestRegion upperDaughter = region.splitAt(splitKey).getLast();
+    upperDaughter.compactFiles(0, 1);
+    assertThat(keys.indexOf(splitKey)).isBetween(18_000, 22_000);
+    assertThat(upperDaughter.scanKeys())
+        .isEqualTo(keys.subList(keys.indexOf(splitKey), keys.size()));
   }
 
   @Test

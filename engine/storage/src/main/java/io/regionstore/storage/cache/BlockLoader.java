@@ -10,6 +10,7 @@ import io.regionstore.storage.file.BlockCodec;
 import io.regionstore.storage.file.BlockHandle;
 import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.file.FileSummary;
+import io.regionstore.storage.file.PartitionGroups;
 import io.regionstore.storage.file.SortedBlock;
 import io.regionstore.storage.read.RequestContext;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class BlockLoader {
    */
   private static final int SUMMARY_SHARE_DIVISOR = 256;
 
+  private static final long ESTIMATED_INDEX_BLOCK_BYTES = 8 << 10;
   private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
 
   private final FileAccess fileAccess;
@@ -69,6 +71,37 @@ public final class BlockLoader {
   public DecodedBlockCache.@Nullable Entry findSummaryEntry(FileReference file) {
     return cache.findDecodedEntry(
         file.getFileId(), BlockId.getSummaryOffset(file.getStartOffset()));
+  }
+
+  /**
+   * Looks up the index of the partition, or with {@code isGroup} the group, at {@code entryIndex}.
+   */
+  public @Nullable SortedBlock findPartitionIndex(
+      long fileId,
+      SortedBlock sectionIndex,
+      int entryIndex,
+      boolean isGroup,
+      RequestContext context) {
+    BlockHandle firstHandle = sectionIndex.getHandle(entryIndex, FileSummary.INDEX_HANDLE);
+    if (!isGroup) {
+      return (SortedBlock) findMetadataBlock(fileId, firstHandle, context);
+    }
+
+    // No stored block starts at this offset.
+    var id = new BlockId(fileId, firstHandle.offset() + 1);
+    Cacheable groupIndex = findInMemory(fileId, id.offset(), /* countsAsUse= */ true, context);
+    if (groupIndex == null && !joinLoad(id, context)) {
+      List<BlockHandle> handles = sectionIndex.listHandles(entryIndex);
+      startLoad(
+          List.of(id),
+          ESTIMATED_INDEX_BLOCK_BYTES * handles.size(),
+          () ->
+              PartitionGroups.readGroupIndex(fileAccess, fileId, handles)
+                  .thenApply(block -> cacheDecodedBlock(id, block)),
+          context);
+    }
+
+    return (SortedBlock) groupIndex;
   }
 
   /** Looks up an index or a filter. */
@@ -271,18 +304,30 @@ public final class BlockLoader {
             tail -> {
               BlockHandle handle = FileSummary.decodeFooter(tail, file);
               return handle.offset() < tailOffset
-                  ? fileAccess
-                      .read(file.getFileId(), handle.offset(), handle.length())
-                      .thenApply(bytes -> cacheSummary(id, handle, bytes, 0))
+                  ? readSummaryBlock(id, handle)
                   : completedFuture(
                       cacheSummary(id, handle, tail, (int) (handle.offset() - tailOffset)));
             });
   }
 
+  private CompletableFuture<List<LoadedBlock>> readSummaryBlock(BlockId id, BlockHandle handle) {
+    Supplier<CompletableFuture<List<LoadedBlock>>> read =
+        () ->
+            fileAccess
+                .read(id.fileId(), handle.offset(), handle.length())
+                .thenApply(bytes -> cacheSummary(id, handle, bytes, 0));
+    return handle.length() > FileSummary.MAX_ROW_INDEX_BYTES
+        ? cache.getLargeValueBudget().runTask(handle.length(), read)
+        : read.get();
+  }
+
   private List<LoadedBlock> cacheSummary(BlockId id, BlockHandle handle, byte[] bytes, int offset) {
     BlockCodec.verifyBlock(bytes, offset, id.fileId(), handle);
-    var summary = new LoadedBlock(id, BlockCodec.decodeBlock(bytes, offset, id.fileId()));
-    cache.addDecodedBlock(id, summary.decodeBlock());
-    return List.of(summary);
+    return cacheDecodedBlock(id, BlockCodec.decodeBlock(bytes, offset, id.fileId()));
+  }
+
+  private List<LoadedBlock> cacheDecodedBlock(BlockId id, Cacheable block) {
+    cache.addDecodedBlock(id, block);
+    return List.of(new LoadedBlock(id, block));
   }
 }

@@ -18,6 +18,9 @@ public final class ReadBudget {
   private static final int CACHE_SHARE_DIVISOR = 4;
   private static final long MIN_CAPACITY_BYTES = 8 << 20;
 
+  /** The heap that a server requires for requests does not grow with its cache. */
+  private static final long MAX_CAPACITY_BYTES = 32 << 20;
+
   private record Waiter(long sizeBytes, CompletableFuture<Void> wakeup) {}
 
   private final Executor eventLoop;
@@ -32,7 +35,8 @@ public final class ReadBudget {
 
   public ReadBudget(Executor eventLoop, long cacheBytes) {
     this.eventLoop = eventLoop;
-    this.capacityBytes = Math.max(MIN_CAPACITY_BYTES, cacheBytes / CACHE_SHARE_DIVISOR);
+    this.capacityBytes =
+        Math.clamp(cacheBytes / CACHE_SHARE_DIVISOR, MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES);
   }
 
   public long getUsedBytes() {

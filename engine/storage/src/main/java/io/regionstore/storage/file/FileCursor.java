@@ -32,6 +32,7 @@ public final class FileCursor extends SourceCursor {
   private @Nullable SortedBlock block;
   private int entryIndex;
 
+  private boolean hasPartitionGroups;
   private boolean hasSeriesFilter;
   private int rowsPerBlock;
   private int returnedRowCount;
@@ -172,10 +173,13 @@ public final class FileCursor extends SourceCursor {
     if (summary == null) {
       return Step.BLOCKED;
     }
-    hasSeriesFilter = summary.seriesPrefixLength() == query.filterKey().length;
+    hasPartitionGroups = summary.hasPartitionGroups();
+    hasSeriesFilter =
+        !hasPartitionGroups && summary.seriesPrefixLength() == query.filterKey().length;
     Step step =
         switch (query.target()) {
-          case ROW -> testFilter(summary, FileSummary.KEY_FILTER_HANDLE);
+          case ROW ->
+              hasPartitionGroups ? Step.ENTRY : testFilter(summary, FileSummary.KEY_FILTER_HANDLE);
           case SERIES ->
               hasSeriesFilter && query.seriesRowCount() == 0
                   ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE)
@@ -214,11 +218,8 @@ public final class FileCursor extends SourceCursor {
       return Step.END;
     }
     partition =
-        (SortedBlock)
-            loader.findMetadataBlock(
-                file.getFileId(),
-                parent.getHandle(partitionIndex, FileSummary.INDEX_HANDLE),
-                context);
+        loader.findPartitionIndex(
+            file.getFileId(), parent, partitionIndex, hasPartitionGroups, context);
     if (partition == null) {
       return Step.BLOCKED;
     }

@@ -36,7 +36,7 @@ public final class FilePrefetcher {
     KeyBounds bounds = KeyBounds.of(file);
     SortedBlock rowIndex = summary.rowIndex();
     int partitionIndex = rowIndex.findCeilingIndex(bounds.start());
-    if (!rowIndex.hasEntry(partitionIndex)) {
+    if (summary.hasPartitionGroups() || !rowIndex.hasEntry(partitionIndex)) {
       return;
     }
     int filterHandleIndex =

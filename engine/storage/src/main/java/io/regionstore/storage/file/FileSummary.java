@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param deduplicationOffset where the row section ends and the deduplication record section starts
  * @param seriesPrefixLength the length of the keys in the series filters, or 0 if there are none
  * @param rowsPerBlock the mean, at least 1, from which a scan derives how far to read ahead
+ * @param hasPartitionGroups whether the indexes list {@link PartitionGroups}, which are never
+ *     stored
  */
 public record FileSummary(
     long deduplicationOffset,
@@ -32,7 +34,8 @@ public record FileSummary(
     int rowsPerBlock,
     SortedBlock rowIndex,
     SortedBlock deduplicationRecordIndex,
-    @Nullable SeriesIndex seriesIndex)
+    @Nullable SeriesIndex seriesIndex,
+    boolean hasPartitionGroups)
     implements Cacheable {
   /**
    * A job ends a file at this size of {@code rowIndex}. Files of 0.2.0 and earlier can exceed it.
@@ -57,14 +60,16 @@ public record FileSummary(
   static FileSummary decode(byte[] content) {
     var reader = new ByteReader();
     reader.reset(content, 0, content.length);
+    boolean isOversized = content.length > PartitionGroups.MAX_UNGROUPED_SUMMARY_BYTES;
     return new FileSummary(
         reader.readLong(),
         reader.readLong(),
         reader.readVarint(),
         reader.readVarint(),
-        readIndex(reader),
-        readIndex(reader),
-        reader.hasRemaining() ? SeriesIndex.decode(reader) : null);
+        readIndex(reader, isOversized),
+        readIndex(reader, isOversized),
+        reader.hasRemaining() ? SeriesIndex.decode(reader) : null,
+        isOversized);
   }
 
   byte[] encode() {
@@ -117,9 +122,11 @@ public record FileSummary(
         + (seriesIndex == null ? 0 : seriesIndex.slots().length);
   }
 
-  private static SortedBlock readIndex(ByteReader reader) {
+  private static SortedBlock readIndex(ByteReader reader, boolean isOversized) {
     var content = new Slice();
     content.readField(reader);
-    return SortedBlock.decode(content.toByteArray());
+    return isOversized
+        ? PartitionGroups.groupPartitions(content)
+        : SortedBlock.decode(content.toByteArray());
   }
 }

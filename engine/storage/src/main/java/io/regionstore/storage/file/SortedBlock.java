@@ -8,6 +8,8 @@ import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.PlainCells;
 import io.regionstore.storage.row.Slice;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +130,15 @@ public final class SortedBlock implements Cacheable {
     var value = new Slice();
     readValue(index, value);
     return BlockHandle.decode(content, value.getOffset() + handleIndex * BlockHandle.ENCODED_BYTES);
+  }
+
+  /** Returns all handles in the value of an index entry. */
+  public List<BlockHandle> listHandles(int index) {
+    var value = new Slice();
+    readValue(index, value);
+    return IntStream.range(0, value.getLength() / BlockHandle.ENCODED_BYTES)
+        .mapToObj(handleIndex -> getHandle(index, handleIndex))
+        .toList();
   }
 
   /** Returns the cell index of a large delta. Call it on the event loop. */

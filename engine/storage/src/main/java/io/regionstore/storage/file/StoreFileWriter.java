@@ -101,7 +101,8 @@ public final class StoreFileWriter {
             rows.getEntriesPerBlock(),
             requireNonNull(rowIndex),
             deduplicationRecordIndex,
-            seriesIndex.buildIndex()));
+            seriesIndex.buildIndex(),
+            /* hasPartitionGroups= */ false));
   }
 
   /** Returns the finished file's reference, without its file id, or nothing if it is empty. */

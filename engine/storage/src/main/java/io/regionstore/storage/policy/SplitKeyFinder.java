@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.runtime.Futures;
-import io.regionstore.storage.file.BlockHandle;
 import io.regionstore.storage.file.FileSummary;
 import io.regionstore.storage.file.SortedBlock;
 import io.regionstore.storage.memtable.ArenaMemtable;
@@ -215,9 +214,16 @@ public final class SplitKeyFinder {
       return samples;
     }
     for (int index = firstIndex; index <= lastIndex; index++) {
-      BlockHandle handle = partitions.getHandle(index, FileSummary.INDEX_HANDLE);
-      if (fileSources.loader().findMetadataBlock(file.reference().getFileId(), handle, context)
-          instanceof SortedBlock blocks) {
+      SortedBlock blocks =
+          fileSources
+              .loader()
+              .findPartitionIndex(
+                  file.reference().getFileId(),
+                  partitions,
+                  index,
+                  summary.hasPartitionGroups(),
+                  context);
+      if (blocks != null) {
         sampleIndex(blocks, file.bounds(), maxSampleCount / partitionCount, samples);
       }
     }
