@@ -28,6 +28,9 @@ final class CompactionScheduler {
    */
   private static final int TARGET_MEAN_FILE_COUNT = 16;
 
+  /** Planning takes time for each family of each file, and a record has bytes for each. */
+  private static final long RECORD_BYTES_PER_CHECK = 4 << 20;
+
   private final HostContext host;
   private final Compactor compactor;
   private final WriteAdmission writeAdmission;
@@ -87,7 +90,7 @@ final class CompactionScheduler {
   }
 
   private void startCompactions() {
-    cursor.takeNextRegions().forEach(this::updateAssessment);
+    cursor.takeNextRegions(RECORD_BYTES_PER_CHECK).forEach(this::updateAssessment);
     host.engine().setCompactionBacklog(getBacklogBytes());
     for (int count = 0; count < RegionCursor.REGIONS_PER_CHECK && hasFreeSlot(); count++) {
       Assessment assessment = findStartablePlan().orElse(null);

@@ -20,8 +20,18 @@ final class RegionCursor {
 
   /** Returns the next regions. Some may have been closed since the rotation began. */
   List<Region> takeNextRegions() {
+    return takeNextRegions(/* maxRecordBytes= */ Long.MAX_VALUE);
+  }
+
+  /** Also ends at the region with which the sizes of their records reach {@code maxRecordBytes}. */
+  List<Region> takeNextRegions(long maxRecordBytes) {
     List<Region> regions = remainingRegions.isEmpty() ? index.listAll() : remainingRegions;
-    int count = Math.min(REGIONS_PER_CHECK, regions.size());
+    int maxCount = Math.min(REGIONS_PER_CHECK, regions.size());
+    int count = 0;
+    for (long recordBytes = 0; count < maxCount && recordBytes < maxRecordBytes; count++) {
+      recordBytes += regions.get(count).getRecord().getSerializedSize();
+    }
+
     remainingRegions = regions.subList(count, regions.size());
     return regions.subList(0, count);
   }

@@ -36,7 +36,11 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
 
   /** Returns the rule of a family, or null if the schema lacks the family. */
   public @Nullable RetentionRule findRule(int familyId) {
-    for (int index = 0; index < schema.getFamiliesCount(); index++) {
+    int familyCount = schema.getFamiliesCount();
+    // Ids count from 1, and each dropped family lowers the indexes of the later ones.
+    int index = Math.max(0, Math.min(familyId, familyCount));
+    for (int count = 0; count < familyCount; count++) {
+      index = (index == 0 ? familyCount : index) - 1;
       if (schema.getFamilies(index).getFamilyId() == familyId) {
         return schema.getFamilies(index).getRetention();
       }
