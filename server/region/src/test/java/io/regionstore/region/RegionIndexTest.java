@@ -61,6 +61,18 @@ class RegionIndexTest {
   }
 
   @Test
+  void endsAStepAtTheLimitOnRecordBytes() {
+    for (int key = 0; key < 5; key++) {
+      addRegion(createRange(key, key + 1));
+    }
+    var cursor = new RegionCursor(index);
+    long recordBytes = index.listAll().getFirst().getRecord().getSerializedSize();
+
+    assertThat(cursor.takeNextRegions(3 * recordBytes)).isEqualTo(index.listAll().subList(0, 3));
+    assertThat(cursor.takeNextRegions(1)).isEqualTo(index.listAll().subList(3, 4));
+  }
+
+  @Test
   void notifiesListenersOfRemoval() {
     var removedRegions = new ArrayList<Region>();
     index.addRemovalListener(removedRegions::add);
