@@ -17,9 +17,18 @@ import org.junit.jupiter.api.Test;
 class LongPageTest {
   private static final Scan LONG_SCAN = Scan.ALL.withLimit(1_000);
 
+  /** The rows stay in the memtable, because a page also ends at a block that is not cached. */
   private final ScriptedCluster script =
       new ScriptedCluster(
-          1, ScriptedCluster.defineTable(), Map.of("storage.scan-page-size", "10000B"));
+          1,
+          ScriptedCluster.defineTable(),
+          Map.of(
+              "storage.scan-page-size",
+              "10000B",
+              "region.flush-size",
+              "16MiB",
+              "region.log-max-size",
+              "64MiB"));
 
   @BeforeEach
   void writeRows() {
