@@ -28,6 +28,15 @@ final class CommitQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitQueue.class);
   private static final Duration LOST_REGION_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * Bounds the new records of a commit. Each then fits a metadata row of 32 MiB, and a split's
+   * daughters fit a write of 64 MiB together with the row of their parent.
+   */
+  static final long MAX_COMMIT_BYTES = 30 << 20;
+
+  /** The most that a new redo point, owner, epoch, version and commit id add to a record. */
+  private static final long MAX_OWNERSHIP_CHANGE_BYTES = 64;
+
   /** The definite result of a commit. */
   sealed interface Outcome {}
 
@@ -68,7 +77,8 @@ final class CommitQueue {
 
   /**
    * Replaces the records of {@code regions}. The caller runs exclusively, or has the regions to
-   * itself. The future never fails.
+   * itself. The future fails, with {@code UNAVAILABLE} and no effect, only if the replacements
+   * exceed {@link #MAX_COMMIT_BYTES}. The claim, move or rollback of a single region never does.
    */
   CompletableFuture<Outcome> commit(List<Region> regions, List<RegionRecord> replacements) {
     return commitJobOutput(regions, replacements, Optional.empty());
@@ -80,6 +90,16 @@ final class CommitQueue {
    */
   CompletableFuture<Outcome> commitJobOutput(
       List<Region> regions, List<RegionRecord> replacements, Optional<AppliedRetention> retention) {
+    if (isTooLarge(regions, replacements)) {
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE,
+          "the commit of %d regions, such as %s, has %d bytes of records, and the limit is %d"
+              .formatted(
+                  regions.size(),
+                  regions.getFirst(),
+                  sumRecordBytes(replacements),
+                  MAX_COMMIT_BYTES));
+    }
     CommitRequest.Builder builder = startRequest();
     retention.ifPresent(builder::setAppliedRetention);
     return commit(
@@ -87,10 +107,23 @@ final class CommitQueue {
   }
 
   /**
-   * As {@link #commit}, but any conflict is {@link Superseded} and leaves the regions as they are.
+   * As {@link #commit}, but any conflict, or an excessive size, is {@link Superseded} and leaves
+   * the regions as they are.
    */
   CompletableFuture<Outcome> tryCommit(List<Region> regions, List<RegionRecord> replacements) {
-    return commit(startRequest(), regions, replacements, _ -> new Superseded());
+    return isTooLarge(regions, replacements)
+        ? CompletableFuture.completedFuture(new Superseded())
+        : commit(startRequest(), regions, replacements, _ -> new Superseded());
+  }
+
+  private static boolean isTooLarge(List<Region> regions, List<RegionRecord> replacements) {
+    long firstRecordBytes = regions.getFirst().getRecord().getSerializedSize();
+    return sumRecordBytes(replacements)
+        > Math.max(MAX_COMMIT_BYTES, firstRecordBytes + MAX_OWNERSHIP_CHANGE_BYTES);
+  }
+
+  private static long sumRecordBytes(List<RegionRecord> records) {
+    return records.stream().mapToLong(RegionRecord::getSerializedSize).sum();
   }
 
   private CompletableFuture<Outcome> commit(

@@ -6,7 +6,7 @@ import java.util.function.ToLongFunction;
 
 /** Divides a flush into jobs, each of which writes one physical file and makes one commit. */
 final class FlushBatches {
-  /** Bounds the size of a commit. */
+  /** Bounds the rows of a commit. {@link CommitBatches} bounds their bytes. */
   static final int MAX_REGIONS_PER_JOB = 512;
 
   /**

@@ -117,6 +117,9 @@ final class Flusher {
         regions.stream().filter(region -> region.getFrozenMemtableCount() > 0).toList();
     return Futures.awaitAll(
         FlushBatches.partition(frozenRegions, Region::getUnflushedBytes).stream()
+            .flatMap(
+                batch ->
+                    CommitBatches.partitionByRecordBytes(host, batch, region -> region).stream())
             .map(batch -> startJob(batch, throttle))
             .toList());
   }

@@ -116,6 +116,8 @@ final class JobCommitter {
 
   private CompletableFuture<RegionRecord> createReplacement(Heir heir) {
     JobOutput output = heir.result.output();
+    // If this commit is too large, the job is repeated in smaller batches.
+    heir.region.reserveReferences(output.files().size());
     return host.engine()
         .narrowReferences(
             output.files(), heir.region.getRange(), host.cluster().getClusterTimeMicros())

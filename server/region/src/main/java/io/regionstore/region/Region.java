@@ -68,6 +68,9 @@ final class Region {
   private Job lastFlush = Job.createEnded();
   private Job lastCompaction = Job.createEnded();
 
+  /** The new file references for which {@link CommitBatches} reserves bytes in a commit. */
+  private int reservedReferenceCount = 1;
+
   /** Empty unless the region has split. */
   private final List<Region> daughters = new ArrayList<>(0);
 
@@ -401,6 +404,14 @@ final class Region {
 
   void setLastFlush(Job flush) {
     lastFlush = flush;
+  }
+
+  int getReservedReferenceCount() {
+    return reservedReferenceCount;
+  }
+
+  void reserveReferences(int referenceCount) {
+    reservedReferenceCount = Math.max(reservedReferenceCount, referenceCount);
   }
 
   Job getLastCompaction() {

@@ -181,7 +181,7 @@ final class RegionReleaser {
   }
 
   /** Runs {@code step} on the moves to each target. Its failure ends only those moves. */
-  private static CompletableFuture<Void> runPerTarget(
+  private CompletableFuture<Void> runPerTarget(
       List<Move> moves, Function<List<Move>, CompletableFuture<?>> step) {
     Collection<List<Move>> groups =
         moves.stream()
@@ -191,13 +191,23 @@ final class RegionReleaser {
         groups.stream()
             .map(
                 group ->
-                    Futures.invoke(() -> step.apply(group).thenRun(() -> {}))
+                    runPerCommitBatch(group, step)
                         .exceptionally(
                             failure -> {
                               group.forEach(move -> move.result.completeExceptionally(failure));
                               return null;
                             }))
             .toList());
+  }
+
+  /** Runs {@code step} on one sublist after another, each of which fits a request and a commit. */
+  private CompletableFuture<Void> runPerCommitBatch(
+      List<Move> moves, Function<List<Move>, CompletableFuture<?>> step) {
+    CompletableFuture<Void> completion = Futures.completedVoid();
+    for (List<Move> batch : CommitBatches.partitionByRecordBytes(host, moves, Move::region)) {
+      completion = completion.thenCompose(_ -> step.apply(batch).thenRun(() -> {}));
+    }
+    return completion;
   }
 
   private CompletableFuture<?> requestPrefetch(List<Move> moves) {

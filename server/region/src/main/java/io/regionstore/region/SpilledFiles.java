@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.Gatherers;
 
 /**
  * The files to which one {@link Recovery} has written its memtables. No record names them until
@@ -36,10 +35,8 @@ final class SpilledFiles {
     this.flusher = flusher;
     this.jobCommitter = jobCommitter;
     commitGroups =
-        regions.stream()
-            .map(RegionOutput::new)
-            .gather(Gatherers.windowFixed(FlushBatches.MAX_REGIONS_PER_JOB))
-            .toList();
+        CommitBatches.partitionByRecordBytes(
+            host, regions.stream().map(RegionOutput::new).toList(), RegionOutput::origin);
   }
 
   boolean hasSpilled() {

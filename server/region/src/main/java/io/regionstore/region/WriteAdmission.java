@@ -9,6 +9,12 @@ final class WriteAdmission {
   private static final long MAX_PENDING_LOG_BYTES = 64 << 20;
   private static final int LOG_LIMIT_FACTOR = 4;
 
+  /**
+   * Keeps a region splittable within {@link CommitQueue#MAX_COMMIT_BYTES} under any limit on its
+   * file count. The default of 200 references of the largest size stays below it.
+   */
+  private static final int MAX_RECORD_BYTES = 13 << 20;
+
   /** Above the share at which flushes run at full speed. */
   private static final double YIELDING_LIMIT_SHARE = 0.85;
 
@@ -71,13 +77,15 @@ final class WriteAdmission {
     if (operationTimeNanos <= discardedTimeNanos && clientId != RowEntryCursor.NO_CLIENT_ID) {
       return Rejections.createStaleOperationId(discardedTimeNanos);
     }
-    if (region.getRecord().getFilesCount() > maxFileCount) {
+    if (region.getRecord().getFilesCount() > maxFileCount
+        || region.getRecord().getSerializedSize() > MAX_RECORD_BYTES) {
       return Rejections.createOverloaded(OverloadCause.FILE_COUNT);
     }
     return null;
   }
 
   boolean isNearFileLimit(Region region) {
-    return region.getRecord().getFilesCount() > maxFileCount / 2;
+    return region.getRecord().getFilesCount() > maxFileCount / 2
+        || region.getRecord().getSerializedSize() > MAX_RECORD_BYTES / 2;
   }
 }

@@ -1,0 +1,23 @@
+# A flush commit over 64 MiB ended the term of every master
+
+Two independent model testers flushed 512 regions with keys of 4 KiB on one shard. After 13 to 17 flushes, the master resigned with "the write request has 68057642 bytes",
+and the region server repeated the commit at each successor.
+
+**Cause.** A commit has whole region records, and each file reference has two row keys. Flushes, spilled replays and moves were bounded by their region count.
+The master applied a transaction before it knew whether the write would be accepted, and a failed write ends the term.
+
+**Fix.**
+
+- `CommitBatches` groups regions by record bytes plus their largest next reference, before any file is written, since a packed file must enter in one commit.
+- Splits during a job, or many spills, can defeat that estimate. `CommitQueue` sends nothing above 30 MiB. The job fails, and its regions reserve more for the next attempt.
+  A claim falls back to one commit per region.
+- A region whose record exceeds 13 MiB rejects writes, so it stays splittable under any `region.max-file-count`.
+- `MetadataStore` rejects an oversized edit of any origin before it changes the state. A new master rolls back pending drops one table at a time.
+
+**Wrong guess.** The first test used only `table flush`, and passed without the fix: the master had begun to divide those requests. It now ends with an automatic flush.
+
+**Cost.** Large records need more commits and physical files per flush. An oversized spill repeats its replay. The tester's 36th flush took 4.6 s on four shared CPUs.
+
+**Remains.** If one flush or replay of a single region adds over 17 MiB of references, which needs a `storage.max-file-size` far below the default, that job can fail repeatedly. No term ends.
+
+**Tests.** The three cases of `LargeCommitTest`, and `LargeClusterTest.rejectsOversizedRowAndKeepsTerm`, failed without the fix. The spill ended 165 terms in a simulated minute.
