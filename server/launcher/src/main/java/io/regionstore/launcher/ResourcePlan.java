@@ -121,7 +121,11 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           // Queued appends can fill the heap in a burst. It returns to the smaller size afterwards.
           case FILE_SERVER -> getG1Options(FILE_SERVER_USUAL_HEAP_BYTES);
           case GATEWAY -> List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn128m");
-          case MASTER, COORDINATOR ->
+          // A serial collection of 600 MB of metadata outlasts the default failure timeout.
+          case MASTER ->
+              List.of(
+                  "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-Xms48m", "-XX:TieredStopAtLevel=1");
+          case COORDINATOR ->
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
         });
     if (role == Role.FILE_SERVER || role == Role.REGION_SERVER) {

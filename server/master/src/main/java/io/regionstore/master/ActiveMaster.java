@@ -38,6 +38,8 @@ final class ActiveMaster {
   final MergeCoordinator merges;
   final StatusReporter statusReporter;
   final ConsistencyChecker checker;
+  final CheckScheduler checkScheduler;
+  final PendingRequestLimiter requestLimiter;
   final SnapshotCollector snapshotCollector;
   private final MetadataStore store;
   private final MapPublisher publisher;
@@ -60,9 +62,10 @@ final class ActiveMaster {
     clock = new ClusterClock(term, store, clockVoters);
     monitor = new ServerMonitor(term, store, publisher, clock, clockVoters);
     var reconciler = new Reconciler(term, store, monitor, logService);
-    recovery = new ServerRecovery(term, store, monitor, logService, reconciler);
+    var priorities = new TakeoverPriorities(store.getState(), monitor.getLocatedRegionIds());
+    recovery = new ServerRecovery(term, store, monitor, logService, reconciler, priorities);
     balancer = new Balancer(term, store.getState(), monitor);
-    var splitResolver = new SplitResolver(term, store);
+    var splitResolver = new SplitResolver(term, store, priorities);
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
     var references = new MetadataReferences(term, stores, fileService, logService);
     var repairer = new FileRepairer(term.getContext(), fileService, references);
@@ -83,6 +86,8 @@ final class ActiveMaster {
     checker =
         new ConsistencyChecker(
             term, stores, recovery, splitResolver, merges, fileService, logService, repairer);
+    checkScheduler = new CheckScheduler(store, fileService, checker::checkCluster);
+    requestLimiter = new PendingRequestLimiter(term.getHeapBytes(), store.getState());
 
     new GarbageCollector(term, store, fileService, logService).start();
     clock.start();
@@ -191,10 +196,13 @@ final class ActiveMaster {
           .setClusterTimeMicros(clock.isAvailable() ? clock.getTimeMicros() : 0)
           .build();
     }
-    return publisher
-        .getMap()
-        .locate(request, clock.getTimeMicros())
-        .orElseThrow(() -> MetadataState.createMissingTableError(request.getTableName()));
+    LocateResponse response =
+        publisher
+            .getMap()
+            .locate(request, clock.getTimeMicros())
+            .orElseThrow(() -> MetadataState.createMissingTableError(request.getTableName()));
+    monitor.getLocatedRegionIds().addLocatedRegion(response);
+    return response;
   }
 
   private static CompletableFuture<WriteAheadLog> createLog(

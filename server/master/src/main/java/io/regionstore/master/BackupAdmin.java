@@ -40,6 +40,7 @@ final class BackupAdmin {
   private final ClusterClock clock;
   private final FileServiceClient fileService;
   private final SnapshotQuota quota;
+  private final TableQuota tableQuota;
 
   BackupAdmin(
       MasterTerm term,
@@ -55,6 +56,7 @@ final class BackupAdmin {
     this.clock = clock;
     this.fileService = fileService;
     quota = new SnapshotQuota(term, snapshots);
+    tableQuota = new TableQuota(term, state);
   }
 
   CompletableFuture<BeginBackupResponse> beginBackup(BeginBackupRequest request) {
@@ -136,7 +138,12 @@ final class BackupAdmin {
     if (state.findTable(tableName) != null) {
       throw TableCreator.createExistingTableError(tableName);
     }
-    quota.checkCapacity(request.getRegionCount(), request.getRegionRecordBytes());
+    quota.checkCapacity(
+        SnapshotSummary.Cause.RESTORE, request.getRegionCount(), request.getRegionRecordBytes());
+    // A lower bound, before any file is sent. The clone checks the records themselves.
+    tableQuota.checkCapacity(
+        tableName,
+        MetadataSize.estimateMinSize(request.getRegionCount(), request.getRegionRecordBytes()));
     IdCounters counters =
         state.getCounters().toBuilder()
             .setLastSnapshotId(state.getCounters().getLastSnapshotId() + 1)
@@ -179,7 +186,7 @@ final class BackupAdmin {
             .findFirst()
             .orElse(ByteString.EMPTY),
         request.getRegionsList());
-    quota.checkCapacity(request.getRegionsList());
+    quota.checkCapacity(SnapshotSummary.Cause.RESTORE, request.getRegionsList());
     for (RegionRecord region : request.getRegionsList()) {
       SnapshotWriter.appendRegion(summary, RecordTransitions.copyForSnapshot(region), edit);
     }

@@ -7,7 +7,6 @@ import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.log.LogService;
 import io.regionstore.protocol.CheckReport;
-import io.regionstore.protocol.CheckReports;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RedoPoint;
@@ -15,7 +14,6 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.protocol.SplitInTransition;
 import io.regionstore.protocol.TableSchema;
-import io.regionstore.runtime.PeriodicTasks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +37,6 @@ import java.util.stream.Collectors;
  */
 final class ConsistencyChecker {
   private static final Duration MAX_SETTLING_TIME = Duration.ofSeconds(30);
-  private static final Duration FULL_DISK_REPORT_DELAY = Duration.ofSeconds(5);
   private static final int MAX_REPORTED_VIOLATIONS = 1_000;
   private static final int MAX_GARBAGE_SAMPLE_COUNT = 10;
 
@@ -75,27 +72,6 @@ final class ConsistencyChecker {
   }
 
   CompletableFuture<CheckReport> checkCluster() {
-    CompletableFuture<CheckReport> report = checkInvariants();
-    PeriodicTasks.repeatAtInterval(
-        term.getLoop(),
-        FULL_DISK_REPORT_DELAY,
-        () -> !report.isDone() && term.isActive(),
-        () -> reportFullDisks(report));
-    return report;
-  }
-
-  /** The check waits for the metadata to be durable, which full disks prevent indefinitely. */
-  private void reportFullDisks(CompletableFuture<CheckReport> report) {
-    List<String> serverNames = fileService.listServersBlockingMetadata();
-    if (!serverNames.isEmpty()) {
-      report.complete(
-          CheckReports.createUnverifiedReport(
-              "AVAILABLE: the disks of %s are too full for the metadata log, so the other invariants and the counts are not verified"
-                  .formatted(serverNames)));
-    }
-  }
-
-  private CompletableFuture<CheckReport> checkInvariants() {
     return store
         .read(this::takeSnapshot)
         .thenCompose(

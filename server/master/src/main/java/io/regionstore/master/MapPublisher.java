@@ -21,6 +21,9 @@ final class MapPublisher {
    */
   private static final int HISTORY_WEIGHT_MARGIN = 50_000;
 
+  /** The retained updates may have this many bytes more than half of the packed snapshot. */
+  private static final long HISTORY_MARGIN_BYTES = 8 << 20;
+
   private static final int MAX_ADVERTISED_SERVERS = 64;
 
   private final MasterTerm term;
@@ -29,6 +32,7 @@ final class MapPublisher {
   private final Deque<RetainedUpdate> history = new ArrayDeque<>();
   private final long initialDigest;
   private int historyWeight;
+  private long historyBytes;
   private long lastSchemaChangeVersion;
   private boolean isPackingSnapshot;
 
@@ -154,7 +158,9 @@ final class MapPublisher {
     history.addLast(
         new RetainedUpdate(LocationBlocks.packLocations(update), 10 + update.getLocationsCount()));
     historyWeight += history.getLast().weight();
-    if (historyWeight > getMaxHistoryWeight() && !isPackingSnapshot) {
+    historyBytes += history.getLast().update().getSerializedSize();
+    if ((historyWeight > getMaxHistoryWeight() || historyBytes > getMaxHistoryBytes())
+        && !isPackingSnapshot) {
       isPackingSnapshot = true;
       ClusterMapUpdate snapshot = map.createSnapshot();
       term.runInBackground(
@@ -169,11 +175,17 @@ final class MapPublisher {
     return state.getRegionCount() + HISTORY_WEIGHT_MARGIN;
   }
 
+  private long getMaxHistoryBytes() {
+    return packedSnapshot.getSerializedSize() / 2 + HISTORY_MARGIN_BYTES;
+  }
+
   private void replaceSnapshot(ClusterMapUpdate snapshot) {
     packedSnapshot = snapshot;
-    while (historyWeight > getMaxHistoryWeight() / 2
+    while ((historyWeight > getMaxHistoryWeight() / 2 || historyBytes > getMaxHistoryBytes() / 2)
         && history.getFirst().update().getVersion() <= snapshot.getVersion()) {
-      historyWeight -= history.removeFirst().weight();
+      RetainedUpdate removed = history.removeFirst();
+      historyWeight -= removed.weight();
+      historyBytes -= removed.update().getSerializedSize();
     }
   }
 

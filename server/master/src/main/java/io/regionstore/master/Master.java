@@ -97,7 +97,7 @@ public final class Master implements Service {
         AdminMethods.READ_SNAPSHOT,
         (master, request) -> master.snapshotAdmin.readSnapshot(request));
     serveIfActive(AdminMethods.GET_CLUSTER_STATUS, (master, request) -> master.getClusterStatus());
-    serveIfActive(AdminMethods.CHECK, (master, request) -> master.checker.checkCluster());
+    serveIfActive(AdminMethods.CHECK, (master, request) -> master.checkScheduler.requestCheck());
     serveBackupMethods();
     election.start();
     return Futures.completedVoid();
@@ -196,7 +196,7 @@ public final class Master implements Service {
 
   private <Q, R> void serveIfActive(
       RpcMethod<Q, R> method, BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler) {
-    context.transport().serve(method, request -> invokeIfActive(handler, request));
+    context.transport().serve(method, request -> invokeIfActive(method, handler, request));
   }
 
   private <Q extends Message, R> void serveChange(
@@ -208,11 +208,15 @@ public final class Master implements Service {
   }
 
   private <Q, R> CompletableFuture<R> invokeIfActive(
-      BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler, Q request) {
+      RpcMethod<Q, R> method,
+      BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler,
+      Q request) {
     ActiveMaster master = election.findActiveMaster();
     return master == null
         ? Futures.fail(ErrorCode.UNAVAILABLE, context.name() + " is not the active master")
-        : master.term.bind(Futures.invoke(() -> handler.apply(master, request)));
+        : master.term.bind(
+            master.requestLimiter.runRequest(
+                method, request, () -> handler.apply(master, request)));
   }
 
   private <R> CompletableFuture<R> rejectWrite(long tableId) {

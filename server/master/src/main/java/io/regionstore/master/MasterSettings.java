@@ -75,8 +75,14 @@ public final class MasterSettings {
       Setting.ofSize(
           "master.snapshot-memory",
           "1GiB",
-          "The memory for the metadata of all snapshots, of which at most a quarter of the heap is used. Above it, new snapshots are rejected,"
-              + " and old undo snapshots are dropped.");
+          "The memory for the metadata of all snapshots, of which at most a quarter of the heap is used. Above it, old undo snapshots are dropped."
+              + " A new snapshot is rejected if the requested ones alone would exceed it. Running backups and restores have a further quarter of it.");
+
+  public static final Setting<Long> MAX_HEAP_SIZE =
+      Setting.ofSize(
+          "master.max-heap-size",
+          "1024GiB",
+          "The master derives its memory limits from this or from its JVM's heap, whichever is smaller. If the masters' heaps differ, set it to the smallest.");
 
   public static final List<Setting<?>> ALL =
       List.of(
@@ -87,6 +93,7 @@ public final class MasterSettings {
           CLOCK_STEP_DELAY,
           UNDO_PERIOD,
           SNAPSHOT_MEMORY,
+          MAX_HEAP_SIZE,
           MERGE_ENABLED,
           MERGE_QUIET_TIME,
           MERGE_BOUNDARY_AGE,

@@ -62,6 +62,11 @@ final class MasterTerm {
     return context.settings().get(setting);
   }
 
+  /** Returns the heap size from which the limits on metadata and pending requests follow. */
+  long getHeapBytes() {
+    return Math.min(getSetting(MasterSettings.MAX_HEAP_SIZE), Runtime.getRuntime().maxMemory());
+  }
+
   void reachFailpoint(Failpoint failpoint) {
     context.environment().reachFailpoint(failpoint);
   }

@@ -50,6 +50,7 @@ final class MetadataState {
   private final ReferenceCounts referenceCounts = new ReferenceCounts();
   private final Map<String, ClockVoter> clockVotersByName = new TreeMap<>();
   private final SnapshotIndex snapshots = new SnapshotIndex(referenceCounts);
+  private MetadataSize tablesSize = MetadataSize.ZERO;
   private long clusterTimeMicros;
   private ClockSteps clockSteps = ClockSteps.getDefaultInstance();
   private IdCounters counters = IdCounters.getDefaultInstance();
@@ -227,6 +228,11 @@ final class MetadataState {
     return clockSteps;
   }
 
+  /** Returns the size of the rows of all tables, without their snapshots. */
+  MetadataSize getTablesSize() {
+    return tablesSize;
+  }
+
   int getRegionCount() {
     return regionsById.size();
   }
@@ -308,6 +314,7 @@ final class MetadataState {
   }
 
   private void addToIndexes(MetadataRow row) {
+    tablesSize = tablesSize.addSize(MetadataSize.estimateRowSize(row));
     switch (row.getContentCase()) {
       case COUNTERS -> counters = row.getCounters();
       case TABLE -> {
@@ -346,6 +353,7 @@ final class MetadataState {
   }
 
   private void removeFromIndexes(MetadataRow row) {
+    tablesSize = tablesSize.subtractSize(MetadataSize.estimateRowSize(row));
     switch (row.getContentCase()) {
       case TABLE -> {
         tablesByName.remove(row.getTable().getSchema().getName());

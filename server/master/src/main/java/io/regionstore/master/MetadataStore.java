@@ -7,10 +7,13 @@ import io.regionstore.protocol.CommitResponse;
 import io.regionstore.region.MetadataCommitter;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +38,11 @@ final class MetadataStore implements MetadataCommitter {
   private final MetadataStorage storage;
   private final List<Consumer<List<RowChange>>> listeners = new ArrayList<>();
   private final Deque<Batch> queuedBatches = new ArrayDeque<>();
+
+  /** The start of each write and read barrier in progress, oldest first. */
+  private final SequencedMap<Long, Long> startNanosByOperationId = new LinkedHashMap<>();
+
+  private long lastOperationId;
   private int queuedChangeCount;
   private @Nullable Batch writingBatch;
 
@@ -61,15 +69,22 @@ final class MetadataStore implements MetadataCommitter {
   }
 
   /**
-   * Runs {@code transaction} now and applies its edit, unless it throws. Its result or exception is
-   * released once the edit is durable or, without one, after a read barrier.
+   * Runs {@code transaction} now and applies its edit, unless it throws or the edit is too large.
+   * Its result or exception is released once the edit is durable or, without one, after a read
+   * barrier.
    */
   <T> CompletableFuture<T> transact(Function<MetadataEdit, T> transaction) {
     if (!term.isActive()) {
       return Futures.fail(ErrorCode.UNAVAILABLE, "the master has resigned");
     }
     var edit = new MetadataEdit();
-    CompletableFuture<T> result = Futures.invoke(() -> completedFuture(transaction.apply(edit)));
+    CompletableFuture<T> result =
+        Futures.invoke(
+            () -> {
+              T value = transaction.apply(edit);
+              edit.checkSize();
+              return completedFuture(value);
+            });
     if (result.isCompletedExceptionally() || edit.getRowsByKey().isEmpty()) {
       return probe().thenCompose(_ -> result);
     }
@@ -113,7 +128,21 @@ final class MetadataStore implements MetadataCommitter {
   @Override
   public CompletableFuture<Void> probe() {
     return CompletableFuture.allOf(
-        awaitDurable(), term.require(storage.awaitReadBarrier(), "a read barrier"));
+        awaitDurable(), trackOperation(term.require(storage.awaitReadBarrier(), "a read barrier")));
+  }
+
+  /** Returns the age of the oldest write or read barrier in progress, or zero. */
+  Duration getStallDuration() {
+    return startNanosByOperationId.isEmpty()
+        ? Duration.ZERO
+        : Duration.ofNanos(
+            term.getNowNanos() - startNanosByOperationId.sequencedValues().getFirst());
+  }
+
+  private CompletableFuture<Void> trackOperation(CompletableFuture<Void> operation) {
+    long operationId = ++lastOperationId;
+    startNanosByOperationId.put(operationId, term.getNowNanos());
+    return operation.whenComplete((_, _) -> startNanosByOperationId.remove(operationId));
   }
 
   private void enqueueChanges(List<RowChange> changes) {
@@ -136,7 +165,7 @@ final class MetadataStore implements MetadataCommitter {
     writingBatch = batch;
     queuedChangeCount -= batch.changes.size();
     CompletableFuture<Void> written =
-        term.bind(Futures.invoke(() -> storage.writeChanges(batch.changes)))
+        trackOperation(term.bind(Futures.invoke(() -> storage.writeChanges(batch.changes))))
             .thenRun(
                 () -> {
                   // Commit point: every later master loads these changes.

@@ -3,6 +3,7 @@ package io.regionstore.master;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.regionstore.metadata.RecentRegionIds;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.HeartbeatResponse;
@@ -69,6 +70,8 @@ final class ServerMonitor {
   private LongConsumer deathListener = _ -> {};
   private final Map<Address, ServerWeight> weightsByAddress = new HashMap<>();
   private final ReplayPeriod replayPeriod;
+  private final RecentRegionIds locatedRegionIds =
+      new RecentRegionIds(TakeoverPriorities.MAX_REGION_COUNT);
   private long lastJoinNanos;
 
   /** The dead servers that can still acknowledge requests, each with its last known map version. */
@@ -206,6 +209,11 @@ final class ServerMonitor {
 
   Duration computeSharedPauseMargin() {
     return detector.computeSharedPauseMargin();
+  }
+
+  /** Returns the regions that clients have looked up last, at any server. */
+  RecentRegionIds getLocatedRegionIds() {
+    return locatedRegionIds;
   }
 
   long getLastJoinNanos() {
@@ -448,6 +456,7 @@ final class ServerMonitor {
       session.latency.recordRoundTrip(nowNanos - sendNanos);
     }
     session.mapDigest = response.getMapDigest();
+    response.getLocatedRegionIdsList().forEach(locatedRegionIds::addId);
     boolean hasNewerMap = response.getMapVersion() > session.mapVersion;
     // Responses can overtake each other, and a map's version never falls within a term.
     session.mapVersion = Math.max(session.mapVersion, response.getMapVersion());

@@ -43,6 +43,7 @@ final class ServerRecovery {
   private final LogService logService;
   private final Reconciler reconciler;
   private final TakeoverScheduler scheduler;
+  private final TakeoverPriorities priorities;
   private final Map<Long, Long> startNanosByServerId = new HashMap<>();
   private final Map<Long, Long> fenceStartNanosByLogId = new HashMap<>();
 
@@ -51,13 +52,15 @@ final class ServerRecovery {
       MetadataStore store,
       ServerMonitor monitor,
       LogService logService,
-      Reconciler reconciler) {
+      Reconciler reconciler,
+      TakeoverPriorities priorities) {
     this.term = term;
     this.store = store;
     this.state = store.getState();
     this.monitor = monitor;
     this.logService = logService;
     this.reconciler = reconciler;
+    this.priorities = priorities;
     scheduler = new TakeoverScheduler(term, state, monitor);
   }
 
@@ -173,7 +176,7 @@ final class ServerRecovery {
       long serverId, List<Long> newOwnerIds) {
     term.reachFailpoint(Failpoint.TAKEOVER_LOG_FENCED);
     var records = new ArrayList<RegionRecord>();
-    for (RegionRecord record : Reconciler.selectFirstBatch(state.getOwnedRegions(serverId))) {
+    for (RegionRecord record : priorities.selectNextBatch(serverId)) {
       long newOwnerId = newOwnerIds.get(records.size() % newOwnerIds.size());
       records.add(RecordTransitions.takeOver(record, newOwnerId));
     }

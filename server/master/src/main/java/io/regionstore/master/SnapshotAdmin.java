@@ -11,6 +11,7 @@ import io.regionstore.protocol.SnapshotPage;
 import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.TaskLimiter;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,6 +23,9 @@ final class SnapshotAdmin {
   private final RegionAdmin regionAdmin;
   private final SnapshotWriter writer;
   private final SnapshotQuota quota;
+
+  /** One copy at a time, because the quota counts a snapshot only once its copy is complete. */
+  private final TaskLimiter copyLimiter = new TaskLimiter(1);
 
   SnapshotAdmin(
       MasterTerm term, MetadataStore store, RegionAdmin regionAdmin, SnapshotWriter writer) {
@@ -91,7 +95,7 @@ final class SnapshotAdmin {
                   TableIds.getRequestedTable(state, request.getTableName(), request.getTableId())
                       .getSchema()
                       .getTableId();
-              quota.checkCapacity(state.getTableRegions(tableId));
+              quota.checkCapacity(cause, state.getTableRegions(tableId));
               return tableId;
             })
         .thenCompose(
@@ -99,11 +103,18 @@ final class SnapshotAdmin {
                 regionAdmin
                     .flushRegions(tableId)
                     .thenCompose(
-                        _ ->
-                            writer.writeSnapshot(
-                                tableId,
-                                (snapshot, edit) ->
-                                    commitSnapshot(request, cause, snapshot, edit))));
+                        _ -> copyLimiter.submit(() -> copyWithinQuota(request, cause, tableId))));
+  }
+
+  private CompletableFuture<SnapshotSummary> copyWithinQuota(
+      CreateSnapshotRequest request, SnapshotSummary.Cause cause, long tableId) {
+    Optional<SnapshotSummary> earlier = findEarlierAttempt(request);
+    if (earlier.isPresent()) {
+      return store.read(earlier::get);
+    }
+    quota.checkCapacity(cause, state.getTableRegions(tableId));
+    return writer.writeSnapshot(
+        tableId, (snapshot, edit) -> commitSnapshot(request, cause, snapshot, edit));
   }
 
   private SnapshotSummary commitSnapshot(
@@ -115,7 +126,7 @@ final class SnapshotAdmin {
     if (earlier.isPresent()) {
       return earlier.get();
     }
-    quota.checkCapacity(state.getTableRegions(snapshot.getSchema().getTableId()));
+    quota.checkCapacity(cause, state.getTableRegions(snapshot.getSchema().getTableId()));
     snapshot
         .setCreateRequestId(request.getRequestId())
         .getSummaryBuilder()

@@ -25,6 +25,8 @@ final class SnapshotIndex {
   /** The creations and clones that run in this term. It is never stored. */
   private final Map<Long, Integer> pinCountsBySnapshotId = new HashMap<>();
 
+  private final Map<Long, MetadataSize> cloneSizesBySnapshotId = new HashMap<>();
+
   SnapshotIndex(ReferenceCounts referenceCounts) {
     this.referenceCounts = referenceCounts;
   }
@@ -41,12 +43,26 @@ final class SnapshotIndex {
     regionsBySnapshotId
         .computeIfAbsent(region.getSnapshotId(), _ -> new TreeMap<>())
         .put(region.getIndex(), region);
-    referenceCounts.addSnapshotRegion(MetadataRows.parseRecord(region));
+    RegionRecord record = MetadataRows.parseRecord(region);
+    referenceCounts.addSnapshotRegion(record);
+    cloneSizesBySnapshotId.merge(
+        region.getSnapshotId(), MetadataSize.estimateRegionSize(record), MetadataSize::addSize);
   }
 
   void removeRegion(SnapshotRegion region) {
     MetadataState.removeFromGroup(regionsBySnapshotId, region.getSnapshotId(), region.getIndex());
-    referenceCounts.removeSnapshotRegion(MetadataRows.parseRecord(region));
+    RegionRecord record = MetadataRows.parseRecord(region);
+    referenceCounts.removeSnapshotRegion(record);
+    cloneSizesBySnapshotId.merge(
+        region.getSnapshotId(),
+        MetadataSize.estimateRegionSize(record),
+        MetadataSize::subtractSize);
+    cloneSizesBySnapshotId.remove(region.getSnapshotId(), MetadataSize.ZERO);
+  }
+
+  /** Returns the size of the regions of a clone of the snapshot. */
+  MetadataSize getCloneSize(long snapshotId) {
+    return cloneSizesBySnapshotId.getOrDefault(snapshotId, MetadataSize.ZERO);
   }
 
   /** Returns the snapshots, oldest first. */

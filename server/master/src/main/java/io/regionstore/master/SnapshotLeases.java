@@ -64,7 +64,6 @@ final class SnapshotLeases {
   }
 
   private static boolean hasLease(SnapshotRecord snapshot) {
-    SnapshotSummary.Cause cause = snapshot.getSummary().getCause();
-    return cause == SnapshotSummary.Cause.BACKUP || cause == SnapshotSummary.Cause.RESTORE;
+    return SnapshotQuota.isTemporaryCause(snapshot.getSummary().getCause());
   }
 }

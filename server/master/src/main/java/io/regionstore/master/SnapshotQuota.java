@@ -3,7 +3,9 @@ package io.regionstore.master;
 import static io.regionstore.runtime.StoreException.checkArgument;
 
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.SnapshotSummary;
 import java.util.Collection;
+import java.util.function.Predicate;
 
 /**
  * Bounds the metadata of all snapshots, which the master holds in memory and loads in a failover.
@@ -21,11 +23,13 @@ final class SnapshotQuota {
   private final SnapshotIndex snapshots;
   private final long maxBytes;
 
+  /** What backups and restores may use beyond {@link #maxBytes}, without any eviction. */
+  private final long temporaryReserveBytes;
+
   SnapshotQuota(MasterTerm term, SnapshotIndex snapshots) {
     this.snapshots = snapshots;
-    maxBytes =
-        Math.min(
-            term.getSetting(MasterSettings.SNAPSHOT_MEMORY), Runtime.getRuntime().maxMemory() / 4);
+    maxBytes = Math.min(term.getSetting(MasterSettings.SNAPSHOT_MEMORY), term.getHeapBytes() / 4);
+    temporaryReserveBytes = maxBytes / 4;
   }
 
   static long estimateRegionBytes(RegionRecord record) {
@@ -38,28 +42,49 @@ final class SnapshotQuota {
         + snapshot.getSummary().getMemoryBytes();
   }
 
+  static boolean isUndoCause(SnapshotSummary.Cause cause) {
+    return cause == SnapshotSummary.Cause.DROP || cause == SnapshotSummary.Cause.ALTER;
+  }
+
+  static boolean isTemporaryCause(SnapshotSummary.Cause cause) {
+    return cause == SnapshotSummary.Cause.BACKUP || cause == SnapshotSummary.Cause.RESTORE;
+  }
+
   /** Returns the bytes above the limit. It is negative while there is free capacity. */
   long computeExcessBytes() {
-    return snapshots.getRecords().stream().mapToLong(SnapshotQuota::estimateSnapshotBytes).sum()
+    return sumBytes(_ -> true)
+        - Math.min(sumBytes(SnapshotQuota::isTemporaryCause), temporaryReserveBytes)
         - maxBytes;
   }
 
-  /** Throws {@code INVALID_ARGUMENT} if a snapshot of {@code regions} would exceed the limit. */
-  void checkCapacity(Collection<RegionRecord> regions) {
+  /**
+   * Throws {@code INVALID_ARGUMENT} if a snapshot of {@code regions} would exceed the limit. Undo
+   * snapshots do not count, because the {@link UndoExpirer} drops the oldest above the limit.
+   */
+  void checkCapacity(SnapshotSummary.Cause cause, Collection<RegionRecord> regions) {
     checkCapacity(
-        regions.size(), regions.stream().mapToLong(RegionRecord::getSerializedSize).sum());
+        cause, regions.size(), regions.stream().mapToLong(RegionRecord::getSerializedSize).sum());
   }
 
   /** {@code recordBytes} is the serialized size of all {@code regionCount} records. */
-  void checkCapacity(int regionCount, long recordBytes) {
+  void checkCapacity(SnapshotSummary.Cause cause, int regionCount, long recordBytes) {
+    long newBytes = SNAPSHOT_OVERHEAD_BYTES + regionCount * REGION_OVERHEAD_BYTES + recordBytes;
+    long requestedBytes = sumBytes(other -> other == SnapshotSummary.Cause.REQUEST);
+    long temporaryExcessBytes = sumBytes(SnapshotQuota::isTemporaryCause) - temporaryReserveBytes;
     long excessBytes =
-        computeExcessBytes()
-            + SNAPSHOT_OVERHEAD_BYTES
-            + regionCount * REGION_OVERHEAD_BYTES
-            + recordBytes;
+        isTemporaryCause(cause)
+            ? newBytes + temporaryExcessBytes + Math.min(0, requestedBytes - maxBytes)
+            : newBytes + Math.max(0, temporaryExcessBytes) + requestedBytes - maxBytes;
     checkArgument(
         excessBytes <= 0,
         "the snapshots' metadata would exceed its limit of %d bytes by %d: drop a snapshot, or raise %s and the master's heap"
             .formatted(maxBytes, excessBytes, MasterSettings.SNAPSHOT_MEMORY.key()));
+  }
+
+  private long sumBytes(Predicate<SnapshotSummary.Cause> causeFilter) {
+    return snapshots.getRecords().stream()
+        .filter(snapshot -> causeFilter.test(snapshot.getSummary().getCause()))
+        .mapToLong(SnapshotQuota::estimateSnapshotBytes)
+        .sum();
   }
 }

@@ -23,12 +23,14 @@ final class SplitResolver {
 
   private final MasterTerm term;
   private final MetadataStore store;
+  private final TakeoverPriorities priorities;
   private final SplitJournal journal;
   private final AgeTracker ages = new AgeTracker();
 
-  SplitResolver(MasterTerm term, MetadataStore store) {
+  SplitResolver(MasterTerm term, MetadataStore store, TakeoverPriorities priorities) {
     this.term = term;
     this.store = store;
+    this.priorities = priorities;
     journal = new SplitJournal(term.getContext().coordinationStore());
   }
 
@@ -53,6 +55,7 @@ final class SplitResolver {
     return listSplits()
         .thenCompose(
             splits -> {
+              splits.forEach(priorities::recordSplit);
               ages.setPresentIds(
                   splits.stream().map(SplitInTransition::getLowerDaughterId).toList(),
                   term.getNowNanos());

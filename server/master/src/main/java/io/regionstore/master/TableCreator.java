@@ -13,7 +13,10 @@ import io.regionstore.region.RegionIds;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +43,10 @@ final class TableCreator {
   private final ServerMonitor monitor;
   private final ClusterClock clock;
   private final KeyedSequencer requestsByName;
+  private final TableQuota quota;
+
+  /** The size of the regions that each creation in progress has yet to write. */
+  private final Map<Long, MetadataSize> reservedSizesByTableId = new HashMap<>();
 
   TableCreator(MetadataStore store, ServerMonitor monitor, ClusterClock clock) {
     this.store = store;
@@ -47,23 +54,31 @@ final class TableCreator {
     this.monitor = monitor;
     this.clock = clock;
     requestsByName = new KeyedSequencer(store.getTerm());
+    quota = new TableQuota(store.getTerm(), state);
   }
 
   /** Completes when the table and all its regions are durable. */
   CompletableFuture<TableSchema> createTable(CreateTableRequest request) {
     TableSchema schema = SchemaRules.createSchema(request.getSchema(), /* tableId= */ 0);
-    Stream<RegionRecord> contents =
+    List<RegionRecord> contents =
         SchemaRules.divideKeySpace(request.getSplitKeysList()).stream()
             .map(
                 range ->
                     RegionRecord.newBuilder()
                         .setStartKey(range.start())
                         .setEndKey(range.end())
-                        .build());
+                        .build())
+            .toList();
+    MetadataSize regionsSize =
+        contents.stream()
+            .map(MetadataSize::estimateRegionSize)
+            .reduce(MetadataSize.ZERO, MetadataSize::addSize);
     return runCreation(
         schema.getName(),
         request.getRequestId(),
-        edit -> beginCreation(schema, request.getRequestId(), contents, _ -> {}, edit));
+        edit ->
+            beginCreation(
+                schema, request.getRequestId(), contents.stream(), regionsSize, _ -> {}, edit));
   }
 
   /** As {@link #createTable}, with the regions and files of a snapshot. */
@@ -147,6 +162,7 @@ final class TableCreator {
             snapshot.getSchema().toBuilder().setName(request.getNewTableName()).build(),
             request.getRequestId(),
             snapshots.streamRegionRecords(snapshotId, /* startIndex= */ 0),
+            snapshots.getCloneSize(snapshotId),
             lastEdit -> {
               if (request.getDropsSnapshot()) {
                 lastEdit.removeRow(MetadataRows.of(snapshot));
@@ -172,8 +188,13 @@ final class TableCreator {
       TableSchema schema,
       long requestId,
       Stream<RegionRecord> contents,
+      MetadataSize regionsSize,
       Consumer<MetadataEdit> commitAction,
       MetadataEdit edit) {
+    MetadataSize tableSize = regionsSize.addSize(MetadataSize.estimateSchemaSize(schema));
+    quota.checkCapacity(
+        schema.getName(),
+        reservedSizesByTableId.values().stream().reduce(tableSize, MetadataSize::addSize));
     IdCounters counters = state.getCounters();
     // With the time in it, an id that a client has cached names no table of another cluster, nor
     // one
@@ -210,6 +231,7 @@ final class TableCreator {
             .setCreateRequestId(requestId)
             .build();
     state.beginTableCreation(tableId);
+    reservedSizesByTableId.put(tableId, regionsSize);
     return addNextRegions(new Creation(table, regions, commitAction), edit);
   }
 
@@ -219,16 +241,20 @@ final class TableCreator {
         : CompletableFuture.completedFuture(creation.table.getSchema());
   }
 
-  private static Creation addNextRegions(Creation creation, MetadataEdit edit) {
+  private Creation addNextRegions(Creation creation, MetadataEdit edit) {
+    long tableId = creation.table.getSchema().getTableId();
     for (var batch = new RegionBatch(); !batch.isFull() && creation.remainingRegions.hasNext(); ) {
       RegionRecord record = creation.remainingRegions.next();
       batch.addRecord(record);
+      reservedSizesByTableId.merge(
+          tableId, MetadataSize.estimateRegionSize(record), MetadataSize::subtractSize);
       edit.putRow(MetadataRows.of(record));
     }
     if (!creation.remainingRegions.hasNext()) {
       // Commit point: without this row, the next master removes the regions as those of a drop.
       edit.putRow(MetadataRows.of(creation.table));
       creation.commitAction.accept(edit);
+      reservedSizesByTableId.remove(tableId);
     }
     return creation;
   }

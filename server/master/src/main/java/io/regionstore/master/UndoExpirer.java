@@ -3,7 +3,6 @@ package io.regionstore.master;
 import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.client.FileServiceClient;
-import io.regionstore.protocol.SnapshotSummary;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -155,10 +154,7 @@ final class UndoExpirer {
 
   private List<SnapshotRecord> listUndoSnapshots() {
     return snapshots.getRecords().stream()
-        .filter(
-            snapshot ->
-                snapshot.getSummary().getCause() == SnapshotSummary.Cause.DROP
-                    || snapshot.getSummary().getCause() == SnapshotSummary.Cause.ALTER)
+        .filter(snapshot -> SnapshotQuota.isUndoCause(snapshot.getSummary().getCause()))
         .toList();
   }
 

@@ -9,6 +9,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -59,11 +60,17 @@ final class UndoSnapshots {
 
   /** Lets tables take writes again whose drop an earlier term has left unfinished. */
   CompletableFuture<Void> rollBackPendingDrops() {
-    return store.update(
-        edit ->
-            state
-                .getTables()
-                .forEach(table -> clearPendingDrop(table.getSchema().getTableId(), edit)));
+    // One transaction for each table, because all schemas together may not fit a write.
+    List<Long> tableIds =
+        state.getTables().stream()
+            .map(TableRecord::getSchema)
+            .filter(TableSchema::hasPendingDrop)
+            .map(TableSchema::getTableId)
+            .toList();
+    return Futures.awaitAll(
+        tableIds.stream()
+            .map(tableId -> store.update(edit -> clearPendingDrop(tableId, edit)))
+            .toList());
   }
 
   /**

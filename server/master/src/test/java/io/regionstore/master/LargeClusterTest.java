@@ -12,6 +12,7 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.MoveRegionRequest;
 import io.regionstore.protocol.RegionSummary;
+import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Futures;
@@ -248,6 +249,23 @@ class LargeClusterTest {
                 .toList()));
 
     assertThat(rowCounts).containsExactly(1, 2, 2, 1);
+  }
+
+  @Test
+  void rejectsOversizedRowAndKeepsTerm() {
+    var cluster = new TestCluster(1, 1, Map.of());
+    long initialTerm = cluster.getMasterRecord().getTerm();
+    RegisterRequest request =
+        RegisterRequest.newBuilder().setName("n".repeat(33 << 20)).setAddress("host:1").build();
+
+    Throwable failure =
+        cluster.simulation.awaitFailure(
+            cluster.sendToMaster(ClusterMethods.REGISTER, request, TestCluster.TIMEOUT),
+            TestCluster.TIMEOUT);
+
+    assertThat(failure).hasMessageContaining("the metadata row has");
+    cluster.createTable(1);
+    assertThat(cluster.getMasterRecord().getTerm()).isEqualTo(initialTerm);
   }
 
   /** Returns once some, but not all, of the new table's regions are in the metadata. */

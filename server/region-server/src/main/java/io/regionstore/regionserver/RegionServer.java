@@ -10,6 +10,7 @@ import io.regionstore.log.LogService;
 import io.regionstore.log.ReplicatedLogService;
 import io.regionstore.log.WriteAheadLog;
 import io.regionstore.metadata.MasterRegistry;
+import io.regionstore.metadata.RecentRegionIds;
 import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMethods;
@@ -96,6 +97,8 @@ public final class RegionServer implements Service {
 
   /** The last incarnation whose map has had every schema change, or 0. */
   private long lookupServerId;
+
+  private final RecentRegionIds locatedRegionIds = new RecentRegionIds(/* maxCount= */ 64);
 
   private boolean isRegistering;
   private boolean isDraining;
@@ -343,6 +346,7 @@ public final class RegionServer implements Service {
         .setIsNewProcess(isNewProcess)
         .setIsWarmingUp(isWarmingUp && isNewProcess)
         .setRequests(requests)
+        .addAllLocatedRegionIds(locatedRegionIds.drainIds())
         .addAllSplits(request.getIsReportRequested() ? incarnation.host.reportSplits() : List.of())
         .addAllRegions(
             request.getIsReportRequested() ? incarnation.host.reportRegions() : List.of())
@@ -387,8 +391,9 @@ public final class RegionServer implements Service {
 
   /** Only the master can say that a table does not exist. */
   private CompletableFuture<LocateResponse> locateInMap(LocateRequest request) {
-    return cluster
-        .locate(request)
+    Optional<LocateResponse> response = cluster.locate(request);
+    response.ifPresent(locatedRegionIds::addLocatedRegion);
+    return response
         .map(CompletableFuture::completedFuture)
         .orElseGet(() -> master.call(DataMethods.LOCATE, request));
   }
