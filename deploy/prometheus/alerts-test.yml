@@ -5,6 +5,9 @@ tests:
     interval: 1m
     input_series:
       - {series: regionstore_master_active, values: 1x90}
+      - {series: 'regionstore_ready{role="coordinator"}', values: 1x40 0 1x48}
+      - {series: regionstore_operational_failure_domains, values: 3x40 1 2x48}
+      - {series: regionstore_log_stall_seconds, values: 0x40 5 0x48}
       - {series: regionstore_split_journal_age_seconds, values: 0 11 0x88}
       - {series: regionstore_under_replicated_files, values: 0x80 7x5 0x3}
       - {series: regionstore_table_reference_bytes, values: 9e9x30 1e8x10 9e9x48}
@@ -39,7 +42,22 @@ tests:
           - {labels: '{alertname="RegionstoreFileServerFull"}', value: 1}
           - {labels: '{alertname="RegionstoreRegionsNotServed"}', value: 1}
           - {labels: '{alertname="RegionstoreNoActiveMaster"}', value: 1}
+          - {labels: '{alertname="RegionstoreNoCoordinatorQuorum"}', value: 1}
           - {labels: '{alertname="RegionstoreProcessDown"}', value: 1}
+  - name: a lost quorum raises a critical alert while a master is active
+    interval: 1m
+    input_series:
+      - {series: regionstore_master_active, values: 1x2}
+      - {series: 'regionstore_ready{role="coordinator"}', values: 0x2}
+      - {series: regionstore_operational_failure_domains, values: 1x2}
+      - {series: regionstore_log_stall_seconds, values: 5+60x2}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="RegionstoreNoFileServerQuorum"}', value: 1}
+          - {labels: '{alertname="RegionstoreNoCoordinatorQuorum"}', value: 1}
+          - {labels: '{alertname="RegionstoreLogStalled"}', value: 1}
   - name: a wait raises one alert that names the node, also while the masters take turns
     interval: 30s
     input_series:

@@ -27,6 +27,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} files have no reachable replica"
+      - alert: RegionstoreNoFileServerQuorum
+        expr: max(regionstore_operational_failure_domains) < 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Reads and writes need file servers in 2 failure domains, and have {{ $value }}"
+      - alert: RegionstoreNoCoordinatorQuorum
+        expr: absent(regionstore_ready{role="coordinator"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No coordinator is in a quorum"
+      - alert: RegionstoreLogStalled
+        expr: regionstore_log_stall_seconds > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests wait for a stalled log on {{ $labels.instance }}"
       - alert: RegionstoreDiskSpaceLow
         expr: regionstore_disk_free_bytes / regionstore_disk_size_bytes < 0.15
         for: 5m

@@ -75,6 +75,10 @@ final class ClusterReport {
           "state",
           state.name().toLowerCase(Locale.ROOT));
     }
+    sink.addGauge(
+        "operational.failure.domains",
+        "Failure domains with a reachable file server whose disk has not failed",
+        (double) HealthCheck.countOperationalDomains(snapshot));
     snapshot
         .fileHealth()
         .ifPresent(

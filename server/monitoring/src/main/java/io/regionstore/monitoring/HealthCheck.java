@@ -171,7 +171,7 @@ final class HealthCheck {
     causes.add(new Cause(level, description));
   }
 
-  private static long countOperationalDomains(ClusterSnapshot snapshot) {
+  static long countOperationalDomains(ClusterSnapshot snapshot) {
     return snapshot.fileServers().stream()
         .filter(
             server ->
