@@ -2,6 +2,7 @@ package io.regionstore.faulttest.simulation;
 
 import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
@@ -114,6 +117,19 @@ class AbsentFileServerTest {
     startAllButAbsent();
 
     assertServes("old");
+  }
+
+  /** See journal/absent-process-stops-service-after-power-loss.md. */
+  @Test
+  @Tag("expected-failure")
+  void servesWithin30SecondsOfPowerLossWithoutAbsentServer() {
+    startClusterAndLosePower(1, Map.of());
+    script.simulation.runFor(Duration.ofSeconds(25));
+    CompletableFuture<?> scan = script.table.scanToList(Scan.ALL);
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> assertThat(scan.state()).isEqualTo(Future.State.SUCCESS))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Gives each key a region of its own, and spreads the regions over the servers' logs. */
