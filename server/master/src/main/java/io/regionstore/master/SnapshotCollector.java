@@ -3,18 +3,24 @@ package io.regionstore.master;
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.repair.FileRepairer;
+import io.regionstore.protocol.HotKey;
+import io.regionstore.protocol.RequestReport;
+import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.SplitStep;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Keeps the history of splits, and takes snapshots for monitoring. It changes no metadata. */
 final class SnapshotCollector {
@@ -151,10 +157,22 @@ final class SnapshotCollector {
             term.getNumber(),
             server.record.getName(),
             server.requests,
-            finishedSplits.size() - knownSplitCount));
+            finishedSplits.size() - knownSplitCount,
+            collectTableNames(server.requests)));
     while (finishedSplits.size() > MAX_FINISHED_SPLIT_COUNT) {
       finishedSplits.pollFirstEntry();
     }
+  }
+
+  private Map<Long, String> collectTableNames(RequestReport report) {
+    return Stream.concat(
+            report.getHotKeysList().stream().map(HotKey::getTableId),
+            report.getSlowRequestsList().stream().map(SlowRequest::getTableId))
+        .distinct()
+        .filter(state::hasTable)
+        .map(state::getTableById)
+        .map(TableRecord::getSchema)
+        .collect(Collectors.toMap(TableSchema::getTableId, TableSchema::getName));
   }
 
   private static boolean isFinished(SplitReport report) {

@@ -23,6 +23,7 @@ record ConsoleQuery(
     Duration window,
     int splitPageIndex,
     int slowPageIndex,
+    int matchPageIndex,
     boolean isSlowestFirst) {
 
   /** Throws {@link IllegalArgumentException} if a parameter is invalid. */
@@ -44,6 +45,7 @@ record ConsoleQuery(
         Duration.ofMinutes(parseInteger(parameters, "minutes", 1, maxMinutes).orElse(maxMinutes)),
         parseInteger(parameters, "splitPage", 0, Integer.MAX_VALUE).orElse(0),
         parseInteger(parameters, "slowPage", 0, Integer.MAX_VALUE).orElse(0),
+        parseInteger(parameters, "matchPage", 0, Integer.MAX_VALUE).orElse(0),
         parseInteger(parameters, "slowest", 0, 1).orElse(0) == 1);
   }
 

@@ -7,6 +7,7 @@ import io.regionstore.monitoring.history.HistorySnapshot;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param standby if true, only the health, the processes and the history have content
  * @param activeMaster the RPC address of the active master, if it is another process and may be up
+ * @param unknownRegionId whether the search is a number that matches only as a row key
  */
 record ConsoleView(
     String masterName,
@@ -28,7 +30,8 @@ record ConsoleView(
     HistoryView history,
     List<TableView> tables,
     @Nullable RangeView range,
-    List<RegionView.Match> matches,
+    Page<RegionView.Match> matches,
+    boolean unknownRegionId,
     Page<SplitView> splits,
     int garbageCount,
     @Nullable FileHealthView fileHealth) {
@@ -62,6 +65,10 @@ record ConsoleView(
                 .map(TableView::name)
                 .orElse("");
     List<RegionRow> rows = report.getRowsByTableName().get(tableName);
+    // The active master tells a dropped table from a new one with the same name.
+    Map<Long, String> recordedNamesById =
+        state.snapshot().isPresent() ? Map.of() : history.collectTableNames();
+    List<RegionView.Match> matches = RegionView.searchRegions(report, snapshot.splits(), query);
     return new ConsoleView(
         state.masterName(),
         state.snapshot().isEmpty(),
@@ -70,10 +77,13 @@ record ConsoleView(
         HealthCheck.evaluateHealth(state, totals.unservedCount()),
         totals,
         ProcessView.listProcesses(state.nodes(), snapshot, report),
-        HistoryView.create(history, report::getTableName, query),
+        HistoryView.create(
+            history, id -> recordedNamesById.getOrDefault(id, report.getTableName(id)), query),
         tables,
         rows == null ? null : RangeView.create(tableName, rows, history, query),
-        RegionView.searchRegions(report, query),
+        Page.selectPage(matches, query.matchPageIndex(), match -> match),
+        query.search().matches("[0-9]+")
+            && matches.stream().allMatch(match -> match.kind() == RegionView.MatchKind.ROW_KEY),
         SplitView.createPage(snapshot.splits(), report::getTableName, query),
         snapshot.garbageCount(),
         snapshot.fileHealth().map(FileHealthView::fromReport).orElse(null));

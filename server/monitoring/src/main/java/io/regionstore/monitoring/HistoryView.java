@@ -23,6 +23,7 @@ record HistoryView(
     long intervalMillis,
     List<Point> points,
     List<Event> events,
+    int omittedEventCount,
     List<HotKeyView> hotKeys,
     Page<SlowRequestView> slowRequests) {
   private static final int MIN_SPLITS_PER_STORM_INTERVAL = 10;
@@ -30,18 +31,27 @@ record HistoryView(
 
   record Point(long startMillis, Rates reads, Rates writes) {}
 
-  /** The percentiles are null if no request ended in the interval. */
+  /**
+   * The percentiles are null if no request ended in the interval.
+   *
+   * @param p99Unbounded whether {@code p99Millis} is only a lower bound
+   */
   record Rates(
       long rowsPerSecond,
       float rejectionsPerSecond,
       @Nullable Float p50Millis,
-      @Nullable Float p99Millis) {
+      @Nullable Float p99Millis,
+      boolean p99Unbounded) {
     static Rates fromTotals(RequestTotals totals, int durationMillis) {
+      List<Long> counts = totals.getLatencyCountsList();
+      boolean hasUnboundedBucket = counts.size() == LatencyHistogram.getUpperBoundsSeconds().length;
       return new Rates(
           Math.round(totals.getRowCount() * 1e3 / durationMillis),
           (float) (totals.getRejectionCount() * 1e3 / durationMillis),
-          estimateQuantileMillis(totals.getLatencyCountsList(), 0.5),
-          estimateQuantileMillis(totals.getLatencyCountsList(), 0.99));
+          estimateQuantileMillis(counts, 0.5),
+          estimateQuantileMillis(counts, 0.99),
+          hasUnboundedBucket
+              && 100 * counts.getLast() > counts.stream().mapToLong(Long::longValue).sum());
     }
   }
 
@@ -100,6 +110,14 @@ record HistoryView(
 
   static HistoryView create(
       HistorySnapshot history, LongFunction<String> getTableName, ConsoleQuery query) {
+    List<Event> events =
+        Stream.concat(
+                history.intervals().stream()
+                    .flatMap(interval -> interval.getEventsList().stream())
+                    .map(Event::fromClusterEvent),
+                findSplitStorms(history.intervals()).stream())
+            .sorted(Comparator.comparingLong(Event::startMillis).reversed())
+            .toList();
     return new HistoryView(
         history.nowMillis() - query.window().toMillis(),
         history.nowMillis(),
@@ -112,14 +130,8 @@ record HistoryView(
                         Rates.fromTotals(interval.getReads(), interval.getReportedMillis()),
                         Rates.fromTotals(interval.getWrites(), interval.getReportedMillis())))
             .toList(),
-        Stream.concat(
-                history.intervals().stream()
-                    .flatMap(interval -> interval.getEventsList().stream())
-                    .map(Event::fromClusterEvent),
-                findSplitStorms(history.intervals()).stream())
-            .sorted(Comparator.comparingLong(Event::startMillis).reversed())
-            .limit(MAX_EVENT_COUNT)
-            .toList(),
+        events.stream().limit(MAX_EVENT_COUNT).toList(),
+        Math.max(0, events.size() - MAX_EVENT_COUNT),
         listHotKeys(history, getTableName, query),
         Page.selectPage(
             listSlowRequests(history, getTableName, query), query.slowPageIndex(), view -> view));

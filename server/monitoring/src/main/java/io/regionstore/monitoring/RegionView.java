@@ -1,12 +1,19 @@
 package io.regionstore.monitoring;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.monitoring.RegionRow.Totals;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
+import io.regionstore.protocol.SplitInTransition;
+import io.regionstore.protocol.SplitStep;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
@@ -19,11 +26,11 @@ record RegionView(
     String server,
     RegionState state,
     Totals totals) {
-  private static final int MAX_MATCH_COUNT = 100;
-
   /** How a region matches a search, in the order of the results. */
   enum MatchKind {
     REGION_ID,
+    /** The searched id is that of the parent of a split from which the region descends. */
+    SPLIT_PARENT,
     /** The searched id is that of a parent of the merge from which the region descends. */
     MERGE_PARENT,
     SERVER,
@@ -44,33 +51,66 @@ record RegionView(
         row.totals());
   }
 
-  /** Searches all tables for a region id or server name, and the query's tables for a row key. */
-  static List<Match> searchRegions(ClusterReport report, ConsoleQuery query) {
+  /** Searches all tables for a region id or server name, or else the query's for a row key. */
+  static List<Match> searchRegions(
+      ClusterReport report, List<ClusterSnapshot.Split> splits, ConsoleQuery query) {
     String text = query.search();
     if (text.isEmpty()) {
       return List.of();
     }
     ByteString key = ByteString.copyFrom(ByteText.parse(text));
-    return Stream.of(
-            findMatches(
-                report,
-                MatchKind.REGION_ID,
-                (_, row) -> Long.toString(row.record().getRegionId()).equals(text)),
-            findMatches(
-                report,
-                MatchKind.MERGE_PARENT,
-                (_, row) ->
-                    row.record().getMergeParentIdsList().stream()
-                        .anyMatch(id -> id.toString().equals(text))),
-            findMatches(report, MatchKind.SERVER, (_, row) -> row.serverName().equals(text)),
-            findMatches(
+    Set<Long> descendantIds = collectDescendantIds(splits, text);
+    List<Match> matches =
+        Stream.of(
+                findMatches(
+                    report,
+                    MatchKind.REGION_ID,
+                    (_, row) -> Long.toString(row.record().getRegionId()).equals(text)),
+                findMatches(
+                    report,
+                    MatchKind.SPLIT_PARENT,
+                    (_, row) ->
+                        descendantIds.contains(row.record().getRegionId())
+                            || row.record().getMergeParentIdsList().stream()
+                                .anyMatch(descendantIds::contains)),
+                findMatches(
+                    report,
+                    MatchKind.MERGE_PARENT,
+                    (_, row) ->
+                        row.record().getMergeParentIdsList().stream()
+                            .anyMatch(id -> id.toString().equals(text))),
+                findMatches(report, MatchKind.SERVER, (_, row) -> row.serverName().equals(text)))
+            .flatMap(stream -> stream)
+            .toList();
+    return !matches.isEmpty()
+        ? matches
+        : findMatches(
                 report,
                 MatchKind.ROW_KEY,
                 (table, row) ->
-                    query.includesTable(table) && KeyRange.of(row.record()).contains(key)))
-        .flatMap(matches -> matches)
-        .limit(MAX_MATCH_COUNT)
-        .toList();
+                    query.includesTable(table) && KeyRange.of(row.record()).contains(key))
+            .toList();
+  }
+
+  private static Set<Long> collectDescendantIds(
+      List<ClusterSnapshot.Split> splits, String parentId) {
+    var plansByParentId = new HashMap<String, SplitInTransition>();
+    splits.stream()
+        .filter(split -> split.report().getStep() == SplitStep.COMMITTED)
+        .map(split -> split.report().getSplit())
+        .forEach(plan -> plansByParentId.put(Long.toString(plan.getParentId()), plan));
+    var descendantIds = new HashSet<Long>();
+    var pendingIds = new ArrayDeque<>(List.of(parentId));
+    while (!pendingIds.isEmpty()) {
+      SplitInTransition plan = plansByParentId.remove(pendingIds.remove());
+      if (plan != null) {
+        for (long daughterId : List.of(plan.getLowerDaughterId(), plan.getUpperDaughterId())) {
+          descendantIds.add(daughterId);
+          pendingIds.add(Long.toString(daughterId));
+        }
+      }
+    }
+    return descendantIds;
   }
 
   private static Stream<Match> findMatches(

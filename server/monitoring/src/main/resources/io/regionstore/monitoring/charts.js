@@ -66,11 +66,15 @@ function renderChart(chart, history) {
   const values = history.points.flatMap((point) => SERIES_NAMES.map((name) => point[name][fields[0]]));
   const scale = createScale(Math.max(1, ...values));
   const point = history.points.findLast(({ startMillis }) => startMillis <= (pointerMillis ?? Infinity));
-  const formatValue = (value) => (value == null ? "–" : format(value));
+  const formatValue = (rates) => {
+    const value = rates?.[fields[0]];
+    if (value == null) return "–";
+    return fields[0] === "p99Millis" && rates.p99Unbounded ? `over ${Math.floor(value / 1000)} s` : format(value);
+  };
   updateUnlessSelected(id,
     createElement("h3", {}, title),
     createElement("div", { class: "readout" },
-      ...SERIES_NAMES.map((name) => createText(name, `${name} ${formatValue(point?.[name][fields[0]])}`)),
+      ...SERIES_NAMES.map((name) => createText(name, `${name} ${formatValue(point?.[name])}`)),
       createText("muted", point ? `at ${formatTime(point.startMillis)}` : "")),
     createElement("div", { class: "value-axis" }, ...scale.ticks.map((tick) => createText("", format(tick)))),
     createElement("div", { class: "plot", style: { "--row-count": scale.ticks.length - 1 } },

@@ -72,16 +72,19 @@ function renderNotice(message) {
   updateChildren("notice", createElement("bdi", {}, message ?? ""), " ", createLink("#", "Show the overview"));
 }
 
-function renderControls({ tables }) {
+function renderControls({ tables, standby, history }) {
   const query = getQuery();
   renderTabs("windows", WINDOW_TABS, query.get("minutes") ?? "60", (minutes) => formatLink({ minutes }));
   renderTabs("slow-orders", [["0", "Newest"], ["1", "Slowest"]], query.get("slowest") ?? "0",
     (slowest) => formatLink({ slowest, slowPage: "" }));
   renderTabs("orders", [["load", "Load"], ["size", "Size"], ["references", "Reference debt"]],
     query.get("order") ?? "load", (order) => formatLink({ order }));
-  updateChildren("table", ...["", ...tables.map((table) => table.name)].map((name) =>
-    createElement("option", { value: name, "data-id": name }, name || "All tables")));
   const tableName = query.get("table") ?? "";
+  const knownNames = standby
+    ? [...history.hotKeys, ...history.slowRequests.items].map((entry) => entry.table).sort()
+    : tables.map((table) => table.name);
+  updateChildren("table", ...[...new Set(["", ...knownNames, tableName])].map((name) =>
+    createElement("option", { value: name, "data-id": name }, name || "All tables")));
   if (getElement("table").value !== tableName) getElement("table").value = tableName;
 }
 

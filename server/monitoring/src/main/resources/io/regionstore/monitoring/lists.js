@@ -88,7 +88,7 @@ const HOT_KEY_COLUMNS = [
   defineNumberColumn("Writes", (key) => formatCount(key.writeCount)),
 ];
 const SLOW_REQUEST_COLUMNS = [
-  defineColumn("Time", (request) => formatTime(request.timeMillis)),
+  defineColumn("Reported", (request) => formatTime(request.timeMillis)),
   defineColumn("Request", ({ kind, error }) =>
     createText("", `${formatEnum(kind)} `, error && createText("badge bad", formatEnum(error)))),
   defineColumn("Client", (request) => request.client),
@@ -183,22 +183,27 @@ function renderProcesses(processes) {
     (process) => process.name, "No process is known.");
 }
 
-export function renderLists({ processes, tables, range, matches, splits, history }) {
+export function renderLists({ processes, tables, range, matches, unknownRegionId, splits, history }) {
   const search = getQuery().get("search");
   getElement("search-results").hidden = !search;
   getElement("close-search").href = formatLink({ search: "", matchPage: "" });
   renderProcesses(processes);
-  renderTable("matches", MATCH_COLUMNS, selectPage(matches.map(({ kind, region }) => ({ kind, ...region })), "matchPage"),
+  getElement("unknown-region-id").hidden = !unknownRegionId;
+  renderTable("matches", MATCH_COLUMNS,
+    { ...matches, items: matches.items.map(({ kind, region }) => ({ kind, ...region })), parameter: "matchPage" },
     (match) => match.kind + match.id, "No region matches.");
   renderTable("events", EVENT_COLUMNS, selectPage(history.events, "eventPage"),
-    (event) => event.startMillis, "No failure or split storm in this period.");
+    (event) => event.startMillis, "No failure or split storm is recorded in this period.");
+  updateChildren("omitted-events", history.omittedEventCount ? `Older events that are not listed: ${formatCount(history.omittedEventCount)}` : "");
   renderTable("hot-keys", HOT_KEY_COLUMNS, { items: history.hotKeys },
-    (key) => key.table + key.key.hex, "No key was hot in this period.");
+    (key) => key.table + key.key.hex, "No hot key is recorded in this period.");
   renderTable("slow-requests", SLOW_REQUEST_COLUMNS, { ...history.slowRequests, parameter: "slowPage" },
-    (request) => request.id, "No request took 100 ms or more in this period.");
+    (request) => request.id, "None is recorded in this period. An active master records the five slowest of all tables per 10 s, from 100 ms.");
   renderTable("tables", TABLE_COLUMNS, selectPage(tables, "tablePage"),
     (table) => table.name, "No tables. Create one with: regionstore table create");
   renderTable("splits", SPLIT_COLUMNS, { ...splits, parameter: "splitPage" },
-    (split) => split.lineage.at(-1), "No region has split since this master took over.");
+    (split) => split.lineage.at(-1), getQuery().get("table")
+      ? "No region has split in this table, among the splits that this master has recorded."
+      : "No region has split since this master took over.");
   renderTable("regions", REGION_COLUMNS, { items: range?.regions ?? [] }, (region) => region.id, "No regions.");
 }

@@ -5,9 +5,13 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.protocol.HistoryInterval;
+import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.SplitStep;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
+import io.regionstore.runtime.LatencyHistogram;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -180,6 +184,64 @@ class ConsoleTest {
     input.clear();
     input.sendKeys("777\n");
     waitForText("#matches tbody tr", "region id", "van-000777");
+  }
+
+  @Test
+  void pagesThroughAllRegionsOfAServer() throws IOException {
+    source.snapshot = Snapshots.createSnapshot(719, 1, "van-", List.of());
+    browser.get("http://" + serveConsole(source) + "/#search=server-0&matchPage=71");
+
+    waitForText("#matches", "719 of 719", "van-000718");
+  }
+
+  @Test
+  void findsOnlyDescendantsOfASplitParent() throws IOException {
+    ClusterSnapshot.Split lastSplit = Snapshots.createSplit(1, "b", SplitStep.COMMITTED);
+    SplitReport.Builder report = lastSplit.report().toBuilder();
+    report.getSplitBuilder().setParentId(200);
+    source.snapshot =
+        Snapshots.createSnapshot(
+            5,
+            1,
+            "van-",
+            List.of(
+                new ClusterSnapshot.Split("server-0", report.build(), Duration.ZERO),
+                Snapshots.createSplit(100, "c", SplitStep.COMMITTED)));
+    browser.get("http://" + serveConsole(source) + "/#search=100");
+
+    waitForText("#matches", "split parent", "van-000002", "van-000004");
+    assertThat(countElements("#matches tbody tr")).isEqualTo(2);
+    browser.executeScript("location.hash = 'search=99'");
+    waitForText("#search-results", "knows no region with this id");
+  }
+
+  @Test
+  void showsLatencyAboveTheLastBucketAsLowerBound() throws IOException {
+    var histogram = new LatencyHistogram();
+    histogram.recordNanos(Duration.ofSeconds(34).toNanos());
+    HistoryInterval.Builder interval =
+        Snapshots.createHistory(MockConsoleSource.NOW_MILLIS).getLast().toBuilder();
+    interval
+        .getWritesBuilder()
+        .clearLatencyCounts()
+        .addAllLatencyCounts(Arrays.stream(histogram.copyCounts()).boxed().toList());
+    source.intervals = List.of(interval.build());
+    openConsole(serveConsole(source));
+
+    waitForText("#latency", "writes over 16 s");
+  }
+
+  @Test
+  void filtersHistoryByTableWithoutActiveMaster() throws IOException {
+    source.intervals = Snapshots.createHistory(MockConsoleSource.NOW_MILLIS);
+    source.isActive = false;
+    browser.get("http://" + serveConsole(source) + "/#table=readings");
+
+    waitForText("#slow-requests", "readings", "van-000179");
+    waitForText("#hot-keys", "van-000777");
+    WebElement selector = browser.findElement(By.id("table"));
+    assertThat(selector.isDisplayed()).isTrue();
+    assertThat(selector.getDomProperty("value")).isEqualTo("readings");
   }
 
   @Test

@@ -117,6 +117,7 @@ final class Snapshots {
           HistoryInterval.newBuilder()
               .setStartMillis(startMillis)
               .setReportedMillis(10_000)
+              .putTableNamesById(TABLE_ID, "readings")
               .setWrites(
                   RequestTotals.newBuilder()
                       .setRowCount(800_000)

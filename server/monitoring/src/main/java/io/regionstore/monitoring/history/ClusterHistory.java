@@ -33,13 +33,18 @@ public final class ClusterHistory {
   public void recordActivity(ServerActivity activity) {
     long nowMillis = advanceTime();
     getBuilder(nowMillis).addDetails(activity);
+    long durationMillis = activity.requests().getDurationMillis();
+    if (durationMillis > INTERVAL_MILLIS) {
+      // The report spans an outage, and does not say in which interval its requests ended.
+      return;
+    }
     // A share that belongs to a closed interval is dropped.
-    long firstMillis =
-        nowMillis - Math.clamp(activity.requests().getDurationMillis(), 1, CLOSE_DELAY_MILLIS);
+    long firstMillis = nowMillis - Math.min(durationMillis, CLOSE_DELAY_MILLIS);
+    long endMillis = Math.max(nowMillis, firstMillis + 1);
     for (long startMillis = getIntervalStart(firstMillis);
-        startMillis < nowMillis;
+        startMillis < endMillis;
         startMillis += INTERVAL_MILLIS) {
-      getBuilder(startMillis).addTotals(activity.requests(), nowMillis);
+      getBuilder(startMillis).addTotals(activity.requests(), endMillis);
     }
   }
 

@@ -2,7 +2,9 @@ package io.regionstore.monitoring.history;
 
 import io.regionstore.protocol.HistoryInterval;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * An immutable copy of a {@link ClusterHistory}.
@@ -20,6 +22,13 @@ public record HistorySnapshot(
         intervals.stream()
             .filter(interval -> interval.getStartMillis() >= nowMillis - window.toMillis())
             .toList());
+  }
+
+  /** Returns the names of the tables that have hot keys or slow requests, by table id. */
+  public Map<Long, String> collectTableNames() {
+    var tableNamesById = new HashMap<Long, String>();
+    intervals.forEach(interval -> tableNamesById.putAll(interval.getTableNamesByIdMap()));
+    return tableNamesById;
   }
 
   /** Returns the closed intervals that have reports, from which rates can be computed. */

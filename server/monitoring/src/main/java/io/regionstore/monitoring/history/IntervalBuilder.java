@@ -1,19 +1,26 @@
 package io.regionstore.monitoring.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.master.ServerActivity;
 import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.HistoryInterval;
+import io.regionstore.protocol.HotKey;
 import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.RequestTotals;
+import io.regionstore.protocol.SampledKey;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.region.HotKeyCounter;
 import io.regionstore.region.KeySample;
 import io.regionstore.region.SlowestRequests;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /** Sums the reports and events of one interval, in bounded memory. */
 final class IntervalBuilder {
@@ -28,6 +35,7 @@ final class IntervalBuilder {
   private final HotKeyCounter hotKeys = new HotKeyCounter();
   private final SlowestRequests slowRequests = new SlowestRequests();
   private final List<ClusterEvent> events = new ArrayList<>();
+  private final Map<Long, String> tableNamesById = new HashMap<>();
   private int omittedEventCount;
   private int splitCount;
   private long firstReportedMillis = ClusterHistory.INTERVAL_MILLIS;
@@ -53,13 +61,17 @@ final class IntervalBuilder {
                 - count * (firstMillis - reportOffsetMillis) / durationMillis;
     addShare(report.getReads(), getShare, reads);
     addShare(report.getWrites(), getShare, writes);
+    double share = (double) (lastMillis - firstMillis) / durationMillis;
+    for (SampledKey key : report.getSampledKeysList()) {
+      sample.addKey(key.toBuilder().setRowCount(key.getRowCount() * share).build());
+    }
   }
 
   /** Adds what cannot be divided among intervals. */
   void addDetails(ServerActivity activity) {
     RequestReport report = activity.requests();
     splitCount += activity.finishedSplitCount();
-    report.getSampledKeysList().forEach(sample::addKey);
+    tableNamesById.putAll(activity.tableNamesById());
     report.getHotKeysList().forEach(hotKeys::addKey);
     for (SlowRequest request : report.getSlowRequestsList()) {
       slowRequests.addRequest(request.toBuilder().setServerName(activity.serverName()).build());
@@ -90,7 +102,7 @@ final class IntervalBuilder {
       interval.addEvents(
           events.getLast().toBuilder().setDescription("Further events: " + omittedEventCount));
     }
-    return interval.build();
+    return buildWithTableNames(interval, tableNamesById);
   }
 
   /**
@@ -108,12 +120,30 @@ final class IntervalBuilder {
           .getEventsList()
           .forEach(event -> eventsByDescription.put(event.getDescription(), event));
     }
-    return longer.toBuilder()
-        .clearSlowRequests()
-        .addAllSlowRequests(requests.listRequests())
-        .clearEvents()
-        .addAllEvents(eventsByDescription.values().stream().limit(MAX_EVENT_COUNT + 1).toList())
-        .build();
+    var tableNamesById = new HashMap<>(first.getTableNamesByIdMap());
+    tableNamesById.putAll(second.getTableNamesByIdMap());
+    HistoryInterval.Builder merged =
+        longer.toBuilder()
+            .clearSlowRequests()
+            .addAllSlowRequests(requests.listRequests())
+            .clearEvents()
+            .addAllEvents(
+                eventsByDescription.values().stream().limit(MAX_EVENT_COUNT + 1).toList());
+    return buildWithTableNames(merged, tableNamesById);
+  }
+
+  /** Keeps only the names of the tables that the hot keys and slow requests refer to. */
+  private static HistoryInterval buildWithTableNames(
+      HistoryInterval.Builder interval, Map<Long, String> tableNamesById) {
+    interval.clearTableNamesById();
+    Stream.concat(
+            interval.getHotKeysList().stream().map(HotKey::getTableId),
+            interval.getSlowRequestsList().stream().map(SlowRequest::getTableId))
+        .filter(tableNamesById::containsKey)
+        .forEach(
+            tableId ->
+                interval.putTableNamesById(tableId, requireNonNull(tableNamesById.get(tableId))));
+    return interval.build();
   }
 
   private static void addShare(

@@ -28,6 +28,7 @@ final class HeartbeatSender {
   private final Service service;
   private final Supplier<OptionalLong> policyVersion;
   private final Consumer<NodeHeartbeat> receiver;
+  private final long startNanos;
   private NodeHeartbeat lastHeartbeat = NodeHeartbeat.getDefaultInstance();
   private long lastSendNanos;
 
@@ -42,6 +43,7 @@ final class HeartbeatSender {
     this.identity = identity;
     this.service = service;
     this.receiver = receiver;
+    startNanos = loop.getMonotonicNanos();
   }
 
   /**
@@ -69,6 +71,7 @@ final class HeartbeatSender {
     NodeHeartbeat.Builder heartbeat =
         NodeHeartbeat.newBuilder()
             .setIdentity(identity)
+            .setStartNanos(startNanos)
             .setSequenceNumber(lastHeartbeat.getSequenceNumber())
             .setUnreadyReason(NodeWaits.findUnreadyReason(service).orElse(""))
             .addAllAwaitedNodeNames(service.getAwaitedNodeNames());

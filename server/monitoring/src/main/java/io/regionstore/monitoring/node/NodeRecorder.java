@@ -34,7 +34,8 @@ final class NodeRecorder {
     this.context = context;
     this.registry = registry;
     this.master = master;
-    eventDetector = new NodeEventDetector(context.environment().getEventLoop(), history);
+    eventDetector =
+        new NodeEventDetector(context.environment().getEventLoop(), history, context.name());
   }
 
   void start() {
@@ -44,6 +45,13 @@ final class NodeRecorder {
         () -> HeartbeatSender.HEARTBEAT_INTERVAL,
         () -> true,
         () -> Futures.retry(context.environment(), Futures::isTransient, this::updateRegistry));
+    // A separate task, because an update of the registry waits for a quorum.
+    PeriodicTasks.repeatWithDelay(
+        context.environment().getEventLoop(),
+        "recording the events of nodes",
+        () -> HeartbeatSender.HEARTBEAT_INTERVAL,
+        () -> true,
+        () -> Liveness.fetchFromCoordinators(context).thenAccept(eventDetector::observeLiveness));
   }
 
   private CompletableFuture<Void> updateRegistry() {

@@ -44,6 +44,36 @@ class ClusterHistoryTest {
   }
 
   @Test
+  void leavesGapForReportThatSpansAnOutage() {
+    nowMillis += 49_000;
+    recordSteadyLoad(45_000);
+    nowMillis += 20_000;
+
+    assertThat(history.takeSnapshot().listMeasuredIntervals()).isEmpty();
+    assertThat(history.takeSnapshot().intervals())
+        .flatExtracting(HistoryInterval::getSampledKeysList)
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 8_000})
+  void dividesSampledKeysAmongTheIntervalsOfAReport(int durationMillis) {
+    nowMillis += 10_100;
+    recordSteadyLoad(durationMillis);
+    nowMillis += 20_000;
+
+    assertThat(history.takeSnapshot().listMeasuredIntervals())
+        .hasSize(2)
+        .allSatisfy(
+            interval ->
+                assertThat(
+                        interval.getSampledKeysList().stream()
+                            .mapToDouble(SampledKey::getRowCount)
+                            .sum())
+                    .isCloseTo(4.0 * interval.getReportedMillis(), withinPercentage(1)));
+  }
+
+  @Test
   void keepsOneHour() {
     for (int index = 0; index < 1_000; index++) {
       history.recordEvent("event " + index, true);
@@ -136,7 +166,17 @@ class ClusterHistoryTest {
     assertThat(history.takeSnapshot().intervals()).containsExactly(merged);
   }
 
+  /** Records a report of 4,000 rows a second. */
+  private void recordSteadyLoad(int durationMillis) {
+    recordReport(
+        "server",
+        RequestReport.newBuilder()
+            .setDurationMillis(durationMillis)
+            .setWrites(RequestTotals.newBuilder().setRowCount(4L * durationMillis))
+            .addSampledKeys(SampledKey.newBuilder().setRowCount(4.0 * durationMillis)));
+  }
+
   private void recordReport(String serverName, RequestReport.Builder report) {
-    history.recordActivity(new ServerActivity(1, serverName, report.build(), 0));
+    history.recordActivity(new ServerActivity(1, serverName, report.build(), 0, Map.of()));
   }
 }

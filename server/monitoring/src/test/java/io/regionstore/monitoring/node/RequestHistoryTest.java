@@ -102,6 +102,10 @@ class RequestHistoryTest extends NodeClusterFixture {
     assertThat(scan.getFirstKey().toStringUtf8()).isEqualTo("row-");
     assertThat(scan.getRowCount()).isEqualTo(ROW_COUNT);
     assertThat(Duration.ofNanos(scan.getDurationNanos()).toSeconds()).isGreaterThanOrEqualTo(10);
+    for (String masterName : mastersByName.keySet()) {
+      assertThat(historiesByName.get(masterName).takeSnapshot().collectTableNames())
+          .containsEntry(scan.getTableId(), "t");
+    }
   }
 
   @Test
