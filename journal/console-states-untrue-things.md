@@ -21,6 +21,9 @@ An independent model tester compared the console in a browser with the faults th
 - The master pages the search results, and follows splits to their descendants. Text is a row key only if nothing else matches. The list of events says how many it omits.
 - A p99 in the last bucket reads "over 16 s".
 
+A local cluster at 4,000 rows/s then showed the restart, the gap, the slow requests, the outage's events and a parent's daughters.
+It also showed one failure twice, because two masters had recorded it in adjacent intervals. `HistorySnapshot.listEvents` now lists it once.
+
 ## Cost, and what remains
 
 Each master reads the coordinators' heartbeats twice a second instead of once. Several restarts between two reads are one event, and so are equal events

@@ -112,9 +112,7 @@ record HistoryView(
       HistorySnapshot history, LongFunction<String> getTableName, ConsoleQuery query) {
     List<Event> events =
         Stream.concat(
-                history.intervals().stream()
-                    .flatMap(interval -> interval.getEventsList().stream())
-                    .map(Event::fromClusterEvent),
+                history.listEvents().stream().map(Event::fromClusterEvent),
                 findSplitStorms(history.intervals()).stream())
             .sorted(Comparator.comparingLong(Event::startMillis).reversed())
             .toList();

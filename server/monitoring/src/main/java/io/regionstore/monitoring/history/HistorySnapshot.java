@@ -1,7 +1,9 @@
 package io.regionstore.monitoring.history;
 
+import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.HistoryInterval;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,9 @@ import java.util.Map;
  */
 public record HistorySnapshot(
     long nowMillis, long closedUntilMillis, List<HistoryInterval> intervals) {
+  /** Two masters observe one event at most this far apart. */
+  private static final long MAX_OBSERVATION_DELAY_MILLIS = 2_000;
+
   /** Returns the intervals that start within the last {@code window}. */
   public HistorySnapshot selectWindow(Duration window) {
     return new HistorySnapshot(
@@ -22,6 +27,27 @@ public record HistorySnapshot(
         intervals.stream()
             .filter(interval -> interval.getStartMillis() >= nowMillis - window.toMillis())
             .toList());
+  }
+
+  /** Lists an event once if two masters have recorded it on either side of an interval's start. */
+  public List<ClusterEvent> listEvents() {
+    var events = new ArrayList<ClusterEvent>();
+    var earlierMillisByDescription = new HashMap<String, Long>();
+    for (HistoryInterval interval : intervals) {
+      for (ClusterEvent event : interval.getEventsList()) {
+        Long earlierMillis = earlierMillisByDescription.get(event.getDescription());
+        if (earlierMillis == null
+            || event.getTimeMillis() - earlierMillis > MAX_OBSERVATION_DELAY_MILLIS) {
+          events.add(event);
+        }
+      }
+      interval
+          .getEventsList()
+          .forEach(
+              event ->
+                  earlierMillisByDescription.put(event.getDescription(), event.getTimeMillis()));
+    }
+    return events;
   }
 
   /** Returns the names of the tables that have hot keys or slow requests, by table id. */

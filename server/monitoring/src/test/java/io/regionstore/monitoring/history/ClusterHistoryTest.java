@@ -74,6 +74,23 @@ class ClusterHistoryTest {
   }
 
   @Test
+  void listsEventOnceThatTwoMastersRecordInAdjacentIntervals() {
+    history.importInterval(
+        HistoryInterval.newBuilder()
+            .setStartMillis(nowMillis - ClusterHistory.INTERVAL_MILLIS)
+            .addEvents(
+                ClusterEvent.newBuilder().setTimeMillis(nowMillis - 700).setDescription("down"))
+            .build());
+    history.recordEvent("down", true);
+    nowMillis += 20_000;
+    history.recordEvent("down", true);
+
+    assertThat(history.takeSnapshot().listEvents())
+        .extracting(event -> nowMillis - event.getTimeMillis())
+        .containsExactly(20_700L, 0L);
+  }
+
+  @Test
   void keepsOneHour() {
     for (int index = 0; index < 1_000; index++) {
       history.recordEvent("event " + index, true);
