@@ -13,6 +13,7 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +27,15 @@ final class FailoverProbes {
   /** The file servers that a master needs to write its log. */
   private static final int MIN_FILE_SERVER_COUNT = 2;
 
+  /** The time for which the leader had found servers unresponsive, as of its last response. */
+  record LeaderReport(Map<Long, Long> unresponsiveMillisByServerId, long receiveNanos) {
+    static final LeaderReport EMPTY = new LeaderReport(Map.of(), 0);
+  }
+
   private final ProcessContext context;
   private final EventLoop loop;
   private final FileServiceClient fileService;
+  private final LeaderReport leaderReport;
   private final int serverCount;
   private final Set<Long> unresponsiveServerIds = new HashSet<>();
   private final Set<RemoteServer> probedFileServers = new HashSet<>();
@@ -40,9 +47,13 @@ final class FailoverProbes {
 
   /** Calls each of {@code servers} until it responds, or until {@link #stop}. */
   FailoverProbes(
-      ProcessContext context, FileServiceClient fileService, List<ServerRecord> servers) {
+      ProcessContext context,
+      FileServiceClient fileService,
+      List<ServerRecord> servers,
+      LeaderReport leaderReport) {
     this.context = context;
     this.fileService = fileService;
+    this.leaderReport = leaderReport;
     loop = context.environment().getEventLoop();
     serverCount = servers.size();
     servers.forEach(server -> unresponsiveServerIds.add(server.getServerId()));
@@ -66,11 +77,22 @@ final class FailoverProbes {
         >= MIN_FILE_SERVER_COUNT;
   }
 
-  /** Returns how long {@code serverId} has been unresponsive while half of the servers were not. */
+  /**
+   * Returns how long {@code serverId} has been unresponsive while half of the servers were not. The
+   * time that the leader had counted is included, unless a failure timeout lies between the two
+   * observations.
+   */
   Duration getUnresponsiveDuration(long serverId) {
-    return connectedSinceNanos.isPresent() && unresponsiveServerIds.contains(serverId)
-        ? Duration.ofNanos(loop.getMonotonicNanos() - connectedSinceNanos.getAsLong())
-        : Duration.ZERO;
+    if (connectedSinceNanos.isEmpty() || !unresponsiveServerIds.contains(serverId)) {
+      return Duration.ZERO;
+    }
+    long startNanos = connectedSinceNanos.getAsLong();
+    Duration duration = Duration.ofNanos(loop.getMonotonicNanos() - startNanos);
+    Duration maxReportAge = context.settings().get(MasterSettings.FAILURE_TIMEOUT);
+    return startNanos - leaderReport.receiveNanos() < maxReportAge.toNanos()
+        ? duration.plusMillis(
+            leaderReport.unresponsiveMillisByServerId().getOrDefault(serverId, 0L))
+        : duration;
   }
 
   private void probeRegionServer(ServerRecord server) {

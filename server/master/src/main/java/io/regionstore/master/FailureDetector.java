@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -76,6 +77,7 @@ final class FailureDetector {
       }
       peer.isJoined = true;
       peer.lastResponseNanos = clockNanos;
+      peer.replayExtension.recordResponse();
       peer.isLogStalled = logStall.toNanos() > timeoutNanos / 2;
     }
   }
@@ -90,6 +92,36 @@ final class FailureDetector {
       peer.extensionStartNanos = clockNanos + 1;
       peer.extensionEndNanos = clockNanos + duration.toNanos();
     }
+  }
+
+  /** Extends the peer's timeout while {@code replay} runs, by at most {@code maxDuration}. */
+  void extendTimeoutForReplay(long peerId, CompletableFuture<?> replay, Duration maxDuration) {
+    Peer peer = peersById.get(peerId);
+    if (peer != null) {
+      peer.replayExtension.recordReplayStart(clockNanos, maxDuration.toNanos());
+      var _ = replay.whenComplete((_, _) -> peer.replayExtension.recordReplayEnd(clockNanos));
+    }
+  }
+
+  /**
+   * Returns the unresponsive time of each joined peer that has missed a response, less what earlier
+   * pauses add to its timeout. A detector that continues from these declares no peer dead sooner
+   * than this one would.
+   */
+  Map<Long, Long> getUnresponsiveMillisByPeerId() {
+    long minTimeoutNanos = computeMinTimeoutNanos();
+    var millisByPeerId = new TreeMap<Long, Long>();
+    peersById.forEach(
+        (peerId, peer) -> {
+          long marginNanos =
+              Math.max(minTimeoutNanos, SURVIVED_PAUSE_FACTOR * getSurvivedPauseNanos(peer))
+                  - timeoutNanos;
+          long unresponsiveNanos = getUnresponsiveNanos(peer) - marginNanos;
+          if (peer.isJoined && unresponsiveNanos >= maxStepNanos) {
+            millisByPeerId.put(peerId, unresponsiveNanos / 1_000_000);
+          }
+        });
+    return millisByPeerId;
   }
 
   /** Returns whether the peer has responded recently and its log progresses. */
@@ -171,7 +203,8 @@ final class FailureDetector {
   }
 
   private long getUnresponsiveNanos(Peer peer) {
-    return clockNanos - Math.max(peer.lastResponseNanos, peer.extensionEndNanos);
+    long extensionEndNanos = Math.max(peer.extensionEndNanos, peer.replayExtension.getEndNanos());
+    return clockNanos - Math.max(peer.lastResponseNanos, extensionEndNanos);
   }
 
   private long getSurvivedPauseNanos(Peer peer) {
@@ -191,6 +224,7 @@ final class FailureDetector {
 
   private static final class Peer {
     final String processAddress;
+    final ReplayExtension replayExtension = new ReplayExtension();
     long lastResponseNanos;
     long extensionStartNanos = Long.MIN_VALUE;
     long extensionEndNanos = Long.MIN_VALUE;

@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.master.FailoverProbes.LeaderReport;
 import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.Empty;
@@ -33,6 +34,9 @@ final class LeaderWatch {
     /** {@code isStable} once the leader has been active for {@link #STABLE_TERM_DURATION}. */
     void handleResponse(ClusterInfo clusterInfo, boolean isStable);
 
+    /** The leader has refused a connection, or holds no term. */
+    void handleRejection();
+
     Duration getResponseTimeout();
 
     boolean isStopped();
@@ -47,6 +51,7 @@ final class LeaderWatch {
   private final CompletableFuture<FailoverProbes> failed = new CompletableFuture<>();
   private FailureDetector detector;
   private List<ServerRecord> servers = List.of();
+  private LeaderReport leaderReport = LeaderReport.EMPTY;
   private CompletableFuture<?> coordinatorCheck = Futures.completedVoid();
   private long activeResponseCount;
   private boolean isResponseDue;
@@ -112,8 +117,11 @@ final class LeaderWatch {
           callLeader(MasterElection.LIST_SERVERS)
               .thenAccept(list -> servers = list.getServersList());
     }
+    leaderReport =
+        new LeaderReport(
+            clusterInfo.getUnresponsiveMillisByServerIdMap(), loop.getMonotonicNanos());
     listener.handleResponse(
-        clusterInfo,
+        clusterInfo.toBuilder().clearUnresponsiveMillisByServerId().build(),
         isActive && activeResponseCount >= STABLE_TERM_DURATION.dividedBy(probeInterval));
     if (isUnresponsive || !detector.getTimeout().equals(listener.getResponseTimeout())) {
       detector = createDetector();
@@ -131,6 +139,7 @@ final class LeaderWatch {
     ErrorCode code = StoreException.getCode(failure);
     if (code == ErrorCode.CONNECTION_REFUSED || code == ErrorCode.NOT_FOUND) {
       hasRejectedProbe = true;
+      listener.handleRejection();
       reportIfFailed();
     }
   }
@@ -161,7 +170,7 @@ final class LeaderWatch {
   /** Returns the running probes, if there are any. */
   private FailoverProbes startFailoverProbes() {
     if (failoverProbes == null) {
-      failoverProbes = new FailoverProbes(context, fileService, servers);
+      failoverProbes = new FailoverProbes(context, fileService, servers, leaderReport);
     }
     return failoverProbes;
   }

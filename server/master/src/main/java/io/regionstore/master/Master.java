@@ -131,7 +131,7 @@ public final class Master implements Service {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return findActiveMasterAddress().isPresent()
+    return election.isActiveMasterKnown()
         ? Optional.empty()
         : Optional.of("it knows of no active master");
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.master.FailoverProbes.LeaderReport;
 import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.Empty;
@@ -90,6 +91,9 @@ final class MasterElection {
   private long lastRegistryReadNanos;
   private Consumer<ActiveMaster> activationListener = _ -> {};
 
+  /** When the leader's last response stops showing that it holds its term. */
+  private long leaderResponseExpiryNanos;
+
   MasterElection(ProcessContext context) {
     this.context = context;
     loop = context.environment().getEventLoop();
@@ -131,6 +135,14 @@ final class MasterElection {
     };
   }
 
+  /** Returns whether this master is active, or is a standby to which the active master responds. */
+  boolean isActiveMasterKnown() {
+    return role instanceof Standby(var clusterInfo)
+        ? !clusterInfo.getMasterAddress().isEmpty()
+            && loop.getMonotonicNanos() - leaderResponseExpiryNanos < 0
+        : findActiveMaster() != null;
+  }
+
   /** Returns the file servers that the activation, or a recovery in the present term, waits for. */
   Set<String> getAwaitedFileServerNames() {
     return switch (role) {
@@ -145,7 +157,11 @@ final class MasterElection {
       return Futures.fail(ErrorCode.NOT_FOUND, context.name() + " holds no term");
     }
     lastWatchedNanos = loop.getMonotonicNanos();
-    return completedFuture(getClusterInfo());
+    ClusterInfo.Builder response = getClusterInfo().toBuilder();
+    if (role instanceof Active(var master)) {
+      response.putAllUnresponsiveMillisByServerId(master.monitor.getUnresponsiveMillisByServerId());
+    }
+    return completedFuture(response.build());
   }
 
   /** Waits for the newest leader to fail, tries to succeed it, and holds the term until it ends. */
@@ -181,7 +197,7 @@ final class MasterElection {
     }
     // No term, an earlier term of this process, or one of an earlier process at its address.
     return (timeoutDoublings == 0 ? Futures.completedVoid() : Futures.sleep(loop, HANDOVER_DELAY))
-        .thenApply(_ -> new FailoverProbes(context, fileService, List.of()));
+        .thenApply(_ -> new FailoverProbes(context, fileService, List.of(), LeaderReport.EMPTY));
   }
 
   private CompletableFuture<Void> claimTerm(
@@ -306,9 +322,15 @@ final class MasterElection {
     @Override
     public void handleResponse(ClusterInfo clusterInfo, boolean isStable) {
       changeRole(new Standby(clusterInfo));
+      leaderResponseExpiryNanos = loop.getMonotonicNanos() + failureTimeout.toNanos();
       if (isStable) {
         timeoutDoublings = 0;
       }
+    }
+
+    @Override
+    public void handleRejection() {
+      leaderResponseExpiryNanos = loop.getMonotonicNanos();
     }
 
     @Override

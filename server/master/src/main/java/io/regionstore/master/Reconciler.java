@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Asks each live server to open the regions that it owns and does not host. It keeps no state that
@@ -111,14 +112,20 @@ final class Reconciler {
   }
 
   private CompletableFuture<Empty> sendOpenRequest(OpenRegionsRequest request) {
-    return monitor
-        .callServer(request.getServerId(), ClusterMethods.OPEN_REGIONS, request, OPEN_TIMEOUT)
-        .whenComplete(
-            (response, failure) -> {
-              if (failure != null && Futures.isTransient(failure)) {
-                monitor.requestReport(request.getServerId());
-              }
-            });
+    Supplier<CompletableFuture<Empty>> call =
+        () ->
+            monitor.callServer(
+                request.getServerId(), ClusterMethods.OPEN_REGIONS, request, OPEN_TIMEOUT);
+    CompletableFuture<Empty> opening =
+        request.getRecordsList().stream().anyMatch(Reconciler::needsReplay)
+            ? monitor.extendTimeoutForReplay(request.getServerId(), call)
+            : call.get();
+    return opening.whenComplete(
+        (response, failure) -> {
+          if (failure != null && Futures.isTransient(failure)) {
+            monitor.requestReport(request.getServerId());
+          }
+        });
   }
 
   private void processChanges(List<RowChange> changes) {

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -188,14 +189,35 @@ final class ServerMonitor {
     return interval.compareTo(MIN_REPORT_INTERVAL) > 0 ? interval : MIN_REPORT_INTERVAL;
   }
 
+  void recordTakeover(long newOwnerId) {
+    replayPeriod.recordTakeover();
+    requireNonNull(findSession(newOwnerId)).latency.beginGracePeriod();
+  }
+
+  /** Returns what a successor of this master continues the servers' failure timeouts from. */
+  Map<Long, Long> getUnresponsiveMillisByServerId() {
+    var millisByServerId = new TreeMap<>(detector.getUnresponsiveMillisByPeerId());
+    // The revocation of a dead server may not be durable yet.
+    mapVersionsByUnfencedId
+        .keySet()
+        .forEach(id -> millisByServerId.put(id, detector.getTimeout().toMillis()));
+    return millisByServerId;
+  }
+
   /**
    * A replay and its clients' backlog can keep a server unresponsive, and its death would spread
    * them.
    */
-  void extendTimeoutForReplay(long serverId) {
-    replayPeriod.recordTakeover();
-    detector.extendTimeout(serverId, heartbeatTimeout);
-    requireNonNull(findSession(serverId)).latency.beginGracePeriod();
+  <T> CompletableFuture<T> extendTimeoutForReplay(
+      long serverId, Supplier<CompletableFuture<T>> startReplay) {
+    ServerSession session = findSession(serverId);
+    if (session != null) {
+      // The extension takes effect with a response, so this heartbeat precedes the replay.
+      term.runInBackground(sendHeartbeat(session, /* isReportRequested= */ false), "heartbeat");
+    }
+    CompletableFuture<T> replay = startReplay.get();
+    detector.extendTimeoutForReplay(serverId, replay, heartbeatTimeout);
+    return replay;
   }
 
   /** Has the regions of a live server recovered as after its death. It then registers again. */

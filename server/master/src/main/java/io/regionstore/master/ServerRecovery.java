@@ -181,7 +181,7 @@ final class ServerRecovery {
       records.add(RecordTransitions.takeOver(record, newOwnerId));
     }
     LOGGER.info("reassigning {} regions of serverId={}", records.size(), serverId);
-    newOwnerIds.forEach(monitor::extendTimeoutForReplay);
+    newOwnerIds.forEach(monitor::recordTakeover);
     return store
         .update(edit -> records.forEach(record -> edit.putRow(MetadataRows.of(record))))
         .thenRun(() -> term.reachFailpoint(Failpoint.TAKEOVER_COMMITTED))

@@ -2,9 +2,11 @@ package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,28 @@ class FailureDetectorTest {
     detector.extendTimeout(0, Duration.ofSeconds(2));
     assertThat(runRounds(30, peerId -> peerId == 0, _ -> false)).isEmpty();
     detector.extendTimeout(0, Duration.ofSeconds(2));
+    assertThat(runRounds(1, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
+  }
+
+  @Test
+  void extendsTimeoutAfterAReplayByItsDuration() {
+    addPeers(3);
+    var replay = new CompletableFuture<Void>();
+    detector.extendTimeoutForReplay(0, replay, Duration.ofSeconds(2));
+    runRounds(6, _ -> false, _ -> false);
+    replay.complete(null);
+    assertThat(runRounds(16, peerId -> peerId == 0, _ -> false)).isEmpty();
+    assertThat(runRounds(1, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
+  }
+
+  @Test
+  void keepsExtensionWhileAnotherReplayRuns() {
+    addPeers(3);
+    detector.extendTimeoutForReplay(0, new CompletableFuture<>(), Duration.ofSeconds(2));
+    detector.extendTimeoutForReplay(0, Futures.completedVoid(), Duration.ofSeconds(2));
+    runRounds(1, _ -> false, _ -> false);
+    assertThat(runRounds(29, peerId -> peerId == 0, _ -> false)).isEmpty();
+    detector.extendTimeoutForReplay(0, new CompletableFuture<>(), Duration.ofSeconds(2));
     assertThat(runRounds(1, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
   }
 

@@ -1,6 +1,7 @@
 package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Failpoint;
@@ -10,8 +11,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures of several roles at once. All durations are simulated. */
 class MachineLossTest {
@@ -111,6 +117,100 @@ class MachineLossTest {
     }
 
     assertThat(cluster.getMasterRecord().getTerm()).isEqualTo(firstTerm);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 700, 900})
+  void continuesTheTimeoutOfAServerAfterTheMasterIsKilled(int delayMillis) {
+    cluster.getProcess("server-0").pause();
+    simulation.runFor(Duration.ofMillis(delayMillis));
+    cluster.getActiveMaster().kill();
+
+    assertThat(measureTimeUntilReplayed().plusMillis(delayMillis))
+        .isLessThan(Duration.ofMillis(1500));
+  }
+
+  @Test
+  void keepsServerThatOnlyTheKilledMasterCouldNotReach() {
+    SimulatedProcess master = cluster.getActiveMaster();
+    simulation
+        .getNetwork()
+        .partition(TestCluster.getAddress(master.getName()), TestCluster.getAddress("server-0"));
+    simulation.runFor(Duration.ofMillis(900));
+    master.kill();
+
+    assertNoRegionIsReassigned();
+  }
+
+  @Test
+  void keepsServerWhoseTimeoutTheKilledMasterHadRaised() {
+    SimulatedProcess server = cluster.getProcess("server-0");
+    pauseProcess(server, Duration.ofMillis(800));
+    simulation.runFor(Duration.ofSeconds(2));
+    pauseProcess(server, Duration.ofMillis(1900));
+    simulation.runFor(Duration.ofMillis(1200));
+    cluster.getActiveMaster().kill();
+
+    assertNoRegionIsReassigned();
+  }
+
+  @Test
+  void appliesThePlainTimeoutToANewOwnerAfterItsReplay() {
+    var newOwners = new ArrayList<SimulatedProcess>();
+    runAtFirstReplay(newOwners::add);
+    cluster.getProcess("server-0").kill();
+    simulation.runFor(Duration.ofMillis(300));
+    newOwners.getFirst().pause();
+
+    assertThat(measureTimeUntilReplayed()).isLessThan(Duration.ofMillis(1500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"server-1", "server-2", "server-3", "server-4"})
+  void appliesThePlainTimeoutToAServerThatPausedBeforeATakeover(String serverName) {
+    cluster.getProcess(serverName).pause();
+    cluster.getProcess("server-0").kill();
+
+    assertThat(measureTimeUntilReplayed()).isLessThan(Duration.ofMillis(1500));
+  }
+
+  @Test
+  void keepsNewOwnerThatIsUnresponsiveDuringItsReplay() {
+    runAtFirstReplay(newOwner -> pauseProcess(newOwner, Duration.ofMillis(2500)));
+    cluster.getProcess("server-0").kill();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.listRegions())
+        .filteredOn(region -> region.getEpoch() > 1)
+        .hasSize(REGION_COUNT / SERVER_COUNT);
+  }
+
+  /** See journal/overlapping-faults-prolong-failure-detection.md. */
+  @Test
+  @Tag("expected-failure")
+  void recoversWithin2SecondsIfTheMasterPausesJustBeforeItsVerdict() {
+    cluster.getProcess("server-0").pause();
+    simulation.runFor(Duration.ofMillis(950));
+    cluster.getActiveMaster().pause();
+    Duration stall = measureTimeUntilReplayed().plusMillis(950);
+
+    assertThatThrownBy(() -> assertThat(stall).isLessThan(Duration.ofSeconds(2)))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void runAtFirstReplay(Consumer<SimulatedProcess> action) {
+    var hasRun = new AtomicBoolean();
+    simulation.setFailpointListener(
+        (process, failpoint) -> {
+          if (failpoint == Failpoint.OPEN_REPLAYED && !hasRun.getAndSet(true)) {
+            action.accept(process);
+          }
+        });
+  }
+
+  private void pauseProcess(SimulatedProcess process, Duration duration) {
+    process.pause();
+    simulation.schedule(duration, process::resume);
   }
 
   private void pauseMachine() {

@@ -69,9 +69,17 @@ class RecoveryTest {
 
   @Test
   void keepsServerThatIsUnresponsiveJustAfterItWasGivenALog() {
+    var paused = new CompletableFuture<Void>();
+    simulation.setFailpointListener(
+        (process, failpoint) -> {
+          if (failpoint == Failpoint.OPEN_REPLAYED
+              && process.getName().equals("server-1")
+              && paused.complete(null)) {
+            process.pause();
+          }
+        });
     cluster.getProcess("server-0").kill();
-    measureRecovery();
-    cluster.getProcess("server-1").pause();
+    cluster.await(paused);
     simulation.runFor(Duration.ofSeconds(2));
     cluster.getProcess("server-1").resume();
     simulation.runFor(Duration.ofSeconds(2));

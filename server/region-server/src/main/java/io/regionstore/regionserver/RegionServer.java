@@ -223,6 +223,9 @@ public final class RegionServer implements Service {
     if (isDraining) {
       return Optional.of("it is draining");
     }
+    if (membership instanceof Joined joined && joined.mayBeDeposed()) {
+      return Optional.of("it reaches no quorum of its log's file servers");
+    }
     return membership instanceof Joined && cluster.getMapVersion() > 0
         ? Optional.empty()
         : Optional.of("it is joining the cluster");

@@ -1,0 +1,39 @@
+# A split stalls for over 2 s although every role has its quorum
+
+The manual listed runs that missed promise 4. An independent model tester analyzed `fault-test --duration 9m --seed 9245`, whose split p99 was 2,318 ms.
+In three episodes, the master took 2.1 to 2.7 s to detect a paused or partitioned region server, although the timeout is 1 s.
+
+## Cause
+
+- Every new owner of a dead server's regions got 2 s more, even if its replay ended after 0.1 s, if it received no region, or if it was already paused.
+- A new master counted a server's unresponsive time only from its predecessor's failure.
+
+## Fix
+
+`ReplayExtension` takes effect with the response to a heartbeat that precedes the replay. It outlasts the replay by the replay's own duration, and still ends after 2 s.
+Ending it with the replay was rejected, because the clients' backlog follows a long replay. So a replay of 1 s or more keeps the whole extension.
+
+The active master reports the servers' unresponsive times in each response to a standby, less what earlier pauses have added to their timeouts.
+The standby adds them to its own count, only for servers that do not respond to it either.
+
+| simulated seconds from a server's pause until its regions are replayed | before | after |
+| --- | --- | --- |
+| It pauses 0.3 s after it has taken over regions | 2.88 | 1.08 |
+| It pauses just before another server is killed | 3.18 | 1.08 |
+| The master is killed 0.9 s after the pause | 1.99 | 1.19 |
+
+## Cost, and what remains
+
+Each batch of replayed regions costs one heartbeat. A new owner that pauses for over 1 s after a short replay is declared dead like any other server.
+
+These overlapping faults still take over 2 s. Each looks like a slow process, so a shorter wait would cause false deaths.
+
+- The master *pauses* just before its verdict on a paused server. The two timeouts then run in sequence: 2.08 s in the simulation.
+- A new owner pauses *during* its replay: up to 3 s.
+- A large share of the servers is unresponsive at once, or a server has just survived a long pause. [Both raise the timeout](../docs/master.md#failure-detection).
+
+## Tests
+
+In `MachineLossTest`, the two `appliesThePlainTimeout...` tests and `continuesTheTimeoutOfAServerAfterTheMasterIsKilled` failed before the fix.
+Its `keeps...` tests, which pass before and after, and `FailureDetectorTest` guard against false deaths.
+`recoversWithin2SecondsIfTheMasterPausesJustBeforeItsVerdict` is an expected failure.
