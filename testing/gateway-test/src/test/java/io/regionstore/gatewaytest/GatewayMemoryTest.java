@@ -15,12 +15,14 @@ import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableDefinition;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -117,21 +119,22 @@ class GatewayMemoryTest {
   }
 
   @Test
-  void servesConcurrentReadsOfWideRow() throws Exception {
+  void servesConcurrentReadsOfWideRow() {
     RowMutation row = RowMutation.create("wide");
-    for (int timestampMicros = 1_000_000; timestampMicros > 0; timestampMicros--) {
+    for (int timestampMicros = 2_300_000; timestampMicros > 0; timestampMicros--) {
       row.setCell("f", "q", timestampMicros, "");
     }
     GATEWAY.getClient().getTable("families").mutate(row);
     var request = ReadRowsRequest.newBuilder().setTableName(TABLE_NAME);
     request.getRowsBuilder().addRowKeys(ByteString.copyFromUtf8("wide"));
-    Callable<Integer> read =
-        () ->
-            Streams.stream(GATEWAY.createStub().readRows(request.build()))
-                .mapToInt(ReadRowsResponse::getChunksCount)
-                .sum();
+    List<Iterator<ReadRowsResponse>> reads =
+        Stream.generate(() -> GATEWAY.createStub().readRows(request.build())).limit(3).toList();
+    assertThat(reads).allMatch(Iterator::hasNext);
 
-    assertThat(runConcurrently(10, read)).containsOnly(1_000_000);
+    assertThat(reads)
+        .map(
+            responses -> Streams.stream(responses).mapToInt(ReadRowsResponse::getChunksCount).sum())
+        .containsOnly(2_300_000);
   }
 
   private static <T> List<T> runConcurrently(int callCount, Callable<T> call)
