@@ -31,6 +31,9 @@ final class ServerRecovery {
   private static final Duration FENCE_WARNING_INTERVAL = Duration.ofSeconds(5);
   private static final Duration FENCE_RETRY_DELAY = Duration.ofMillis(500);
 
+  /** How long the opening of priority regions may delay the takeover of the others. */
+  private static final Duration PRIORITY_OPEN_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration MIN_FENCE_TIMEOUT = Duration.ofSeconds(10);
 
   /** A process probes five file servers a second, so its count of live ones lags by this each. */
@@ -121,15 +124,32 @@ final class ServerRecovery {
     }
   }
 
-  /** Steps 3 to 5, for one batch of regions after another. */
+  /** Steps 3 to 5. Priority regions open first, or their claims would queue behind the takeovers. */
   private CompletableFuture<Void> reassignRegions(long serverId) {
     if (state.getOwnedRegions(serverId).isEmpty()) {
       return Futures.completedVoid();
     }
     return chooseNewOwners(serverId)
-        .thenCompose(newOwnerIds -> commitTakeover(serverId, newOwnerIds))
-        .thenAccept(this::requestOpening)
-        .thenCompose(_ -> reassignRegions(serverId));
+        .thenCompose(
+            newOwnerIds ->
+                priorities.needsPriorityTakeover(serverId)
+                    ? commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ true).thenCompose(this::awaitPriorityOpening)
+                    : commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ false).thenAccept(this::requestOpening))
+        .thenCompose(_ -> reassignRemainingRegions(serverId));
+  }
+
+  private CompletableFuture<Void> awaitPriorityOpening(List<RegionRecord> records) {
+    return Futures.awaitEnd(term.retryFor(PRIORITY_OPEN_TIMEOUT, () -> reconciler.openRegions(records)))
+        .acceptEither(Futures.sleep(term.getLoop(), PRIORITY_OPEN_TIMEOUT), _ -> {});
+  }
+
+  /** Steps 3 to 5, for one batch of regions after another. */
+  private CompletableFuture<Void> reassignRemainingRegions(long serverId) {
+    if (state.getOwnedRegions(serverId).isEmpty()) {
+      return Futures.completedVoid();
+    }
+    return chooseNewOwners(serverId)
+        .thenCompose(newOwnerIds -> commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ false)).thenAccept(this::requestOpening).thenCompose(_ -> reassignRemainingRegions(serverId));
   }
 
   /** Step 1. Without its row, the incarnation can commit nothing. */
@@ -173,10 +193,10 @@ final class ServerRecovery {
    * Step 4, the commit point. Equal shares replay fastest, and the balancer corrects them later.
    */
   private CompletableFuture<List<RegionRecord>> commitTakeover(
-      long serverId, List<Long> newOwnerIds) {
+      long serverId, List<Long> newOwnerIds, boolean isPriorityOnly) {
     term.reachFailpoint(Failpoint.TAKEOVER_LOG_FENCED);
     var records = new ArrayList<RegionRecord>();
-    for (RegionRecord record : priorities.selectNextBatch(serverId)) {
+    for (RegionRecord record : priorities.selectNextBatch(serverId, isPriorityOnly)) {
       long newOwnerId = newOwnerIds.get(records.size() % newOwnerIds.size());
       records.add(RecordTransitions.takeOver(record, newOwnerId));
     }

@@ -30,21 +30,29 @@ final class TakeoverPriorities {
     splitRegionIds.addId(split.getUpperDaughterId());
   }
 
-  /** Returns the regions of the next takeover from {@code ownerId}. */
-  List<RegionRecord> selectNextBatch(long ownerId) {
+  /** Returns whether {@code ownerId} has priority regions, and too many others for one takeover. */
+  boolean needsPriorityTakeover(long ownerId) {
     Collection<RegionRecord> ownedRecords = state.getOwnedRegions(ownerId);
-    List<RegionRecord> batch = Reconciler.selectFirstBatch(ownedRecords);
-    if (batch.size() == ownedRecords.size()) {
+    return Reconciler.selectFirstBatch(ownedRecords).size() < ownedRecords.size()
+        && streamPriorityRecords(ownerId).findAny().isPresent();
+  }
+
+  /** Returns the regions of the next takeover from {@code ownerId}. */
+  List<RegionRecord> selectNextBatch(long ownerId, boolean isPriorityOnly) {
+    List<RegionRecord> batch = Reconciler.selectFirstBatch(state.getOwnedRegions(ownerId));
+    if (!needsPriorityTakeover(ownerId)) {
       return batch;
     }
-    Stream<RegionRecord> priorityRecords =
-        Stream.of(splitRegionIds, locatedRegionIds)
-            .flatMap(regionIds -> regionIds.listIds().stream())
-            .flatMap(regionId -> Stream.ofNullable(state.findRegion(regionId)))
-            .filter(record -> record.getOwnerId() == ownerId);
     var recordsById = new LinkedHashMap<Long, RegionRecord>();
-    Stream.concat(priorityRecords, batch.stream())
+    Stream.concat(streamPriorityRecords(ownerId), isPriorityOnly ? Stream.empty() : batch.stream())
         .forEach(record -> recordsById.put(record.getRegionId(), record));
     return Reconciler.selectFirstBatch(recordsById.values());
+  }
+
+  private Stream<RegionRecord> streamPriorityRecords(long ownerId) {
+    return Stream.of(splitRegionIds, locatedRegionIds)
+        .flatMap(regionIds -> regionIds.listIds().stream())
+        .flatMap(regionId -> Stream.ofNullable(state.findRegion(regionId)))
+        .filter(record -> record.getOwnerId() == ownerId);
   }
 }

@@ -85,6 +85,6 @@ class TakeoverPrioritiesTest {
     cluster.simulation.runFor(Duration.ofSeconds(15));
     assertThat(cluster.listRegions())
         .extracting(RegionSummary::getState)
-        .endsWith(RegionState.OPENING, RegionState.ONLINE);
+        .endsWith(RegionState.ONLINE).containsOnlyOnce(RegionState.ONLINE);
   }
 }
