@@ -124,7 +124,9 @@ final class ServerRecovery {
     }
   }
 
-  /** Steps 3 to 5. Priority regions open first, or their claims would queue behind the takeovers. */
+  /**
+   * Steps 3 to 5. Priority regions open first, or their claims would queue behind the takeovers.
+   */
   private CompletableFuture<Void> reassignRegions(long serverId) {
     if (state.getOwnedRegions(serverId).isEmpty()) {
       return Futures.completedVoid();
@@ -133,13 +135,16 @@ final class ServerRecovery {
         .thenCompose(
             newOwnerIds ->
                 priorities.needsPriorityTakeover(serverId)
-                    ? commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ true).thenCompose(this::awaitPriorityOpening)
-                    : commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ false).thenAccept(this::requestOpening))
+                    ? commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ true)
+                        .thenCompose(this::awaitPriorityOpening)
+                    : commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ false)
+                        .thenAccept(this::requestOpening))
         .thenCompose(_ -> reassignRemainingRegions(serverId));
   }
 
   private CompletableFuture<Void> awaitPriorityOpening(List<RegionRecord> records) {
-    return Futures.awaitEnd(term.retryFor(PRIORITY_OPEN_TIMEOUT, () -> reconciler.openRegions(records)))
+    return Futures.awaitEnd(
+            term.retryFor(PRIORITY_OPEN_TIMEOUT, () -> reconciler.openRegions(records)))
         .acceptEither(Futures.sleep(term.getLoop(), PRIORITY_OPEN_TIMEOUT), _ -> {});
   }
 
@@ -149,7 +154,10 @@ final class ServerRecovery {
       return Futures.completedVoid();
     }
     return chooseNewOwners(serverId)
-        .thenCompose(newOwnerIds -> commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ false)).thenAccept(this::requestOpening).thenCompose(_ -> reassignRemainingRegions(serverId));
+        .thenCompose(
+            newOwnerIds -> commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ false))
+        .thenAccept(this::requestOpening)
+        .thenCompose(_ -> reassignRemainingRegions(serverId));
   }
 
   /** Step 1. Without its row, the incarnation can commit nothing. */

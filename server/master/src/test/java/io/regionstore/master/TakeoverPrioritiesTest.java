@@ -85,6 +85,7 @@ class TakeoverPrioritiesTest {
     cluster.simulation.runFor(Duration.ofSeconds(15));
     assertThat(cluster.listRegions())
         .extracting(RegionSummary::getState)
-        .endsWith(RegionState.ONLINE).containsOnlyOnce(RegionState.ONLINE);
+        .endsWith(RegionState.ONLINE)
+        .containsOnlyOnce(RegionState.ONLINE);
   }
 }
