@@ -50,6 +50,9 @@ final class ServerRecovery {
   private final Map<Long, Long> startNanosByServerId = new HashMap<>();
   private final Map<Long, Long> fenceStartNanosByLogId = new HashMap<>();
 
+  /** Completes when the priority regions of every dead server so far serve, or have timed out. */
+  private CompletableFuture<Void> priorityOpenings = Futures.completedVoid();
+
   ServerRecovery(
       MasterTerm term,
       MetadataStore store,
@@ -143,9 +146,12 @@ final class ServerRecovery {
   }
 
   private CompletableFuture<Void> awaitPriorityOpening(List<RegionRecord> records) {
-    return Futures.awaitEnd(
-            term.retryFor(PRIORITY_OPEN_TIMEOUT, () -> reconciler.openRegions(records)))
-        .acceptEither(Futures.sleep(term.getLoop(), PRIORITY_OPEN_TIMEOUT), _ -> {});
+    CompletableFuture<Void> opening =
+        Futures.awaitEnd(
+                term.retryFor(PRIORITY_OPEN_TIMEOUT, () -> reconciler.openRegions(records)))
+            .acceptEither(Futures.sleep(term.getLoop(), PRIORITY_OPEN_TIMEOUT), _ -> {});
+    priorityOpenings = CompletableFuture.allOf(priorityOpenings, opening);
+    return opening.thenCompose(_ -> priorityOpenings);
   }
 
   /** Steps 3 to 5, for one batch of regions after another. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
+import io.regionstore.client.TableDefinition;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.Simulation;
@@ -48,7 +49,7 @@ class LargeCommitTest {
   private final Node owner = servers.getFirst();
   private final int initialMasterVersion = getMasterRecordVersion();
 
-  /** Leaves one region server, which writes a large flush as one file for each row. */
+  /** Leaves one region server, which writes a large flush as one file for each block. */
   LargeCommitTest() {
     servers.forEach(server -> server.getProcess().kill());
     owner.overrideSetting(StorageSettings.MAX_FILE_SIZE, "1B");
@@ -95,17 +96,30 @@ class LargeCommitTest {
 
   @Test
   void rejectsWritesBeforeRecordIsTooLargeToSplit() {
-    createTable(1);
-    IntStream.range(0, 1700).forEach(index -> writeRowToEachRegion(1, index));
+    // Each row becomes a file whose reference has 6 KiB of time ranges.
+    int rowCount = 2300;
+    List<String> familyNames = IntStream.range(0, 256).mapToObj(index -> "f" + index).toList();
+    TableDefinition definition = TableDefinition.create(TABLE);
+    for (String familyName : familyNames) {
+      definition = definition.withFamily(familyName);
+    }
+    script.await(script.admin.createTable(definition));
+    for (int index = 0; index < rowCount; index++) {
+      RowMutation row = RowMutation.create("%04d".formatted(index));
+      for (String familyName : familyNames) {
+        row = row.setCell(familyName, "q", "v");
+      }
+      script.await(script.table.mutateBatch(List.of(row))).throwIfFailed();
+    }
     script.simulation.await(script.admin.flushTable(TABLE), TIMEOUT);
+    assertOneFilePerRowInFirstTerm(rowCount);
 
-    assertThat(
-            script.simulation.awaitFailure(script.table.put("key", FAMILY, "q", "value"), TIMEOUT))
+    assertThat(script.simulation.awaitFailure(script.table.put("key", "f0", "q", "value"), TIMEOUT))
         .hasMessageContaining("OVERLOADED");
 
-    script.await(script.admin.splitRegion(TABLE, createKey(0, 850)));
-    assertOneFilePerRowInFirstTerm(1700);
-    script.put("key", "value");
+    script.splitAt("1150");
+    assertOneFilePerRowInFirstTerm(rowCount);
+    script.await(script.table.put("key", "f0", "q", "value"));
   }
 
   private void createTable(int regionCount) {
