@@ -142,6 +142,7 @@ final class ServerRecovery {
                         .thenCompose(this::awaitPriorityOpening)
                     : commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ false)
                         .thenAccept(this::requestOpening))
+        .thenCompose(_ -> priorityOpenings)
         .thenCompose(_ -> reassignRemainingRegions(serverId));
   }
 
@@ -151,7 +152,7 @@ final class ServerRecovery {
                 term.retryFor(PRIORITY_OPEN_TIMEOUT, () -> reconciler.openRegions(records)))
             .acceptEither(Futures.sleep(term.getLoop(), PRIORITY_OPEN_TIMEOUT), _ -> {});
     priorityOpenings = CompletableFuture.allOf(priorityOpenings, opening);
-    return opening.thenCompose(_ -> priorityOpenings);
+    return opening;
   }
 
   /** Steps 3 to 5, for one batch of regions after another. */

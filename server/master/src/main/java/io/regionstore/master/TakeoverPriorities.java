@@ -30,27 +30,31 @@ final class TakeoverPriorities {
     splitRegionIds.addId(split.getUpperDaughterId());
   }
 
-  /** Returns whether {@code ownerId} has priority regions, and too many others for one takeover. */
+  /**
+   * Returns whether {@code ownerId} has splitting regions, and too many others for one takeover.
+   */
   boolean needsPriorityTakeover(long ownerId) {
     Collection<RegionRecord> ownedRecords = state.getOwnedRegions(ownerId);
     return Reconciler.selectFirstBatch(ownedRecords).size() < ownedRecords.size()
-        && streamPriorityRecords(ownerId).findAny().isPresent();
+        && streamOwnedRecords(ownerId, splitRegionIds).findAny().isPresent();
   }
 
   /** Returns the regions of the next takeover from {@code ownerId}. */
   List<RegionRecord> selectNextBatch(long ownerId, boolean isPriorityOnly) {
     List<RegionRecord> batch = Reconciler.selectFirstBatch(state.getOwnedRegions(ownerId));
-    if (!needsPriorityTakeover(ownerId)) {
+    if (batch.size() == state.getOwnedRegions(ownerId).size()) {
       return batch;
     }
     var recordsById = new LinkedHashMap<Long, RegionRecord>();
-    Stream.concat(streamPriorityRecords(ownerId), isPriorityOnly ? Stream.empty() : batch.stream())
+    Stream.concat(
+            streamOwnedRecords(ownerId, splitRegionIds, locatedRegionIds),
+            isPriorityOnly ? Stream.empty() : batch.stream())
         .forEach(record -> recordsById.put(record.getRegionId(), record));
     return Reconciler.selectFirstBatch(recordsById.values());
   }
 
-  private Stream<RegionRecord> streamPriorityRecords(long ownerId) {
-    return Stream.of(splitRegionIds, locatedRegionIds)
+  private Stream<RegionRecord> streamOwnedRecords(long ownerId, RecentRegionIds... regionIdSets) {
+    return Stream.of(regionIdSets)
         .flatMap(regionIds -> regionIds.listIds().stream())
         .flatMap(regionId -> Stream.ofNullable(state.findRegion(regionId)))
         .filter(record -> record.getOwnerId() == ownerId);

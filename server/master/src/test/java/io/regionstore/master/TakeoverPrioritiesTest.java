@@ -54,7 +54,9 @@ class TakeoverPrioritiesTest {
     lostCommits.remove();
     processNames.forEach(cluster::start);
 
-    assertLastRegionIsInFirstTakeover();
+    assertThat(listStatesAfterTakeovers())
+        .endsWith(RegionState.ONLINE)
+        .containsOnlyOnce(RegionState.ONLINE);
   }
 
   @Test
@@ -78,14 +80,11 @@ class TakeoverPrioritiesTest {
                 request,
                 TestCluster.TIMEOUT));
 
-    assertLastRegionIsInFirstTakeover();
+    assertThat(listStatesAfterTakeovers()).endsWith(RegionState.OPENING, RegionState.ONLINE);
   }
 
-  private void assertLastRegionIsInFirstTakeover() {
+  private List<RegionState> listStatesAfterTakeovers() {
     cluster.simulation.runFor(Duration.ofSeconds(15));
-    assertThat(cluster.listRegions())
-        .extracting(RegionSummary::getState)
-        .endsWith(RegionState.ONLINE)
-        .containsOnlyOnce(RegionState.ONLINE);
+    return cluster.listRegions().stream().map(RegionSummary::getState).toList();
   }
 }
