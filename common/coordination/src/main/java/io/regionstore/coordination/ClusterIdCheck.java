@@ -24,10 +24,12 @@ public final class ClusterIdCheck {
   public static final String PATH = PARENT_PATH + "/cluster-id";
 
   private final RandomGenerator random;
+  private final DeploymentCheck deploymentCheck;
   private byte @Nullable [] expectedId;
 
   ClusterIdCheck(RandomGenerator random) {
     this.random = random;
+    deploymentCheck = new DeploymentCheck(random);
   }
 
   /**
@@ -41,7 +43,8 @@ public final class ClusterIdCheck {
                 reply.value() == null && expectedId == null
                     ? createId(session)
                     : completedFuture(reply))
-        .thenAccept(reply -> checkId(reply.value()));
+        .thenAccept(reply -> checkId(reply.value()))
+        .thenCompose(_ -> deploymentCheck.verifySession(session));
   }
 
   private void checkId(byte @Nullable [] actualId) {

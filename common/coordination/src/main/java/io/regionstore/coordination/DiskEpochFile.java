@@ -38,7 +38,10 @@ final class DiskEpochFile {
   static final String FILE_NAME = "generations";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskEpochFile.class);
-  private static final int FORMAT_VERSION = 1;
+
+  /** Version 2 has the layout of version 1, and prevents the start of releases up to 0.2.0. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_QUEUED_UPDATES = 64;
 
@@ -328,10 +331,11 @@ final class DiskEpochFile {
       return Optional.empty();
     }
     int formatVersion = buffer.getInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
-          "%s has format version %d, expected %d".formatted(file, formatVersion, FORMAT_VERSION));
+          "%s has format version %d, expected 1 to %d"
+              .formatted(file, formatVersion, FORMAT_VERSION));
     }
     return Optional.of(DiskEpochRecord.parseFrom(buffer));
   }

@@ -293,9 +293,14 @@ final class DiskGuard {
     return DiskTasks.runOnDisk(environment, zooKeeper::stop).thenRun(() -> enterPhase(nextPhase));
   }
 
-  /** The log of a member that is declared lost may have diverged. Thread-safe. */
+  /**
+   * The log of a member that is declared lost may have diverged, and a member of an old release
+   * would admit old servers. Thread-safe.
+   */
   private boolean isExcluded(int memberIndex) {
-    return pin.isExcluded(memberIndex) || diskEpochs.listLostPeers().contains(memberIndex);
+    return pin.isExcluded(memberIndex)
+        || diskEpochs.listLostPeers().contains(memberIndex)
+        || peers.hasOldRelease(memberIndex);
   }
 
   private CompletableFuture<Void> approveLeaders() {

@@ -95,6 +95,7 @@ final class EmbeddedZooKeeper {
     this.joinTicks = convertToTicks(settings.get(CoordinatorSettings.JOIN_TIMEOUT));
     SYSTEM_PROPERTIES.forEach(System::setProperty);
     ZooKeeperLogging.applyDefaultLevel();
+    ReleaseAuthentication.requireAnnouncement();
     // ZooKeeper exits after a protocol error, from a thread that a shutdown hook would wait for.
     ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
   }
@@ -234,7 +235,8 @@ final class EmbeddedZooKeeper {
     }
     files.raiseDurableZxid(durableZxid);
     var newPeer =
-        new GuardedPeer(files, record.getIdentity().getClusterId(), isApprovedLeader, isExcluded);
+        new GuardedPeer(
+            files, record.getIdentity().getClusterId(), ensemble, isApprovedLeader, isExcluded);
     configurePeer(newPeer);
     try {
       newPeer.start();

@@ -2,10 +2,14 @@ package io.regionstore.coordination;
 
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.KeeperException.NoNodeException;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Follower;
@@ -37,6 +41,7 @@ final class GuardedPeer extends QuorumPeer {
   GuardedPeer(
       DurableZooKeeperFiles files,
       long clusterId,
+      Ensemble ensemble,
       IntPredicate isApprovedLeader,
       IntPredicate isExcluded)
       throws SaslException {
@@ -50,6 +55,14 @@ final class GuardedPeer extends QuorumPeer {
             long zxid = super.loadDataBase();
             completeSynchronization(ZxidUtils.getEpochFromZxid(zxid));
             return zxid;
+          }
+
+          @Override
+          public byte[] getData(String path, Stat stat, Watcher watcher) throws NoNodeException {
+            byte[] storedValue = super.getData(path, stat, watcher);
+            return path.equals(DeploymentCheck.MEMBERS_PATH)
+                ? ensemble.formatMembers().getBytes(StandardCharsets.UTF_8)
+                : storedValue;
           }
 
           @Override

@@ -3,6 +3,7 @@ package io.regionstore.coordination;
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.ServerProtocol;
 import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
@@ -44,6 +45,9 @@ final class PeerExchange {
 
     /** Why the last call failed, or null if it succeeded or none has ended. */
     @Nullable Throwable failure;
+
+    /** Whether the peer's last response, of any kind, came from release 0.2.0 or earlier. */
+    volatile boolean hasOldRelease;
 
     Peer(int index) {
       this.index = index;
@@ -120,6 +124,11 @@ final class PeerExchange {
     return findCurrentStatus(peerIndex).isPresent();
   }
 
+  /** Thread-safe. */
+  boolean hasOldRelease(int memberIndex) {
+    return peers.stream().anyMatch(peer -> peer.index == memberIndex && peer.hasOldRelease);
+  }
+
   boolean isConnectionRefused(int peerIndex) {
     Throwable failure = getPeer(peerIndex).failure;
     return failure != null && StoreException.getCode(failure) == ErrorCode.CONNECTION_REFUSED;
@@ -182,6 +191,9 @@ final class PeerExchange {
             (_, failure) -> {
               peer.isCallPending = false;
               peer.failure = failure;
+              peer.hasOldRelease =
+                  failure != null
+                      && (peer.hasOldRelease || ServerProtocol.isOldCalleeFailure(failure));
             });
   }
 

@@ -210,11 +210,14 @@ final class ZooKeeperSession {
       }
       Watcher watcher =
           event -> {
-            if (event.getState() != Watcher.Event.KeeperState.SyncConnected) {
+            if (event.getState() == Watcher.Event.KeeperState.AuthFailed) {
+              executeOnLoop(() -> close(ReleaseAuthentication.OLD_MEMBER_MESSAGE));
+            } else if (event.getState() != Watcher.Event.KeeperState.SyncConnected) {
               executeOnLoop(() -> close("the session is " + event.getState()));
             }
           };
       var newClient = new Client(address, watcher, config);
+      ReleaseAuthentication.announceRelease(newClient);
       if (!executeOnLoop(() -> probeMember(newClient))) {
         newClient.disconnectInBackground();
       }
@@ -253,6 +256,7 @@ final class ZooKeeperSession {
         future.complete(reply);
         closeIfReplaced();
       }
+      case AUTHFAILED -> close(ReleaseAuthentication.OLD_MEMBER_MESSAGE);
       default -> close("ZooKeeper reported " + reply.code());
     }
   }

@@ -73,20 +73,8 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
 
   @Override
   public CompletableFuture<Optional<VersionedRecord>> read(String path) {
-    Request<VersionedRecord> request =
-        (client, callback) ->
-            client.getData(
-                path,
-                false,
-                (code, _, _, value, stat) ->
-                    callback.accept(
-                        code,
-                        stat == null
-                            ? null
-                            : new VersionedRecord(
-                                Objects.requireNonNullElse(value, EMPTY_VALUE), stat.getVersion())),
-                null);
-    return sendRead(path, request).thenApply(reply -> Optional.ofNullable(reply.value()));
+    return sendRead(path, buildReadRequest(path))
+        .thenApply(reply -> Optional.ofNullable(reply.value()));
   }
 
   /** Sends one request. Unlike a transaction, a multi-read continues after a missing node. */
@@ -155,11 +143,8 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
       return Futures.fail(
           ErrorCode.INVALID_ARGUMENT, "expectedVersion=" + expectedVersion + " is negative");
     }
-    Request<Void> request =
-        (client, callback) ->
-            client.setData(
-                path, value, expectedVersion, (code, _, _, _) -> callback.accept(code, null), null);
-    return sendWrite(path, value, request).thenApply(code -> code == Code.OK);
+    return sendWrite(path, value, buildSetRequest(path, expectedVersion, value))
+        .thenApply(code -> code == Code.OK);
   }
 
   @Override
@@ -179,6 +164,27 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
     } catch (RejectedExecutionException exception) {
       LOGGER.debug("The event loop was closed first, so the session ends with the process");
     }
+  }
+
+  static Request<VersionedRecord> buildReadRequest(String path) {
+    return (client, callback) ->
+        client.getData(
+            path,
+            false,
+            (code, _, _, value, stat) ->
+                callback.accept(
+                    code,
+                    stat == null
+                        ? null
+                        : new VersionedRecord(
+                            Objects.requireNonNullElse(value, EMPTY_VALUE), stat.getVersion())),
+            null);
+  }
+
+  static Request<Void> buildSetRequest(String path, int expectedVersion, byte[] value) {
+    return (client, callback) ->
+        client.setData(
+            path, value, expectedVersion, (code, _, _, _) -> callback.accept(code, null), null);
   }
 
   static Request<Void> buildCreateRequest(String path, byte[] value) {

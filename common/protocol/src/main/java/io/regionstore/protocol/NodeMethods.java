@@ -27,5 +27,10 @@ public final class NodeMethods {
           Empty.parser(),
           NodeRegistryRecord.parser());
 
+  /** A starting server verifies that a coordinator accepts its credential and its release. */
+  public static final RpcMethod<Empty, Empty> PROBE_COORDINATOR =
+      RpcMethod.ofProtobuf(
+          459, "ProbeCoordinator", TrafficClass.CONTROL, Empty.parser(), Empty.parser());
+
   private NodeMethods() {}
 }

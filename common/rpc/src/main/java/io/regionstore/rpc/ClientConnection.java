@@ -83,6 +83,7 @@ final class ClientConnection extends Connection {
     this.tls = tls;
     // A channel on the transfer loop is active before this connection has left CONNECTING.
     writer.setSuspended(true);
+    writer.setVersion(route.version());
     this.client = client;
     this.route = route;
     this.connectDeadlineNanos = nowNanos + CONNECT_TIMEOUT.toNanos();
@@ -228,6 +229,9 @@ final class ClientConnection extends Connection {
       }
       if (call != null) {
         call.result().completeExceptionally(new RpcException(code, message));
+      } else if (callId == WireFormat.CONNECTION_CALL_ID
+          && message.equals(ServerProtocol.PREAMBLE_REJECTION)) {
+        close(ErrorCode.UNAVAILABLE, ServerProtocol.OLD_CALLEE_MESSAGE);
       } else if (callId == WireFormat.CONNECTION_CALL_ID) {
         boolean isUnhandled = code == ErrorCode.UNAVAILABLE || code == ErrorCode.UNAUTHENTICATED;
         close(isUnhandled ? code : ErrorCode.OUTCOME_UNKNOWN, message);

@@ -31,6 +31,7 @@ final class FrameDecoder {
   private final ByteBufAllocator allocator;
   private final FrameListener listener;
   private boolean hasPreamble;
+  private int version;
 
   /** The start of a preamble or frame whose end has not arrived. */
   private @Nullable ByteBuf fragment;
@@ -44,6 +45,11 @@ final class FrameDecoder {
 
   boolean hasPreamble() {
     return hasPreamble;
+  }
+
+  /** Returns the version in the preamble, or 0 before it has arrived. */
+  int getVersion() {
+    return version;
   }
 
   /** Returns what the frame in progress is known to lack. */
@@ -130,7 +136,8 @@ final class FrameDecoder {
           buffer.getLong(start + WireFormat.CALL_ID_OFFSET),
           buffer.slice(start + HEADER_BYTES, length - HEADER_BYTES));
     } else {
-      checkPreamble(buffer.getInt(start), buffer.getInt(start + Integer.BYTES));
+      version = buffer.getInt(start + Integer.BYTES);
+      checkPreamble(buffer.getInt(start), version);
       hasPreamble = true;
     }
   }
@@ -141,9 +148,10 @@ final class FrameDecoder {
           "not the regionstore protocol: the stream starts with 0x%08x, expected 0x%08x"
               .formatted(magic, WireFormat.MAGIC));
     }
-    if (version != WireFormat.VERSION) {
+    if (version != WireFormat.VERSION && version != ServerProtocol.VERSION) {
       throw new ProtocolException(
-          "unsupported protocol version %d, expected %d".formatted(version, WireFormat.VERSION));
+          "unsupported protocol version %d, expected %d or %d"
+              .formatted(version, WireFormat.VERSION, ServerProtocol.VERSION));
     }
   }
 }

@@ -42,6 +42,7 @@ final class FrameWriter {
   /** The channel's loop, which may be the transfer loop, subtracts what it has written. */
   private final AtomicLong queuedBytes = new AtomicLong();
 
+  private int version = WireFormat.VERSION;
   private boolean hasPreamble;
   private boolean isFlushScheduled;
   private boolean isSuspended;
@@ -98,6 +99,11 @@ final class FrameWriter {
       queuedBytes.addAndGet(end - start);
       scheduleFlush();
     }
+  }
+
+  /** Sets the version of the preamble. It must precede the first frame. */
+  void setVersion(int version) {
+    this.version = version;
   }
 
   /** Sends the preamble now, instead of with the first frame. */
@@ -159,7 +165,7 @@ final class FrameWriter {
       openBuffer = buffer;
       if (!hasPreamble) {
         hasPreamble = true;
-        buffer.writeInt(WireFormat.MAGIC).writeInt(WireFormat.VERSION);
+        buffer.writeInt(WireFormat.MAGIC).writeInt(version);
         queuedBytes.addAndGet(WireFormat.PREAMBLE_BYTES);
       }
     }

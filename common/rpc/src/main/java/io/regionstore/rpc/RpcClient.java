@@ -23,12 +23,13 @@ import org.jspecify.annotations.Nullable;
 /** The outbound connections of a process, and their timeouts. Confined to the event loop. */
 final class RpcClient {
   /** What a connection is opened for. */
-  record Route(Address address, TrafficClass trafficClass) {
+  record Route(Address address, TrafficClass trafficClass, int version) {
     // The generated methods use method handles, which cost a lean server 4% of its CPU time.
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof Route route
           && trafficClass == route.trafficClass
+          && version == route.version
           && address.port() == route.address.port()
           && address.shardIndex() == route.address.shardIndex()
           && address.host().equals(route.address.host());
@@ -37,7 +38,7 @@ final class RpcClient {
     @Override
     public int hashCode() {
       int processHash = 65_599 * address.host().hashCode() + address.port();
-      return 67 * processHash + address.shardIndex() + trafficClass.hashCode();
+      return 67 * processHash + address.shardIndex() + trafficClass.hashCode() * version;
     }
   }
 
@@ -72,7 +73,8 @@ final class RpcClient {
 
   <Q, R> CompletableFuture<R> sendCall(
       Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    var route = new Route(address, method.trafficClass());
+    var route =
+        new Route(address, method.trafficClass(), ServerProtocol.selectVersion(method.id()));
     ClientConnection connection = connectionsByRoute.get(route);
     if (connection == null) {
       try {

@@ -33,6 +33,7 @@ final class ServerConnection extends Connection {
   private int runningCallCount;
   private long callerClusterId = CallOptions.NO_CLUSTER_ID;
   private long clockOffsetNanos;
+  private boolean isOldCallerLogged;
 
   /**
    * When the call in the next frame was made, by this process's clock, if its timeout is strict.
@@ -97,12 +98,22 @@ final class ServerConnection extends Connection {
       return;
     }
     RpcServer.Endpoint<?, ?> endpoint = server.findEndpoint(methodId);
-    if (endpoint == null) {
+    if (ServerProtocol.isServerMethod(methodId) && decoder.getVersion() != ServerProtocol.VERSION) {
+      sendError(callId, ErrorCode.UNAVAILABLE, ServerProtocol.OLD_CALLER_MESSAGE);
+      logOldCaller();
+    } else if (endpoint == null) {
       sendError(callId, ErrorCode.UNAVAILABLE, "this process does not serve methodId=" + methodId);
     } else if (writer.isFull()) {
       sendError(callId, ErrorCode.UNAVAILABLE, "the connection's response queue is full");
     } else {
       runHandler(endpoint, callId, callNanos, body);
+    }
+  }
+
+  private void logOldCaller() {
+    if (!isOldCallerLogged) {
+      isOldCallerLogged = true;
+      LOGGER.warn("Rejecting {}: {}", describeCaller(), ServerProtocol.OLD_CALLER_MESSAGE);
     }
   }
 
@@ -253,7 +264,9 @@ final class ServerConnection extends Connection {
   }
 
   private void sendFailure(RpcMethod<?, ?> method, long callId, Throwable failure) {
-    if (failure instanceof StoreException exception) {
+    if (failure instanceof OldServerException rejection) {
+      sendError(callId, rejection.getCode(), ServerProtocol.OLD_CALLER_MESSAGE);
+    } else if (failure instanceof StoreException exception) {
       // Relayed, these codes would tell the caller that this process is dead or rejects it.
       ErrorCode code =
           exception.getCode() == ErrorCode.CONNECTION_REFUSED

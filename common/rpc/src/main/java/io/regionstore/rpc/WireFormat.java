@@ -20,7 +20,8 @@ import java.util.concurrent.TimeUnit;
  * 3 ERROR     server  error number  the message, in UTF-8
  * </pre>
  *
- * A {@link ShardPrefix} may precede the client's stream.
+ * A {@link ShardPrefix} may precede the client's stream. The version is 1, except in the stream of
+ * a caller of the {@link ServerProtocol}.
  *
  * <p>A client numbers its calls from 1, and the server echoes the whole call id. The timeout is how
  * long the client waits for the response. Version 0.1 neither sets nor reads it. An error with call

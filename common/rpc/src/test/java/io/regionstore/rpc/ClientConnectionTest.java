@@ -110,7 +110,8 @@ class ClientConnectionTest {
     return new ClientConnection(
         channel,
         new RpcClient(sockets, environment, Runnable::run, 1),
-        new RpcClient.Route(new Address("127.0.0.1", server.getLocalPort()), trafficClass),
+        new RpcClient.Route(
+            new Address("127.0.0.1", server.getLocalPort()), trafficClass, WireFormat.VERSION),
         /* tls= */ null,
         /* nowNanos= */ 0);
   }

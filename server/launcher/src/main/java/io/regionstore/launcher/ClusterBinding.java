@@ -1,9 +1,9 @@
 package io.regionstore.launcher;
 
 import io.netty.buffer.ByteBuf;
-import io.regionstore.coordination.ClusterIdCheck;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import io.regionstore.coordination.DeploymentCheck;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.DataMethods;
@@ -12,7 +12,8 @@ import io.regionstore.rpc.Address;
 import io.regionstore.rpc.ClusterTransport;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
-import java.nio.ByteBuffer;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,11 +22,16 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Restricts the calls of a master or region server to its cluster, and tells clients the cluster's
- * id. Every access to the coordination store first reads that id, until it exists. So the process
- * has it before it learns of a peer or hosts a region.
+ * Restricts the calls of a master, region server or file server to its cluster, and tells clients
+ * the cluster's id. On the wire that is the id of {@link DeploymentCheck}, which a copy of the
+ * cluster does not share. Every access to the coordination store first reads that id, until it
+ * exists. So the process has it before it learns of a peer or hosts a region.
  */
 public final class ClusterBinding implements Transport, CoordinationStore {
+
+  // The calls among masters, region servers and file servers.
+  private static final int MIN_PEER_METHOD_ID = 200;
+  private static final int MAX_PEER_METHOD_ID = 399;
 
   private final ClusterTransport transport;
   private final CoordinationStore store;
@@ -61,11 +67,19 @@ public final class ClusterBinding implements Transport, CoordinationStore {
   public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
     boolean revealsAddresses =
         method.id() == DataMethods.GET_CLUSTER_INFO.id() || method.id() == DataMethods.LOCATE.id();
-    transport.serve(
-        method,
-        revealsAddresses
-            ? request -> handler.apply(request).thenApply(this::addClusterId)
-            : handler);
+    if (revealsAddresses) {
+      transport.serve(method, request -> handler.apply(request).thenApply(this::addClusterId));
+    } else if (method.id() >= MIN_PEER_METHOD_ID && method.id() <= MAX_PEER_METHOD_ID) {
+      transport.serve(
+          method,
+          request ->
+              transport.hasClusterId()
+                  ? handler.apply(request)
+                  : Futures.fail(
+                      ErrorCode.UNAVAILABLE, "the server has not read its cluster id yet"));
+    } else {
+      transport.serve(method, handler);
+    }
   }
 
   @Override
@@ -103,11 +117,13 @@ public final class ClusterBinding implements Transport, CoordinationStore {
       return access.get();
     }
     return store
-        .read(ClusterIdCheck.PATH)
+        .read(DeploymentCheck.PATH)
         .thenCompose(
             stored -> {
               stored.ifPresent(
-                  record -> transport.adoptClusterId(ByteBuffer.wrap(record.value()).getLong()));
+                  record ->
+                      transport.adoptClusterId(
+                          DeploymentCheck.parseRecord(record).getDeploymentId()));
               return access.get();
             });
   }

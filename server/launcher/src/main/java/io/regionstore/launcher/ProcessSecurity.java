@@ -8,9 +8,12 @@ import io.regionstore.coordination.ZooKeeperTls;
 import io.regionstore.monitoring.node.NodePolicyEnforcers;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.NodeMethods;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.rpc.OldServerException;
+import io.regionstore.rpc.ServerProtocol;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
@@ -122,8 +125,8 @@ final class ProcessSecurity {
   }
 
   /**
-   * Fails if most coordinators reject this process's credential, or its lack of one, which
-   * ZooKeeper's client would report only as a lost connection. Called on the event loop.
+   * Fails if most coordinators reject this process's release, its credential, or its lack of one,
+   * which ZooKeeper's client would report only as a lost connection. Called on the event loop.
    */
   static CompletableFuture<Void> probeCoordinators(Settings settings, Transport transport) {
     List<Address> coordinators = settings.get(CoordinatorSettings.COORDINATORS);
@@ -136,14 +139,13 @@ final class ProcessSecurity {
                         transport
                             .call(
                                 address,
-                                DataMethods.GET_CLUSTER_INFO,
+                                NodeMethods.PROBE_COORDINATOR,
                                 Empty.getDefaultInstance(),
                                 PROBE_TIMEOUT)
                             .handle(
                                 (_, failure) ->
                                     failure != null
-                                        && StoreException.getCode(failure)
-                                            == ErrorCode.UNAUTHENTICATED
+                                        && isRejection(failure)
                                         && rejections.add(
                                             String.valueOf(Futures.unwrap(failure).getMessage()))))
                 .toList())
@@ -154,6 +156,22 @@ final class ProcessSecurity {
                     ErrorCode.UNAUTHENTICATED, "cannot join the cluster: " + rejections.getFirst());
               }
             });
+  }
+
+  /**
+   * Serves {@link #probeCoordinators} on a coordinator. Releases up to 0.2.0 probe with {@code
+   * GET_CLUSTER_INFO}, which no client sends to a coordinator.
+   */
+  static void serveProbes(Transport transport) {
+    transport.serve(NodeMethods.PROBE_COORDINATOR, CompletableFuture::completedFuture);
+    transport.serve(
+        DataMethods.GET_CLUSTER_INFO,
+        _ -> CompletableFuture.failedFuture(new OldServerException()));
+  }
+
+  private static boolean isRejection(Throwable failure) {
+    return StoreException.getCode(failure) == ErrorCode.UNAUTHENTICATED
+        || ServerProtocol.isOldCalleeFailure(failure);
   }
 
   private static void warnOfExpiry(Credential credential) {

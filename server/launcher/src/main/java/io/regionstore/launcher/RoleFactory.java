@@ -48,7 +48,7 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
                   createBoundContext(shard),
                   context -> createRegionServer(context, metricSources),
                   history);
-          case FILE_SERVER -> createFileServer(createContext(shard));
+          case FILE_SERVER -> createFileServer(createBoundContext(shard));
           case GATEWAY -> createGateway(shard, accessControl, metricSources);
           case COORDINATOR ->
               new Coordinator(

@@ -136,6 +136,7 @@ public final class ServerProcess {
     Role role = configuration.role();
     if (role == Role.COORDINATOR) {
       NodeServices.serveHeartbeatTable(loop, transport);
+      ProcessSecurity.serveProbes(transport);
     }
     List<Address> receivers =
         role == Role.GATEWAY

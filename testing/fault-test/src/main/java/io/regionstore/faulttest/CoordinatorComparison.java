@@ -1,5 +1,6 @@
 package io.regionstore.faulttest;
 
+import io.regionstore.coordination.ReleaseAuthentication;
 import io.regionstore.launcher.ProcessStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,6 +45,7 @@ final class CoordinatorComparison {
     try {
       var client = new ZooKeeper(coordinator.address().toString(), SESSION_TIMEOUT_MILLIS, _ -> {});
       try {
+        ReleaseAuthentication.announceRelease(client);
         var records = new TreeMap<String, String>();
         readChildren(client, "", records);
         return Optional.of(records);

@@ -89,6 +89,11 @@ public final class SimulatedCoordination {
     return tree.read(path);
   }
 
+  /** Creates a record without latency or faults. Returns false if it exists. */
+  public boolean createRecord(String path, byte[] value) {
+    return tree.create(path, value);
+  }
+
   /** Returns the present names below {@code path}, regardless of faults. */
   public List<String> listChildren(String path) {
     return tree.listChildren(path);

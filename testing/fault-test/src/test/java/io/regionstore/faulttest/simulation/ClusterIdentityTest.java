@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.ServerInfo;
 import io.regionstore.client.UndoMode;
-import io.regionstore.coordination.ClusterIdCheck;
 import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.DeploymentCheck;
+import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.simulation.Simulation;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +24,7 @@ class ClusterIdentityTest {
   @Test
   void clientChangesNothingInAnotherClusterWithEqualTables() {
     script.put("row", "first");
-    script.cluster.getNodes().stream()
-        .filter(node -> node.getRole() != Node.Role.FILE_SERVER)
-        .forEach(node -> node.getProcess().kill());
+    script.cluster.getNodes().forEach(node -> node.getProcess().kill());
     replaceClusterId();
     script.cluster.healAll();
     assertThat(script.scanValues(TABLE)).containsExactly("first");
@@ -75,7 +73,9 @@ class ClusterIdentityTest {
     assertThat(
             script.await(
                 store.compareAndSet(
-                    ClusterIdCheck.PATH, 0, ByteBuffer.allocate(Long.BYTES).putLong(2).array())))
+                    DeploymentCheck.PATH,
+                    0,
+                    DeploymentRecord.newBuilder().setDeploymentId(2).build().toByteArray())))
         .isTrue();
   }
 }

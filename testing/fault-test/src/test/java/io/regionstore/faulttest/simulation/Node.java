@@ -81,7 +81,7 @@ final class Node {
     ProcessContext context = process.getContext();
     Service newService =
         switch (role) {
-          case FILE_SERVER -> new FileServer(context, disk);
+          case FILE_SERVER -> new FileServer(ClusterBinding.bindContext(context), disk);
           case MASTER -> new Master(ClusterBinding.bindContext(context));
           case REGION_SERVER ->
               new ShardedRegionServer(

@@ -2,6 +2,8 @@ package io.regionstore.faulttest.simulation;
 
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.coordination.DeploymentCheck;
+import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.StoredMessages;
 import io.regionstore.faulttest.simulation.Node.Role;
@@ -45,6 +47,12 @@ final class SimulatedCluster {
     this.settings = new Settings(values);
     simulation.getNetwork().setLatency(Duration.ofNanos(choose(30_000, 100_000, 1_000_000)));
     simulation.getCoordination().setLatency(Duration.ofNanos(choose(200_000, 2_000_000)));
+    // A real store creates this record with its first session.
+    simulation
+        .getCoordination()
+        .createRecord(
+            DeploymentCheck.PATH,
+            DeploymentRecord.newBuilder().setDeploymentId(1).build().toByteArray());
     addNodes(Role.FILE_SERVER, fileServerCount);
     addNodes(Role.MASTER, 2);
     addNodes(Role.REGION_SERVER, choose(2, 3, 4));

@@ -1,0 +1,35 @@
+package io.regionstore.coordination;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class DeploymentCheckTest extends EnsembleFixture {
+  @Test
+  void keepsIdThroughSuccessiveMovesAndReplacesItWhenMajorityMoves() {
+    formEnsemble();
+    long originalId = readDeploymentId();
+
+    for (int index = 0; index < 3; index++) {
+      moveMembers(index);
+      assertThat(readDeploymentId()).isEqualTo(originalId);
+    }
+
+    moveMembers(0, 1);
+    assertThat(readDeploymentId()).isNotEqualTo(originalId);
+  }
+
+  private void moveMembers(int... indexes) {
+    ensemble.stopMembers(0, 1, 2);
+    for (int index : indexes) {
+      ensemble.assignNewAddress(index);
+    }
+    ensemble.replaceClient();
+    formEnsemble();
+  }
+
+  private long readDeploymentId() {
+    var stored = ensemble.callUntilDefinite(store -> store.read(DeploymentCheck.PATH));
+    return DeploymentCheck.parseRecord(stored.orElseThrow()).getDeploymentId();
+  }
+}

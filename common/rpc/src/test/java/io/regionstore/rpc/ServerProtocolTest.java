@@ -1,0 +1,100 @@
+package io.regionstore.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A socket sends the bytes of release 0.2.0. */
+@Timeout(60)
+class ServerProtocolTest {
+  private final NettyRuntime runtime = NettyRuntime.create("server", 1, 1);
+  private final Address address = LocalPorts.reserveAddress();
+
+  @AfterEach
+  void closeRuntime() {
+    runtime.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, request",
+    "199, request",
+    "200, the calling server runs release 0.2.0 or earlier",
+    "499, the calling server runs release 0.2.0 or earlier"
+  })
+  void servesOnlyClientMethodsToOldRelease(int methodId, String expectedBody) throws IOException {
+    runtime.getTransport().serve(defineMethod(methodId), CompletableFuture::completedFuture);
+    runtime.listen(address);
+    try (var socket = new Socket(address.host(), address.port())) {
+      sendFrame(socket, WireFormat.REQUEST, methodId, /* callId= */ 1, "request");
+      var input = new DataInputStream(socket.getInputStream());
+      assertThat(readVersion(input)).isEqualTo(1);
+      int bodyLength = input.readInt();
+      input.skipNBytes(WireFormat.HEADER_BYTES - Integer.BYTES);
+      assertThat(new String(input.readNBytes(bodyLength), UTF_8)).startsWith(expectedBody);
+    }
+  }
+
+  @Test
+  void callsServerMethodWithPreambleThatOldReleaseRejects() throws IOException {
+    try (var listener = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<String> call =
+          Futures.invokeOn(
+              runtime.getEnvironment().getEventLoop(),
+              () ->
+                  runtime
+                      .getTransport()
+                      .call(address, defineMethod(200), "request", Duration.ofSeconds(50)));
+      try (Socket socket = listener.accept()) {
+        assertThat(readVersion(new DataInputStream(socket.getInputStream()))).isEqualTo(2);
+        sendFrame(
+            socket,
+            WireFormat.ERROR,
+            ErrorCode.INVALID_ARGUMENT.getNumber(),
+            WireFormat.CONNECTION_CALL_ID,
+            "unsupported protocol version 2, expected 1");
+        assertThatThrownBy(call::join)
+            .hasMessageContaining("the called server runs release 0.2.0 or earlier")
+            .extracting(StoreException::getCode)
+            .isEqualTo(ErrorCode.UNAVAILABLE);
+      }
+    }
+  }
+
+  private static RpcMethod<String, String> defineMethod(int methodId) {
+    return new RpcMethod<>(
+        methodId, "Echo", TrafficClass.CONTROL, WireFormat.TEXT_CODEC, WireFormat.TEXT_CODEC);
+  }
+
+  private static int readVersion(DataInputStream input) throws IOException {
+    assertThat(input.readInt()).isEqualTo(WireFormat.MAGIC);
+    return input.readInt();
+  }
+
+  private static void sendFrame(Socket socket, int type, int subject, long callId, String text)
+      throws IOException {
+    byte[] body = text.getBytes(UTF_8);
+    var buffer =
+        ByteBuffer.allocate(WireFormat.PREAMBLE_BYTES + WireFormat.HEADER_BYTES + body.length);
+    buffer.putInt(WireFormat.MAGIC).putInt(1);
+    buffer.putInt(body.length).putShort((short) type).putShort((short) subject).putLong(callId);
+    socket.getOutputStream().write(buffer.put(body).array());
+  }
+}
