@@ -5,6 +5,7 @@ import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ final class ClusterClock {
   private long lastVoteMicros;
   private long lastSequence;
   private boolean hadTablesAtStart;
+  private boolean hasConfirmationTimedOut;
 
   ClusterClock(MasterTerm term, MetadataStore store, ClockVoters voters) {
     this.term = term;
@@ -94,6 +96,18 @@ final class ClusterClock {
   /** Returns whether the time is confirmed, and a majority of the known hosts still responds. */
   boolean hasMajority() {
     return isConfirmed() && voters.computeMedianBounds().hasMinimum();
+  }
+
+  /** Returns the processes for whose clocks all tables wait. */
+  List<String> listAwaitedProcessNames() {
+    return isBlockingTables() ? voters.listUnresponsiveNames() : List.of();
+  }
+
+  /** Returns the violations that {@code check} reports. */
+  List<String> listViolations() {
+    return isBlockingTables()
+        ? List.of("AVAILABLE: no table is served, because " + describeMissingMajority())
+        : List.of();
   }
 
   /** Returns how far the median clock can be ahead, or 0 if {@link #isConfirmed}. */
@@ -148,11 +162,18 @@ final class ClusterClock {
         pendingSteps.computeErasureTimeMicros(timeMicros));
   }
 
+  private boolean isBlockingTables() {
+    return state == State.UNKNOWN && hasConfirmationTimedOut;
+  }
+
   private void startVoting() {
     term.runPeriodically(term.getSetting(MasterSettings.HEARTBEAT_INTERVAL), this::runVote);
     term.schedule(
         CONFIRMATION_TIMEOUT,
-        () -> term.runPeriodically(WARNING_INTERVAL, this::logMissingMajority));
+        () -> {
+          hasConfirmationTimedOut = true;
+          term.runPeriodically(WARNING_INTERVAL, this::logMissingMajority);
+        });
   }
 
   private void runVote() {

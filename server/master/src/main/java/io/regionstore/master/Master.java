@@ -23,6 +23,7 @@ import io.regionstore.runtime.Service;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -97,7 +98,17 @@ public final class Master implements Service {
         AdminMethods.READ_SNAPSHOT,
         (master, request) -> master.snapshotAdmin.readSnapshot(request));
     serveIfActive(AdminMethods.GET_CLUSTER_STATUS, (master, request) -> master.getClusterStatus());
-    serveIfActive(AdminMethods.CHECK, (master, request) -> master.checkScheduler.requestCheck());
+    serveIfActive(
+        AdminMethods.CHECK,
+        (master, request) ->
+            master
+                .checkScheduler
+                .requestCheck()
+                .thenApply(
+                    report ->
+                        report.toBuilder()
+                            .addAllViolations(master.clock.listViolations())
+                            .build()));
     serveBackupMethods();
     election.start();
     return Futures.completedVoid();
@@ -138,7 +149,12 @@ public final class Master implements Service {
 
   @Override
   public Set<String> getAwaitedNodeNames() {
-    return election.getAwaitedFileServerNames();
+    var names = new TreeSet<>(election.getAwaitedFileServerNames());
+    ActiveMaster master = election.findActiveMaster();
+    if (master != null) {
+      names.addAll(master.clock.listAwaitedProcessNames());
+    }
+    return names;
   }
 
   /** Returns the address of the active master, which may be this one. */

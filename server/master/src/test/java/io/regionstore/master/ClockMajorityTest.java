@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.server.FileServer;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.Empty;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
@@ -94,6 +96,31 @@ class ClockMajorityTest {
     assertThatThrownBy(clock::getTimeMicros).hasMessageContaining("[c, d, e]");
     resumeHosts();
     assertTimeError(Duration.ZERO);
+  }
+
+  @Test
+  void masterReportsWaitForHostsIfNoTimeIsStored() {
+    pauseHosts("c", "d", "e");
+    var address = new Address("a", 100);
+    var service =
+        new Master(simulation.startProcess("master", address, new Settings(Map.of())).getContext());
+    Futures.logFailure(service.start(), "master");
+    simulation.runFor(Duration.ofSeconds(30));
+
+    var report =
+        simulation.await(
+            observer
+                .getContext()
+                .transport()
+                .call(
+                    address, AdminMethods.CHECK, Empty.getDefaultInstance(), Duration.ofMinutes(1)),
+            Duration.ofMinutes(1));
+    assertThat(report.getViolationsList())
+        .anyMatch(violation -> violation.matches("AVAILABLE: .*\\[c, d, e].*"));
+    assertThat(service.getAwaitedNodeNames()).containsExactly("c", "d", "e");
+
+    resumeHosts();
+    assertThat(service.getAwaitedNodeNames()).isEmpty();
   }
 
   @Test

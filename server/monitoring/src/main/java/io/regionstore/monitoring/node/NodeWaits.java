@@ -62,7 +62,7 @@ public final class NodeWaits {
 
   private static String describeWait(NodeIdentity node, Liveness liveness) {
     String wait =
-        "the cluster waits for the %s %s, whose disk may hold the only copy of acknowledged writes. "
+        "the cluster waits for the %s %s, whose disk may hold the only copy of acknowledged writes, or whose clock must confirm cluster time. "
             .formatted(NodeRoles.formatRole(node.getRole()), node.getName());
     NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(node.getName());
     if (heartbeat == null) {
