@@ -16,4 +16,4 @@ Its flush had no range delete sequence, so 100 acknowledged rows were masked onc
 
 **What remains.** An old server that starts before the coordinators does not exit. It retries, and the coordinators log each rejection. An old gateway without TLS works as a released client does.
 
-**Tests.** `ServerProtocolTest` and `OldReleaseTest`. The exclusion of an old coordinator that is still running has no automated test.
+**Tests.** `ServerProtocolTest` and `OldReleaseTest`.
