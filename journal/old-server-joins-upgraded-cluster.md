@@ -16,4 +16,8 @@ Its flush had no range delete sequence, so 100 acknowledged rows were masked onc
 
 **What remains.** An old server that starts before the coordinators does not exit. It retries, and the coordinators log each rejection. An old gateway without TLS works as a released client does.
 
+**On real processes.** Masters, region servers, file servers and coordinators of both releases stayed out of a new cluster, and new ones out of clusters of both releases.
+TLS clusters of both releases, killed with references and unflushed logs, returned every cell to the old and the new command line after the upgrade. From 0.2.0, so did a snapshot,
+an undrop and a restored backup. The old release refused the upgraded directories, and ran again on their earlier copy.
+
 **Tests.** `ServerProtocolTest` and `OldReleaseTest`.

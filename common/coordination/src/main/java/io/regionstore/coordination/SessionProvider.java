@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one session. While it is stalled or has failed, <b>candidate</b> sessions on the other
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * quorum, and no call waits for the timeout of a dead one. Confined to the event loop.
  */
 final class SessionProvider {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SessionProvider.class);
   private static final int MIN_CONNECT_CHECKS = 5;
   private static final int MAX_CONNECT_CHECKS = 40;
 
@@ -55,6 +58,7 @@ final class SessionProvider {
   private int sessionMemberIndex;
   private int lastMemberIndex = -1;
   private long hedgePauseEndNanos;
+  private boolean isOldMemberLogged;
 
   // Both count the candidates since the last one that was established.
   private int failureCount;
@@ -158,11 +162,19 @@ final class SessionProvider {
 
   private void handleFailure(int memberIndex, ZooKeeperSession candidate, Throwable failure) {
     if (candidatesByMemberIndex.remove(memberIndex, candidate)) {
+      logOldMemberOnce(String.valueOf(failure.getMessage()));
       timeoutCount += candidate.hasTimedOut() ? 1 : 0;
       if (++failureCount >= ROUNDS_PER_SEARCH * members.size()) {
         failSearch(failure);
       }
       openCandidateIfNeeded();
+    }
+  }
+
+  private void logOldMemberOnce(String message) {
+    if (!isOldMemberLogged && message.endsWith(ReleaseAuthentication.OLD_MEMBER_MESSAGE)) {
+      isOldMemberLogged = true;
+      LOGGER.error("Cannot use {}", message);
     }
   }
 
