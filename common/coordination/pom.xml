@@ -21,6 +21,12 @@
       <artifactId>zookeeper</artifactId>
     </dependency>
     <dependency>
+      <!-- Error Prone loads every signature of ZooKeeper's AuthenticationProvider. -->
+      <groupId>javax.servlet</groupId>
+      <artifactId>javax.servlet-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>io.dropwizard.metrics</groupId>
       <artifactId>metrics-core</artifactId>
     </dependency>
