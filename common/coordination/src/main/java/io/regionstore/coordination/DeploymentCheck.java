@@ -73,7 +73,7 @@ public final class DeploymentCheck {
     }
     DeploymentRecord record =
         DeploymentRecord.newBuilder().setDeploymentId(id).setCoordinators(coordinators).build();
-    if (record.equals(previous)) {
+    if (previous != null && record.equals(previous)) {
       expectedId = OptionalLong.of(id);
       return Futures.completedVoid();
     }
