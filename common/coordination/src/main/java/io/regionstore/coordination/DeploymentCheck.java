@@ -48,14 +48,12 @@ public final class DeploymentCheck {
   CompletableFuture<Void> verifySession(ZooKeeperSession session) {
     return session
         .send(ZooKeeperStore.buildReadRequest(MEMBERS_PATH))
-        .thenCombine(
-            session.send(ZooKeeperStore.buildReadRequest(PATH)),
-            (members, stored) ->
-                updateRecord(
-                    session,
-                    stored.value(),
-                    new String(requireNonNull(members.value()).value(), UTF_8)))
-        .thenCompose(update -> update);
+        .thenApply(members -> new String(requireNonNull(members.value()).value(), UTF_8))
+        .thenCompose(
+            coordinators ->
+                session
+                    .send(ZooKeeperStore.buildReadRequest(PATH))
+                    .thenCompose(stored -> updateRecord(session, stored.value(), coordinators)));
   }
 
   private CompletableFuture<Void> updateRecord(
