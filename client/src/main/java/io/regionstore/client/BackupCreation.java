@@ -212,7 +212,7 @@ final class BackupCreation extends BackupJob<BackupInfo> {
 
     private CompletableFuture<Void> copyNextChunk() {
       while (requestedBytes < sizeBytes && pendingReads.size() < WINDOW_CHUNK_COUNT) {
-        int length = (int) Math.min(chunkLength, sizeBytes - requestedBytes);
+        int length = (int) Math.min(chunkSizer.getChunkLength(), sizeBytes - requestedBytes);
         pendingReads.add(readChunk(requestedBytes, length));
         requestedBytes += length;
       }
@@ -237,8 +237,11 @@ final class BackupCreation extends BackupJob<BackupInfo> {
                   session.runTransfer(
                       new TransferRetryBudget(context),
                       server ->
-                          session
-                              .callServer(server, BackupMethods.READ_SNAPSHOT_FILE, request)
+                          chunkSizer
+                              .measureTransfer(
+                                  length,
+                                  session.callServer(
+                                      server, BackupMethods.READ_SNAPSHOT_FILE, request))
                               .thenApply(FileChunks::verifyChunk)));
     }
   }

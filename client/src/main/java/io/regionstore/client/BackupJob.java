@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ abstract class BackupJob<R> implements AdminCall<R> {
   /** Small enough that each file advances every second, so that no server sees it as idle. */
   final int chunkLength;
 
+  final BackupChunkSizer chunkSizer;
+
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final Throttle throttle;
   private @Nullable Throwable firstFailure;
@@ -48,6 +51,7 @@ abstract class BackupJob<R> implements AdminCall<R> {
     long bytesPerSecond = options.maxBytesPerSecond().orElse(defaultBytesPerSecond);
     throttle = new Throttle(context.loop, bytesPerSecond);
     chunkLength = (int) Math.min(FileChunks.MAX_LENGTH, bytesPerSecond / options.parallelism());
+    chunkSizer = new BackupChunkSizer(context.loop, chunkLength);
   }
 
   abstract CompletableFuture<R> runJob();
@@ -107,13 +111,25 @@ abstract class BackupJob<R> implements AdminCall<R> {
   /** Passes a stored file's chunks to {@code consumer} in order, and verifies the file. */
   final CompletableFuture<Void> readFile(
       Path path, BackupFile file, Function<byte[], CompletableFuture<Void>> consumer) {
+    return readFile(path, file, () -> chunkLength, consumer);
+  }
+
+  /** {@code lengthSupplier} returns the maximum length of the next chunk. */
+  final CompletableFuture<Void> readFile(
+      Path path,
+      BackupFile file,
+      IntSupplier lengthSupplier,
+      Function<byte[], CompletableFuture<Void>> consumer) {
     return disk.useResource(
         () -> new BackupFileReader(path, file),
         reader ->
             AsyncLoops.repeatWhile(
                 context.loop,
                 reader::hasRemaining,
-                () -> disk.runQuery(() -> reader.readChunk(chunkLength)).thenCompose(consumer)));
+                () -> {
+                  int length = lengthSupplier.getAsInt();
+                  return disk.runQuery(() -> reader.readChunk(length)).thenCompose(consumer);
+                }));
   }
 
   static long sumSizes(Collection<BackupFile> files) {

@@ -204,8 +204,12 @@ final class BackupRestore extends BackupJob<BackupInfo> {
               () -> sentBytes < file.getStartOffset(),
               () ->
                   sendChunk(
-                      new byte[(int) Math.min(chunkLength, file.getStartOffset() - sentBytes)]))
-          .thenCompose(unused -> readFile(path, file, this::sendAndReportChunk));
+                      new byte
+                          [(int)
+                              Math.min(
+                                  chunkSizer.getChunkLength(), file.getStartOffset() - sentBytes)]))
+          .thenCompose(
+              unused -> readFile(path, file, chunkSizer::getChunkLength, this::sendAndReportChunk));
     }
 
     private CompletableFuture<Void> sendAndReportChunk(byte[] content) {
@@ -228,8 +232,10 @@ final class BackupRestore extends BackupJob<BackupInfo> {
           .thenCompose(
               unused -> {
                 pendingAppends.add(
-                    session
-                        .callServer(server, BackupMethods.APPEND_RESTORE_FILE, request)
+                    chunkSizer
+                        .measureTransfer(
+                            content.length,
+                            session.callServer(server, BackupMethods.APPEND_RESTORE_FILE, request))
                         .thenApply(response -> request.getOffset() + content.length));
                 return pendingAppends.size() < WINDOW_CHUNK_COUNT
                     ? Futures.completedVoid()

@@ -25,6 +25,9 @@ final class BackupSession {
   /** Above the time for which a region server waits for a file server. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
 
+  /** Applies only while bytes arrive. It lets all chunks in flight pass a link of 20 kB/s. */
+  private static final Duration MAX_CALL_EXTENSION = Duration.ofHours(1);
+
   private final ClientContext context;
   private final DefaultAsyncAdmin admin;
 
@@ -42,7 +45,8 @@ final class BackupSession {
   }
 
   <Q, R> CompletableFuture<R> callServer(Address server, RpcMethod<Q, R> method, Q request) {
-    return context.transport.call(server, method, request, CALL_TIMEOUT);
+    return context.transport.call(
+        server, method.withMaxExtension(MAX_CALL_EXTENSION), request, CALL_TIMEOUT);
   }
 
   /** Creates the table of a restore, and drops {@code snapshot} in the same commit. */

@@ -138,7 +138,12 @@ final class CallTracker {
           Futures.handleOutcome(
               call.isWrite
                   ? sendWrite(call, method, request, timeout)
-                  : context.transport.call(server, method, request, timeout),
+                  : context.transport.call(
+                      server,
+                      method.withMaxExtension(
+                          context.timing.getMaxExtension(timeout, call.deadlineNanos)),
+                      request,
+                      timeout),
               response -> {
                 serverCalls.unresponsiveSinceNanos = context.loop.getMonotonicNanos();
                 router.unreachableServers.recordResponse(server);
@@ -205,15 +210,19 @@ final class CallTracker {
   private <Q, R> CompletableFuture<R> sendWrite(
       Call<?> call, RpcMethod<Q, R> method, Q request, Duration maxTimeout) {
     long nowNanos = context.loop.getMonotonicNanos();
-    long deadlineNanos = nowNanos + maxTimeout.toNanos();
+    long deadlineNanos = call.deadlineNanos;
     for (Operation operation : call.operations) {
       deadlineNanos = operation.scope.limitDeadline(deadlineNanos);
     }
-    long timeoutNanos = deadlineNanos - nowNanos;
+    Duration timeout = Duration.ofNanos(Math.min(maxTimeout.toNanos(), deadlineNanos - nowNanos));
+    RpcMethod<Q, R> strictMethod =
+        RetryTiming.configureWrite(
+            method, context.timing.getMaxExtension(timeout, deadlineNanos), call.windowBytesAtSend);
     CompletableFuture<R> response =
-        context.transport.call(
-            call.server, method.withStrictTimeout(), request, Duration.ofNanos(timeoutNanos));
-    long expiryNanos = context.loop.getMonotonicNanos() + timeoutNanos;
+        context.transport.call(call.server, strictMethod, request, timeout);
+    long expiryNanos =
+        context.loop.getMonotonicNanos()
+            + timeout.plus(strictMethod.options().transitAllowance()).toNanos();
     call.operations.forEach(operation -> operation.extendAttemptExpiry(expiryNanos));
     return response;
   }

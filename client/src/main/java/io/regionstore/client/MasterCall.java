@@ -67,7 +67,7 @@ final class MasterCall<Q, R> implements AdminCall<R> {
     this.context = context;
     this.scope = scope;
     this.kind = kind;
-    this.method = kind.isWrite ? method.withStrictTimeout() : method;
+    this.method = method;
     this.request = request;
     this.startNanos = context.loop.getMonotonicNanos();
     this.retryCause = "no active master is known from " + context.directory.listServers();
@@ -178,9 +178,16 @@ final class MasterCall<Q, R> implements AdminCall<R> {
         kind.isLong
             ? getRemainingAdminTimeout()
             : context.timing.getAttemptTimeout(startNanos, deadlineNanos);
+    Duration maxExtension =
+        context.timing.getMaxExtension(timeout, scope.limitDeadline(deadlineNanos));
+    RpcMethod<Q, R> attemptMethod =
+        kind.isWrite
+            ? RetryTiming.configureWrite(
+                method, maxExtension, method.requestCodec().getEncodedBytes(request))
+            : method.withMaxExtension(maxExtension);
     CompletableFuture<R> attempt =
         context.transport.call(
-            Address.parse(master), method, request, scope.limitTimeout(timeout, nowNanos));
+            Address.parse(master), attemptMethod, request, scope.limitTimeout(timeout, nowNanos));
     awaitedMasters.add(master);
     Futures.handleOutcome(
         attempt,

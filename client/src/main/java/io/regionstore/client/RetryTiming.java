@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
@@ -20,6 +21,11 @@ final class RetryTiming {
 
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * The transit of this many bytes takes a small part of an attempt's timeout on any usable link.
+   */
+  private static final long MAX_SHORT_TRANSFER_BYTES = 16 << 10;
 
   private static final long MIN_TARGET_LATENCY_NANOS = Duration.ofMillis(25).toNanos();
   private static final long MAX_TARGET_LATENCY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -49,6 +55,25 @@ final class RetryTiming {
     long limitNanos =
         Math.max(MIN_BACKOFF_NANOS, Math.min(getElapsedNanos(startNanos) / 4, maxBackoffNanos));
     return Duration.ofNanos(random.nextLong(limitNanos / 2, limitNanos));
+  }
+
+  /** Returns the time from the end of {@code timeout} to {@code deadlineNanos}, or zero. */
+  Duration getMaxExtension(Duration timeout, long deadlineNanos) {
+    return Duration.ofNanos(
+        Math.max(0, deadlineNanos - loop.getMonotonicNanos() - timeout.toNanos()));
+  }
+
+  /**
+   * Returns {@code method} with the options of a write. A small write gets no transit allowance,
+   * because after an unknown outcome the next write of its row waits until it has expired.
+   *
+   * @param transferBytes the size of the request and of those that may be queued ahead of it
+   */
+  static <Q, R> RpcMethod<Q, R> configureWrite(
+      RpcMethod<Q, R> method, Duration maxExtension, long transferBytes) {
+    return method
+        .withMaxExtension(maxExtension)
+        .withStrictTimeout(transferBytes > MAX_SHORT_TRANSFER_BYTES ? maxExtension : Duration.ZERO);
   }
 
   /** Returns the timeout of an attempt. It matters only if a message is lost to a live owner. */

@@ -44,6 +44,7 @@ final class ServerDirectory {
   private final RandomGenerator random;
   private final ClusterTransport transport;
   private final ClientOptions options;
+  private final RpcMethod<LocateRequest, LocateResponse> locateMethod;
   private final List<Address> lookupServers = new ArrayList<>();
   private final Map<Address, Long> demotionEndNanosByServer = new LinkedHashMap<>();
   private @Nullable CompletableFuture<ClusterInfo> latestRefresh;
@@ -56,6 +57,7 @@ final class ServerDirectory {
     this.random = random;
     this.transport = transport;
     this.options = options;
+    this.locateMethod = DataMethods.LOCATE.withMaxExtension(options.operationTimeout());
   }
 
   /** Returns whether any server has ever responded. Until then, failures are not retried. */
@@ -114,14 +116,14 @@ final class ServerDirectory {
     }
     refreshIfOlderThan(MAX_REFRESH_INTERVAL_NANOS);
     if (lookupServers.size() < 2) {
-      return callAnyServer(listServers(), DataMethods.LOCATE, request);
+      return callAnyServer(listServers(), locateMethod, request);
     }
     // Slow region servers indicate a stampede, which must not be redirected to the masters.
-    return callAnyServer(lookupServers, DataMethods.LOCATE, request)
+    return callAnyServer(lookupServers, locateMethod, request)
         .exceptionallyCompose(
             failure ->
                 StoreException.getCode(failure) == ErrorCode.UNAVAILABLE
-                    ? callAnyServer(options.seeds(), DataMethods.LOCATE, request)
+                    ? callAnyServer(options.seeds(), locateMethod, request)
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -134,7 +136,7 @@ final class ServerDirectory {
                     ? Futures.fail(ErrorCode.UNAVAILABLE, "no active master is known")
                     : transport.call(
                         Address.parse(info.getMasterAddress()),
-                        DataMethods.LOCATE,
+                        locateMethod,
                         request,
                         CALL_TIMEOUT));
   }

@@ -41,8 +41,18 @@ final class FieldLimitCodec<T extends MessageLite> implements Codec<T> {
   }
 
   @Override
+  public int getEncodedBytes(T message) {
+    return codec.getEncodedBytes(message);
+  }
+
+  @Override
+  public void checkEncodedBytes(int sizeBytes) {
+    Limits.checkLength("request", sizeBytes, maxSizeBytes);
+  }
+
+  @Override
   public T decode(ByteBuf input) {
-    Limits.checkLength("request", input.readableBytes(), maxSizeBytes);
+    checkEncodedBytes(input.readableBytes());
     if (input.readableBytes() > MAX_FIELD_COUNT) {
       // Not in the constructor, because building descriptors would slow the start of every client.
       Descriptor type = ((Message) codec.decode(Unpooled.EMPTY_BUFFER)).getDescriptorForType();

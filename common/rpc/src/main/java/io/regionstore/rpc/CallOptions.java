@@ -1,14 +1,20 @@
 package io.regionstore.rpc;
 
+import java.time.Duration;
+
 /**
  * What a call sends beside its request.
  *
  * @param clusterId the cluster that the call is meant for, or {@link #NO_CLUSTER_ID}
  * @param hasStrictTimeout whether the server counts the timeout from the call, and not from when it
  *     reads the request. It then passes no expired request to a handler
+ * @param maxExtension how much longer than its timeout the caller waits while the request, the
+ *     response, or a frame ahead of them is in transit and advances
+ * @param transitAllowance the transit time that a strict timeout does not count
  */
-public record CallOptions(long clusterId, boolean hasStrictTimeout) {
+public record CallOptions(
+    long clusterId, boolean hasStrictTimeout, Duration maxExtension, Duration transitAllowance) {
   public static final long NO_CLUSTER_ID = 0;
   public static final CallOptions DEFAULT =
-      new CallOptions(NO_CLUSTER_ID, /* hasStrictTimeout= */ false);
+      new CallOptions(NO_CLUSTER_ID, /* hasStrictTimeout= */ false, Duration.ZERO, Duration.ZERO);
 }

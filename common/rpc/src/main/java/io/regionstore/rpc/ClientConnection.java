@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +51,10 @@ final class ClientConnection extends Connection {
   }
 
   private record PendingCall<R>(
-      RpcMethod<?, R> method, Duration timeout, long deadlineNanos, CompletableFuture<R> result) {}
+      RpcMethod<?, R> method,
+      Duration timeout,
+      CallDeadline deadline,
+      CompletableFuture<R> result) {}
 
   private final RpcClient client;
   private final RpcClient.Route route;
@@ -73,13 +75,18 @@ final class ClientConnection extends Connection {
   /** When the first call after the last read was made. */
   private long unresponsiveSinceNanos = NEVER;
 
+  /** See {@link CallDeadline}. */
+  private long receiveNanos;
+
+  private long lastReadNanos;
+
   ClientConnection(
       Channel channel,
       RpcClient client,
       RpcClient.Route route,
       @Nullable ClientTls tls,
       long nowNanos) {
-    super(channel, client.getLoop());
+    super(channel, client.getLoop(), client.getMemory());
     this.tls = tls;
     // A channel on the transfer loop is active before this connection has left CONNECTING.
     writer.setSuspended(true);
@@ -141,10 +148,13 @@ final class ClientConnection extends Connection {
       }
       return failedFuture(exception);
     }
-    long deadlineNanos = nowNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), NEVER / 2);
+    var deadline =
+        new CallDeadline(
+            timeout, method.options().maxExtension(), nowNanos, getReceiveNanos(nowNanos));
+    long deadlineNanos = deadline.getDeadlineNanos(receiveNanos);
     var result = new CompletableFuture<R>();
     earliestDeadlineNanos = Math.min(isBusy() ? earliestDeadlineNanos : NEVER, deadlineNanos);
-    callsById.put(callId, new PendingCall<>(method, timeout, deadlineNanos, result));
+    callsById.put(callId, new PendingCall<>(method, timeout, deadline, result));
     unresponsiveSinceNanos = Math.min(unresponsiveSinceNanos, nowNanos);
     idleSeconds = 0;
     return result;
@@ -163,11 +173,12 @@ final class ClientConnection extends Connection {
     var expiredCalls = new ArrayList<PendingCall<?>>();
     for (Iterator<PendingCall<?>> calls = callsById.values().iterator(); calls.hasNext(); ) {
       PendingCall<?> call = calls.next();
-      if (call.deadlineNanos() <= nowNanos) {
+      long deadlineNanos = call.deadline().getDeadlineNanos(receiveNanos);
+      if (deadlineNanos <= nowNanos) {
         calls.remove();
         expiredCalls.add(call);
       } else {
-        earliestDeadlineNanos = Math.min(earliestDeadlineNanos, call.deadlineNanos());
+        earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
       }
     }
     if (state == State.OPEN
@@ -196,17 +207,44 @@ final class ClientConnection extends Connection {
   void closeIfIdle() {
     if (callsById.isEmpty() && ++idleSeconds >= IDLE_TIMEOUT_SECONDS) {
       close("the connection is idle");
+    } else if (checkForStall(/* hasUnsentResponses= */ false)) {
+      close(
+          "a response has stalled for " + STALL_TIMEOUT_SECONDS + " s, and others need its memory");
     }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     unresponsiveSinceNanos = NEVER;
+    long nowNanos = client.getClockNanos();
+    receiveNanos = getReceiveNanos(nowNanos);
+    lastReadNanos = nowNanos;
     super.channelRead(context, message);
     if (state == State.CONNECTING && decoder.hasPreamble()) {
       markOpen();
     }
     closeIfDrained();
+  }
+
+  @Override
+  public boolean admitFrame(int type, int errorNumber, long callId, int bodyBytes) {
+    if (type != WireFormat.RESPONSE || callId == WireFormat.CONTROL_CALL_ID) {
+      return true;
+    }
+    PendingCall<?> call = callsById.get(callId);
+    return call != null
+        && (TransportMemory.isResponseExempt(call.method()) || tryReserveFrame(bodyBytes));
+  }
+
+  @Override
+  void handleFrameOverBudget(long callId) {
+    PendingCall<?> call = callsById.remove(callId);
+    if (call != null) {
+      failCall(
+          call,
+          ErrorCode.OUTCOME_UNKNOWN,
+          "this process is overloaded: its memory for responses in transit is full");
+    }
   }
 
   @Override
@@ -216,7 +254,11 @@ final class ClientConnection extends Connection {
       throw new ProtocolException("expected a response or error frame, got type=" + type);
     }
     if (callId == WireFormat.CONTROL_CALL_ID) {
-      finishClockProbe(type, body);
+      if (type == WireFormat.RESPONSE && errorNumber == WireFormat.REPORT_PROGRESS) {
+        restartTimeoutsFrom(WireFormat.LONG_CODEC.decode(body));
+      } else {
+        finishClockProbe(type, body);
+      }
       return;
     }
     PendingCall<?> call = callsById.remove(callId);
@@ -264,6 +306,21 @@ final class ClientConnection extends Connection {
     close("the connection was lost: " + failure.getMessage());
   }
 
+  /** Returns what {@link #receiveNanos} would be after a read at {@code nowNanos}. */
+  private long getReceiveNanos(long nowNanos) {
+    return receiveNanos + (decoder.getMissingBytes() > 0 ? nowNanos - lastReadNanos : 0);
+  }
+
+  /** The server is receiving the request of {@code firstCallId}, and later ones wait behind it. */
+  private void restartTimeoutsFrom(long firstCallId) {
+    callsById.forEach(
+        (callId, call) -> {
+          if (WireFormat.decodeSequence(callId) >= WireFormat.decodeSequence(firstCallId)) {
+            call.deadline().restartTimeout(lastReadNanos, receiveNanos);
+          }
+        });
+  }
+
   private FrameWriter getCallWriter() {
     return deferredWriter == null ? writer : deferredWriter;
   }
@@ -281,7 +338,10 @@ final class ClientConnection extends Connection {
       if (deferredWriter == null && !peerClock.hasOffset(callNanos)) {
         deferredWriter = writer.createDeferredWriter();
       }
-      writeControlFrame(getCallWriter(), WireFormat.SET_CALL_TIME, callNanos);
+      writeControlFrame(
+          getCallWriter(),
+          WireFormat.SET_CALL_TIME,
+          callNanos + options.transitAllowance().toNanos());
     }
   }
 

@@ -18,6 +18,14 @@ public interface Codec<T> {
     return Unpooled.EMPTY_BUFFER;
   }
 
+  /** Returns the size of the encoding, or 0 if it is known only after encoding. */
+  default int getEncodedBytes(T message) {
+    return 0;
+  }
+
+  /** Throws if {@link #decode} rejects every input of {@code sizeBytes}. */
+  default void checkEncodedBytes(int sizeBytes) {}
+
   /**
    * Decodes all of {@code input}, or throws if it is malformed. Unless it is retained, the input of
    * a request is valid until its handler returns, and that of a response only during this call.

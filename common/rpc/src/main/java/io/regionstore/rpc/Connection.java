@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** What both ends of a connection share. All state is confined to the event loop. */
 abstract class Connection extends ChannelInboundHandlerAdapter
     implements FrameDecoder.FrameListener {
+  static final int STALL_TIMEOUT_SECONDS = 5;
+
   final Channel channel;
   final FrameWriter writer;
   final FrameDecoder decoder;
@@ -19,9 +21,16 @@ abstract class Connection extends ChannelInboundHandlerAdapter
   /** Idle checks since the last read. They are counted, so a pause of this process adds none. */
   int idleSeconds;
 
+  private final TransportMemory memory;
+  private final MemoryBudget.Account frameAccount;
   private boolean isDiscardingInput;
+  private boolean isFrameOverBudget;
+  private int stalledSeconds;
+  private long lastRejectionCount;
 
-  Connection(Channel channel, Executor loop) {
+  Connection(Channel channel, Executor loop, TransportMemory memory) {
+    this.memory = memory;
+    this.frameAccount = memory.partialFrames().createAccount();
     this.channel = channel;
     this.writer = new FrameWriter(channel, loop);
     this.decoder = new FrameDecoder(channel.alloc(), this);
@@ -32,6 +41,45 @@ abstract class Connection extends ChannelInboundHandlerAdapter
 
   /** Called at most once, when the peer has violated the {@link WireFormat}. */
   abstract void handleProtocolError(String description);
+
+  /** Called at the end of a frame for which {@link #tryReserveFrame} has failed. */
+  abstract void handleFrameOverBudget(long callId);
+
+  /** Reserves the whole of a partial frame, so that it never waits for the memory of another. */
+  final boolean tryReserveFrame(int bodyBytes) {
+    isFrameOverBudget = !frameAccount.tryReserveBytes(WireFormat.HEADER_BYTES + (long) bodyBytes);
+    return !isFrameOverBudget;
+  }
+
+  @Override
+  public final void finishPartialFrame(long callId) {
+    frameAccount.setHeldBytes(0);
+    if (isFrameOverBudget) {
+      isFrameOverBudget = false;
+      // An earlier rejection would make the caller queue its retry behind the rest of the frame.
+      handleFrameOverBudget(callId);
+    }
+  }
+
+  final void recordProgress() {
+    stalledSeconds = 0;
+  }
+
+  /**
+   * Called once a second. Returns whether the connection must be closed, because it holds memory
+   * without progress while other frames are rejected.
+   */
+  final boolean checkForStall(boolean hasUnsentResponses) {
+    stalledSeconds = hasUnsentResponses || frameAccount.getHeldBytes() > 0 ? stalledSeconds + 1 : 0;
+    long previousRejectionCount = lastRejectionCount;
+    lastRejectionCount = memory.getRejectionCount();
+    return stalledSeconds > STALL_TIMEOUT_SECONDS && lastRejectionCount != previousRejectionCount;
+  }
+
+  private void releaseInput() {
+    decoder.release();
+    frameAccount.setHeldBytes(0);
+  }
 
   /** Builds the channel's pipeline. {@code tlsHandler} is null for a plaintext connection. */
   final void installHandlers(@Nullable ChannelHandler tlsHandler) {
@@ -58,7 +106,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
   final void closeChannel() {
     discardInput();
-    decoder.release();
+    releaseInput();
     writer.release();
     // Bypasses TLS's close_notify, which waits for the peer. Frames reveal a truncation themselves.
     ChannelHandlerContext firstContext = channel.pipeline().firstContext();
@@ -71,6 +119,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter
     try {
       if (!isDiscardingInput) {
         idleSeconds = 0;
+        recordProgress();
         decoder.decode(input);
       }
     } catch (ProtocolException exception) {
@@ -78,7 +127,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter
     } finally {
       input.release();
       if (isDiscardingInput) {
-        decoder.release();
+        releaseInput();
       }
     }
   }

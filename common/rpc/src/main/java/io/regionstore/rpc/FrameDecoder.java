@@ -7,13 +7,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
 import java.net.ProtocolException;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a byte stream in the {@link WireFormat} into frames.
  *
  * <p>A frame that lies within one socket read is passed on in place. Any other is copied into a
- * buffer of at most {@link #GROWTH_FACTOR} times the bytes received, whatever length it claims.
+ * buffer of at most {@link #GROWTH_FACTOR} times the bytes received, whatever length it claims. A
+ * frame that the listener does not admit is skipped, and takes no memory.
  */
 final class FrameDecoder {
   static final int GROWTH_FACTOR = 4;
@@ -26,6 +28,15 @@ final class FrameDecoder {
   /** Receives frames. {@code body} is valid only during the call. */
   interface FrameListener {
     void handleFrame(int type, int subject, long callId, ByteBuf body) throws ProtocolException;
+
+    /** Returns whether to buffer a frame whose body has not arrived with its header. */
+    default boolean admitFrame(int type, int subject, long callId, int bodyBytes)
+        throws ProtocolException {
+      return true;
+    }
+
+    /** Called after the last byte of a frame that was passed to {@link #admitFrame}. */
+    default void finishPartialFrame(long callId) {}
   }
 
   private final ByteBufAllocator allocator;
@@ -37,6 +48,8 @@ final class FrameDecoder {
   private @Nullable ByteBuf fragment;
 
   private int fragmentTargetBytes;
+  private int remainingSkipBytes;
+  private OptionalLong partialCallId = OptionalLong.empty();
 
   FrameDecoder(ByteBufAllocator allocator, FrameListener listener) {
     this.allocator = allocator;
@@ -54,15 +67,27 @@ final class FrameDecoder {
 
   /** Returns what the frame in progress is known to lack. */
   int getMissingBytes() {
-    return fragment == null ? 0 : fragmentTargetBytes - fragment.readableBytes();
+    return fragment == null ? remainingSkipBytes : fragmentTargetBytes - fragment.readableBytes();
+  }
+
+  /** Returns the call id of the frame whose header has arrived, and whose end has not. */
+  OptionalLong getPartialCallId() {
+    return partialCallId;
   }
 
   /** Consumes all of {@code input}. After an exception, only {@link #release} may be called. */
   void decode(ByteBuf input) throws ProtocolException {
     while (input.isReadable()) {
+      if (remainingSkipBytes > 0) {
+        skipInput(input);
+        continue;
+      }
       int requiredBytes = getRequiredBytes(fragment == null ? input : fragment);
       if (fragment == null && input.readableBytes() >= requiredBytes) {
         consume(input, requiredBytes);
+        continue;
+      }
+      if (fragment == null && startSkipUnlessAdmitted(input)) {
         continue;
       }
       ByteBuf extended = extendFragment(input, requiredBytes);
@@ -73,8 +98,47 @@ final class FrameDecoder {
         } finally {
           extended.release();
         }
+        finishPartialFrame();
+      } else if (startSkipUnlessAdmitted(extended)) {
+        release();
       }
     }
+  }
+
+  /** Consumes {@code start}, the start of a frame, if the listener rejects its header. */
+  private boolean startSkipUnlessAdmitted(ByteBuf start) throws ProtocolException {
+    int frameBytes = getRequiredBytes(start);
+    if (frameBytes <= HEADER_BYTES || partialCallId.isPresent()) {
+      return false;
+    }
+    int index = start.readerIndex();
+    long callId = start.getLong(index + WireFormat.CALL_ID_OFFSET);
+    partialCallId = OptionalLong.of(callId);
+    if (listener.admitFrame(
+        start.getUnsignedShort(index + WireFormat.TYPE_OFFSET),
+        start.getUnsignedShort(index + WireFormat.SUBJECT_OFFSET),
+        callId,
+        frameBytes - HEADER_BYTES)) {
+      return false;
+    }
+    remainingSkipBytes = frameBytes;
+    skipInput(start);
+    return true;
+  }
+
+  private void skipInput(ByteBuf input) {
+    int skippedBytes = Math.min(remainingSkipBytes, input.readableBytes());
+    input.skipBytes(skippedBytes);
+    remainingSkipBytes -= skippedBytes;
+    if (remainingSkipBytes == 0) {
+      finishPartialFrame();
+    }
+  }
+
+  private void finishPartialFrame() {
+    OptionalLong callId = partialCallId;
+    partialCallId = OptionalLong.empty();
+    callId.ifPresent(listener::finishPartialFrame);
   }
 
   /** Frees the buffered part of an incomplete frame. */

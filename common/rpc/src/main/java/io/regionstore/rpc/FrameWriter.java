@@ -29,6 +29,9 @@ final class FrameWriter {
   /** A smaller payload is copied, which costs less than a further buffer in the write. */
   private static final int MIN_SHARED_PAYLOAD_BYTES = 8 << 10;
 
+  /** A larger buffer is written in slices, whose completions show the peer's progress. */
+  private static final int MAX_WRITE_BYTES = 512 << 10;
+
   private final Channel channel;
   private final Executor loop;
   private final Runnable flushTask = this::flush;
@@ -43,6 +46,7 @@ final class FrameWriter {
   private final AtomicLong queuedBytes = new AtomicLong();
 
   private int version = WireFormat.VERSION;
+  private Runnable writeListener = () -> {};
   private boolean hasPreamble;
   private boolean isFlushScheduled;
   private boolean isSuspended;
@@ -71,6 +75,15 @@ final class FrameWriter {
     scheduleFlush();
   }
 
+  /** {@code listener} runs on the channel's loop after each write has succeeded or failed. */
+  void setWriteListener(Runnable listener) {
+    writeListener = listener;
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
   /** Returns whether the bytes that the socket has not accepted have reached their bound. */
   boolean isFull() {
     return queuedBytes.get() >= MAX_QUEUED_BYTES;
@@ -82,16 +95,15 @@ final class FrameWriter {
     int start = buffer.writerIndex();
     int end = start;
     try {
+      int expectedEnd = start + HEADER_BYTES + checkBodyLength(codec.getEncodedBytes(message));
+      if (expectedEnd > Math.max(FULL_BUFFER_BYTES, buffer.capacity())) {
+        // Growth on demand would round the capacity up to twice the bytes that are counted.
+        buffer.capacity(expectedEnd);
+      }
       buffer.writeInt(0).writeShort(type).writeShort(subject).writeLong(callId);
       ByteBuf payload = codec.encodeHead(message, buffer);
       int bodyLength = buffer.writerIndex() - start - HEADER_BYTES + payload.readableBytes();
-      if (bodyLength > Transport.MAX_MESSAGE_BYTES) {
-        throw new StoreException(
-            ErrorCode.INVALID_ARGUMENT,
-            "the message has %d bytes, and the limit is %d"
-                .formatted(bodyLength, Transport.MAX_MESSAGE_BYTES));
-      }
-      buffer.setInt(start, bodyLength);
+      buffer.setInt(start, checkBodyLength(bodyLength));
       queuePayload(buffer, payload);
       end = buffer.writerIndex();
     } finally {
@@ -132,9 +144,10 @@ final class FrameWriter {
     openBuffer = null;
     for (ByteBuf buffer = buffers.poll(); buffer != null; buffer = buffers.poll()) {
       int length = buffer.readableBytes();
-      // Netty closes the channel after a failed write.
-      ChannelFuture written = channel.write(buffer);
-      written.addListener(unused -> queuedBytes.addAndGet(-length));
+      while (buffer.readableBytes() > MAX_WRITE_BYTES) {
+        writeBuffer(buffer.readRetainedSlice(MAX_WRITE_BYTES), /* releasedBytes= */ 0);
+      }
+      writeBuffer(buffer, length);
     }
     channel.flush();
   }
@@ -144,6 +157,26 @@ final class FrameWriter {
     buffers.forEach(ByteBuf::release);
     buffers.clear();
     openBuffer = null;
+  }
+
+  private static int checkBodyLength(int bodyLength) {
+    if (bodyLength > Transport.MAX_MESSAGE_BYTES) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the message has %d bytes, and the limit is %d"
+              .formatted(bodyLength, Transport.MAX_MESSAGE_BYTES));
+    }
+    return bodyLength;
+  }
+
+  private void writeBuffer(ByteBuf buffer, int releasedBytes) {
+    // Netty closes the channel after a failed write.
+    ChannelFuture written = channel.write(buffer);
+    written.addListener(
+        unused -> {
+          queuedBytes.addAndGet(-releasedBytes);
+          writeListener.run();
+        });
   }
 
   private void queuePayload(ByteBuf head, ByteBuf payload) {

@@ -34,7 +34,7 @@ public final class NettyShard {
     this.maxConnectionCount = maxConnectionCount;
     client = new RpcClient(sockets, environment, resolverExecutor, maxConnectionCount);
     clients.add(client);
-    server = new RpcServer(sockets.getLoop(), maxConnectionCount);
+    server = new RpcServer(sockets.getLoop(), sockets.getMemory(), maxConnectionCount);
     PeriodicTasks.repeatAtInterval(
         environment, Duration.ofSeconds(1), () -> true, this::closeIdleConnections);
   }

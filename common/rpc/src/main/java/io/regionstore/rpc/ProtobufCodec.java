@@ -38,6 +38,11 @@ record ProtobufCodec<T extends MessageLite>(Parser<T> parser, boolean aliasesInp
   }
 
   @Override
+  public int getEncodedBytes(T message) {
+    return message.getSerializedSize();
+  }
+
+  @Override
   public T decode(ByteBuf input) {
     try {
       CodedInputStream stream =

@@ -67,6 +67,14 @@ final class RpcClient {
     return sockets.getLoop();
   }
 
+  TransportMemory getMemory() {
+    return sockets.getMemory();
+  }
+
+  long getClockNanos() {
+    return clock.getNanos();
+  }
+
   void enableTls(ClientTls tls) {
     this.tls = tls;
   }

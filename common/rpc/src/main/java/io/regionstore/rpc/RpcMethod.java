@@ -2,6 +2,7 @@ package io.regionstore.rpc;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.time.Duration;
 
 /**
  * A remote procedure with request type {@code Q} and response type {@code R}.
@@ -48,10 +49,35 @@ public record RpcMethod<Q, R>(
 
   /** See {@link CallOptions#hasStrictTimeout}. */
   public RpcMethod<Q, R> withStrictTimeout() {
-    return withOptions(new CallOptions(options.clusterId(), /* hasStrictTimeout= */ true));
+    return withStrictTimeout(Duration.ZERO);
+  }
+
+  /** See {@link CallOptions#transitAllowance}. */
+  public RpcMethod<Q, R> withStrictTimeout(Duration transitAllowance) {
+    return withOptions(
+        new CallOptions(
+            options.clusterId(),
+            /* hasStrictTimeout= */ true,
+            options.maxExtension(),
+            transitAllowance));
+  }
+
+  /** See {@link CallOptions#maxExtension}. */
+  public RpcMethod<Q, R> withMaxExtension(Duration maxExtension) {
+    return withOptions(
+        new CallOptions(
+            options.clusterId(),
+            options.hasStrictTimeout(),
+            maxExtension,
+            options.transitAllowance()));
   }
 
   RpcMethod<Q, R> withClusterId(long clusterId) {
-    return withOptions(new CallOptions(clusterId, options.hasStrictTimeout()));
+    return withOptions(
+        new CallOptions(
+            clusterId,
+            options.hasStrictTimeout(),
+            options.maxExtension(),
+            options.transitAllowance()));
   }
 }

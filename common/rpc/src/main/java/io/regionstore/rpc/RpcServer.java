@@ -23,11 +23,13 @@ final class RpcServer {
   record Endpoint<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
 
   private final EventLoop loop;
+  private final TransportMemory memory;
   private final int maxConnectionCount;
   private final Map<Integer, Endpoint<?, ?>> endpointsByMethodId = new ConcurrentHashMap<>();
   private final Set<ServerConnection> connections = new LinkedHashSet<>();
 
-  RpcServer(EventLoop loop, int maxConnectionCount) {
+  RpcServer(EventLoop loop, TransportMemory memory, int maxConnectionCount) {
+    this.memory = memory;
     this.loop = loop;
     this.maxConnectionCount = maxConnectionCount;
   }
@@ -80,7 +82,7 @@ final class RpcServer {
   }
 
   private ServerConnection addConnection(Channel channel, @Nullable ServerTls tls) {
-    var connection = new ServerConnection(channel, this, tls);
+    var connection = new ServerConnection(channel, this, memory, tls);
     connection.installHandlers(tls == null ? null : new OptionalSslHandler(tls.context()));
     connections.add(connection);
     if (connections.size() > maxConnectionCount && tls != null) {

@@ -13,6 +13,7 @@ import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,15 +26,23 @@ final class ServerConnection extends Connection {
   private static final int REJECTION_TIMEOUT_SECONDS = 2;
   private static final int MAX_ERROR_LENGTH = 16 << 10;
 
+  /** A queue of this size needs no reservation. Errors would take as much as its responses. */
+  private static final int MAX_UNRESERVED_BYTES = 4 << 10;
+
   /** Longer than the client's, so that a live client closes first and no request races a close. */
   private static final int IDLE_TIMEOUT_SECONDS = 3 * ClientConnection.IDLE_TIMEOUT_SECONDS;
 
+  /** Paces the retries of a caller, which would otherwise repeat a large read every 32 ms. */
+  private static final long OVERLOAD_ERROR_DELAY_MILLIS = 250;
+
   private final RpcServer server;
+  private final MemoryBudget.Account responseAccount;
   private final @Nullable ServerTls tls;
   private int runningCallCount;
   private long callerClusterId = CallOptions.NO_CLUSTER_ID;
   private long clockOffsetNanos;
   private boolean isOldCallerLogged;
+  private boolean hasUnreportedInput;
 
   /**
    * When the call in the next frame was made, by this process's clock, if its timeout is strict.
@@ -45,11 +54,18 @@ final class ServerConnection extends Connection {
   /** Null on a TLS port until the peer has been authenticated. */
   private @Nullable CallGuard guard;
 
-  ServerConnection(Channel channel, RpcServer server, @Nullable ServerTls tls) {
-    super(channel, channel.eventLoop());
+  ServerConnection(
+      Channel channel, RpcServer server, TransportMemory memory, @Nullable ServerTls tls) {
+    super(channel, channel.eventLoop(), memory);
+    this.responseAccount = memory.unsentResponses().createAccount();
     this.server = server;
     this.tls = tls;
     this.guard = tls == null ? CallGuard.UNRESTRICTED : null;
+    writer.setWriteListener(
+        () -> {
+          recordProgress();
+          updateResponseAccount();
+        });
   }
 
   @Override
@@ -74,28 +90,69 @@ final class ServerConnection extends Connection {
           "the server requires TLS (security.mode=tls), and the caller has no credential");
     }
     super.channelRead(context, message);
+    hasUnreportedInput = true;
     Sockets.limitRequestReads(channel, decoder.getMissingBytes());
+  }
+
+  @Override
+  public boolean admitFrame(int type, int methodId, long callId, int bodyBytes)
+      throws ProtocolException {
+    checkHeader(type, callId, bodyBytes);
+    if (callId == WireFormat.CONTROL_CALL_ID) {
+      return true;
+    }
+    RpcServer.Endpoint<?, ?> endpoint = admitRequest(methodId, callId, bodyBytes);
+    if (endpoint != null
+        && (TransportMemory.isRequestExempt(endpoint.method()) || tryReserveFrame(bodyBytes))) {
+      return true;
+    }
+    nextCallNanos = OptionalLong.empty();
+    return false;
+  }
+
+  @Override
+  void handleFrameOverBudget(long callId) {
+    sendOverloadError(
+        callId,
+        ErrorCode.UNAVAILABLE,
+        "the server is overloaded: its memory for requests in transit is full");
   }
 
   @Override
   public void handleFrame(int type, int methodId, long callId, ByteBuf body)
       throws ProtocolException {
-    if (type != WireFormat.REQUEST || callId == WireFormat.CONNECTION_CALL_ID) {
-      throw new ProtocolException(
-          "expected a request frame, got type=%d callId=%d".formatted(type, callId));
-    }
+    checkHeader(type, callId, body.readableBytes());
     OptionalLong callNanos = nextCallNanos;
     nextCallNanos = OptionalLong.empty();
     if (callId == WireFormat.CONTROL_CALL_ID) {
       handleControlFrame(methodId, body);
       return;
     }
+    RpcServer.Endpoint<?, ?> endpoint = admitRequest(methodId, callId, body.readableBytes());
+    if (endpoint != null) {
+      runHandler(endpoint, callId, callNanos, body);
+    }
+  }
+
+  private static void checkHeader(int type, long callId, int bodyBytes) throws ProtocolException {
+    if (type != WireFormat.REQUEST || callId == WireFormat.CONNECTION_CALL_ID) {
+      throw new ProtocolException(
+          "expected a request frame, got type=%d callId=%d".formatted(type, callId));
+    }
+    if (callId == WireFormat.CONTROL_CALL_ID && bodyBytes != Long.BYTES) {
+      throw new ProtocolException("expected a control frame of 8 bytes, got " + bodyBytes);
+    }
+  }
+
+  /** Returns the endpoint of a request, or sends an error and returns null. */
+  private RpcServer.@Nullable Endpoint<?, ?> admitRequest(
+      int methodId, long callId, int bodyBytes) {
     try {
       requireNonNull(guard).checkMethod(methodId);
     } catch (StoreException denial) {
       requireNonNull(guard).recordDenial(describeCaller(), methodId, denial.getCode());
       sendError(callId, denial.getCode(), String.valueOf(denial.getMessage()));
-      return;
+      return null;
     }
     RpcServer.Endpoint<?, ?> endpoint = server.findEndpoint(methodId);
     if (ServerProtocol.isServerMethod(methodId) && decoder.getVersion() != ServerProtocol.VERSION) {
@@ -106,8 +163,14 @@ final class ServerConnection extends Connection {
     } else if (writer.isFull()) {
       sendError(callId, ErrorCode.UNAVAILABLE, "the connection's response queue is full");
     } else {
-      runHandler(endpoint, callId, callNanos, body);
+      try {
+        endpoint.method().requestCodec().checkEncodedBytes(bodyBytes);
+        return endpoint;
+      } catch (StoreException exception) {
+        sendMalformedError(endpoint.method(), callId, exception);
+      }
     }
+    return null;
   }
 
   private void logOldCaller() {
@@ -118,10 +181,6 @@ final class ServerConnection extends Connection {
   }
 
   private void handleControlFrame(int methodId, ByteBuf body) throws ProtocolException {
-    if (body.readableBytes() != Long.BYTES) {
-      throw new ProtocolException(
-          "expected a control frame of 8 bytes, got " + body.readableBytes());
-    }
     long value = WireFormat.LONG_CODEC.decode(body);
     switch (methodId) {
       case WireFormat.SET_CLUSTER_ID -> callerClusterId = value;
@@ -159,7 +218,36 @@ final class ServerConnection extends Connection {
     idleSeconds = isWaitingForHandler ? 0 : idleSeconds + 1;
     if (idleSeconds >= getIdleTimeoutSeconds()) {
       closeChannel();
+    } else if (checkForStall(responseAccount.getHeldBytes() > 0)) {
+      LOGGER.warn(
+          "Closing the connection from {}: its transfer has stalled for {} s, and others need its memory",
+          channel.remoteAddress(),
+          STALL_TIMEOUT_SECONDS);
+      closeChannel();
+    } else {
+      reportProgress();
     }
+  }
+
+  /** The sender cannot see the progress of the bytes in its socket buffer, or in a proxy. */
+  private void reportProgress() {
+    OptionalLong callId = decoder.getPartialCallId();
+    if (hasUnreportedInput
+        && !isDiscardingInput()
+        && callId.isPresent()
+        && callId.getAsLong() != WireFormat.CONTROL_CALL_ID) {
+      writer.writeFrame(
+          WireFormat.RESPONSE,
+          WireFormat.REPORT_PROGRESS,
+          WireFormat.CONTROL_CALL_ID,
+          WireFormat.LONG_CODEC,
+          callId.getAsLong());
+    }
+    hasUnreportedInput = false;
+  }
+
+  private void updateResponseAccount() {
+    responseAccount.setHeldBytes(channel.isOpen() ? writer.getQueuedBytes() : 0);
   }
 
   /** Stops reading requests from a peer that does not read its responses. */
@@ -171,6 +259,7 @@ final class ServerConnection extends Connection {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     closeChannel();
+    updateResponseAccount();
     server.removeConnection(this);
   }
 
@@ -199,7 +288,8 @@ final class ServerConnection extends Connection {
         new CurrentCaller(
             describeCaller(),
             callerClusterId,
-            callNanos.orElse(nowNanos),
+            // A transit allowance can put the call time in the future.
+            nowNanos + Math.min(0, callNanos.orElse(nowNanos) - nowNanos),
             WireFormat.decodeTimeoutNanos(callId),
             arrays);
     if (caller.isExpired(nowNanos)) {
@@ -210,10 +300,7 @@ final class ServerConnection extends Connection {
     try {
       request = method.requestCodec().decode(body);
     } catch (RuntimeException exception) {
-      sendError(
-          callId,
-          ErrorCode.INVALID_ARGUMENT,
-          "malformed %s request: %s".formatted(method.name(), exception.getMessage()));
+      sendMalformedError(method, callId, exception);
       return;
     }
     runningCallCount++;
@@ -254,13 +341,45 @@ final class ServerConnection extends Connection {
       sendError(callId, ErrorCode.OUTCOME_UNKNOWN, "the response was dropped: its queue is full");
     } else if (!isDiscardingInput()) {
       try {
-        writer.writeFrame(
-            WireFormat.RESPONSE, 0, callId, method.responseCodec(), requireNonNull(response));
+        sendResponse(method, callId, requireNonNull(response));
       } catch (RuntimeException | OutOfMemoryError encodingFailure) {
         sendDefect(method, callId, encodingFailure);
       }
     }
+    updateResponseAccount();
     arrays.releaseArrays();
+  }
+
+  private <R> void sendResponse(RpcMethod<?, R> method, long callId, R response) {
+    long frameBytes =
+        WireFormat.HEADER_BYTES + (long) method.responseCodec().getEncodedBytes(response);
+    if (TransportMemory.isResponseExempt(method)
+        || writer.getQueuedBytes() + frameBytes <= MAX_UNRESERVED_BYTES
+        || responseAccount.tryReserveBytes(frameBytes)) {
+      writer.writeFrame(WireFormat.RESPONSE, 0, callId, method.responseCodec(), response);
+    } else {
+      sendOverloadError(
+          callId,
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the server is overloaded: its memory for unsent responses is full");
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task does nothing after a close.
+  private void sendOverloadError(long callId, ErrorCode code, String message) {
+    channel
+        .eventLoop()
+        .schedule(
+            () -> sendError(callId, code, message),
+            OVERLOAD_ERROR_DELAY_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  private void sendMalformedError(RpcMethod<?, ?> method, long callId, RuntimeException cause) {
+    sendError(
+        callId,
+        ErrorCode.INVALID_ARGUMENT,
+        "malformed %s request: %s".formatted(method.name(), cause.getMessage()));
   }
 
   private void sendFailure(RpcMethod<?, ?> method, long callId, Throwable failure) {

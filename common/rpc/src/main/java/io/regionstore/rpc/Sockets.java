@@ -52,14 +52,24 @@ final class Sockets {
   private final EventLoop loop;
 
   private final ThreadFactory transferThreadFactory;
+  private final TransportMemory memory;
 
   /** Created on first use. Owned by the event loop. */
   private @Nullable EventLoop transferLoop;
 
   Sockets(String threadNamePrefix) {
+    this(threadNamePrefix, TransportMemory.PROCESS);
+  }
+
+  Sockets(String threadNamePrefix, TransportMemory memory) {
+    this.memory = memory;
     loop = createLoop(new DefaultThreadFactory(threadNamePrefix + "-loop", /* daemon= */ true));
     transferThreadFactory =
         new DefaultThreadFactory("transfer-" + threadNamePrefix, /* daemon= */ true);
+  }
+
+  TransportMemory getMemory() {
+    return memory;
   }
 
   EventLoop getLoop() {

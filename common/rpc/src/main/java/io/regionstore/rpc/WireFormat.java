@@ -39,6 +39,11 @@ import java.util.concurrent.TimeUnit;
  * 903 SET_CALL_TIME     the client's clock at the call in the next frame     none
  * </pre>
  *
+ * <p>The call time includes the {@link CallOptions#transitAllowance}. After each second in which it
+ * has received a part of a request, the server sends a response with {@link #CONTROL_CALL_ID}, the
+ * subject {@link #REPORT_PROGRESS}, and the request's call id as its body. Versions 0.1 and 0.2
+ * ignore it.
+ *
  * <p>Inside TLS, the server sends its preamble when it has accepted the client's certificate, and
  * the client sends nothing before that. So a failed handshake leaves no call with an unknown
  * outcome. A TLS port responds to a plaintext client with an {@code UNAUTHENTICATED} connection
@@ -65,6 +70,7 @@ final class WireFormat {
   static final int READ_CLOCK = 901;
   static final int SET_CLOCK_OFFSET = 902;
   static final int SET_CALL_TIME = 903;
+  static final int REPORT_PROGRESS = 904;
 
   static final Codec<Long> LONG_CODEC =
       new Codec<>() {
@@ -107,6 +113,10 @@ final class WireFormat {
     return timeoutMillis > MAX_TIMEOUT_MILLIS
         ? sequence
         : HAS_TIMEOUT_FLAG | (timeoutMillis << SEQUENCE_BITS) | sequence;
+  }
+
+  static long decodeSequence(long callId) {
+    return callId & MAX_SEQUENCE;
   }
 
   static long decodeTimeoutNanos(long callId) {

@@ -36,6 +36,11 @@ public final class FileMethods {
         }
 
         @Override
+        public int getEncodedBytes(byte[] bytes) {
+          return bytes.length;
+        }
+
+        @Override
         public byte[] decode(ByteBuf input) {
           byte[] bytes = ByteBufUtil.getBytes(input);
           input.skipBytes(bytes.length);

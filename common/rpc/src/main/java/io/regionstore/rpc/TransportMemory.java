@@ -1,0 +1,35 @@
+package io.regionstore.rpc;
+
+import io.netty.util.internal.PlatformDependent;
+
+/** The budgets for the direct buffers that connections hold while they wait for the network. */
+record TransportMemory(MemoryBudget partialFrames, MemoryBudget unsentResponses) {
+  /** Leaves room for the overflow frames, and for the fragmentation of the buffer pool. */
+  private static final int MEMORY_DIVISOR = 6;
+
+  /** Shared by all runtimes of this process, as the buffer pool is. */
+  static final TransportMemory PROCESS =
+      createWithLimit(
+          Math.min(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory())
+              / MEMORY_DIVISOR);
+
+  /** Returns budgets of {@code limitBytes} each. */
+  static TransportMemory createWithLimit(long limitBytes) {
+    return new TransportMemory(new MemoryBudget(limitBytes), new MemoryBudget(limitBytes));
+  }
+
+  /** Heartbeats, commits and log appends are exempt. The number of servers bounds them. */
+  static boolean isRequestExempt(RpcMethod<?, ?> method) {
+    return isResponseExempt(method)
+        || (ServerProtocol.isServerMethod(method.id())
+            && method.trafficClass() == TrafficClass.DATA);
+  }
+
+  static boolean isResponseExempt(RpcMethod<?, ?> method) {
+    return method.trafficClass() == TrafficClass.CONTROL;
+  }
+
+  long getRejectionCount() {
+    return partialFrames.getRejectionCount() + unsentResponses.getRejectionCount();
+  }
+}
