@@ -61,12 +61,13 @@ final class HedgedCall<R> extends HedgedRequest<Address, R> {
     }
   }
 
+  /** A failed TLS handshake is not definite: one server's certificate or clock may be wrong. */
   @Override
   protected boolean isDefinite(Throwable failure) {
     ErrorCode code = StoreException.getCode(failure);
     return code == ErrorCode.NOT_FOUND
         || code == ErrorCode.INVALID_ARGUMENT
-        || Failures.isDenial(code);
+        || code == ErrorCode.PERMISSION_DENIED;
   }
 
   @Override
@@ -76,6 +77,11 @@ final class HedgedCall<R> extends HedgedRequest<Address, R> {
 
   @Override
   protected StoreException combineFailures(Map<Address, Throwable> failuresByServer) {
+    for (Throwable failure : failuresByServer.values()) {
+      if (StoreException.getCode(failure) == ErrorCode.UNAUTHENTICATED) {
+        return new StoreException(ErrorCode.UNAUTHENTICATED, Failures.getMessage(failure));
+      }
+    }
     var messages = new ArrayList<String>();
     failuresByServer.forEach(
         (server, failure) -> {

@@ -1,5 +1,7 @@
 package io.regionstore.client;
 
+import java.util.function.Function;
+import io.regionstore.rpc.ConnectTimeoutException;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.DataMethods;
@@ -185,15 +187,38 @@ final class ServerDirectory {
       List<Address> servers, BiFunction<Address, Duration, CompletableFuture<R>> sender) {
     long nowNanos = loop.getMonotonicNanos();
     demotionEndNanosByServer.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
-    Duration timeout = hasReachedCluster ? CALL_TIMEOUT : options.connectTimeout();
+    Function<Address, CompletableFuture<R>> timedSender =
+        hasReachedCluster
+            ? server -> sender.apply(server, CALL_TIMEOUT)
+            : server -> callSeed(server, options.connectTimeout(), sender);
     return new HedgedCall<R>(
             loop,
             servers.stream()
                 .sorted(Comparator.comparing(demotionEndNanosByServer::containsKey))
                 .toList(),
-            server -> sender.apply(server, timeout),
+            timedSender,
             this::demoteServer)
         .start(hasReachedCluster ? CALL_TIMEOUT : Duration.ZERO);
+  }
+
+  /** Waits for all of {@code timeout}, although the transport ends a connect earlier. */
+  private <R> CompletableFuture<R> callSeed(
+      Address seed, Duration timeout, BiFunction<Address, Duration, CompletableFuture<R>> sender) {
+    long startNanos = loop.getMonotonicNanos();
+    return sender
+        .apply(seed, timeout)
+        .exceptionallyCompose(
+            failure -> {
+              Duration remaining = timeout.minusNanos(loop.getMonotonicNanos() - startNanos);
+              if (remaining.toMillis() <= 0 && Failures.isRetryable(failure)) {
+                return Futures.fail(
+                    ErrorCode.UNAVAILABLE,
+                    "no response within " + options.connectTimeout().toMillis() + " ms");
+              }
+              return Futures.unwrap(failure) instanceof ConnectTimeoutException
+                  ? callSeed(seed, remaining, sender)
+                  : CompletableFuture.failedFuture(failure);
+            });
   }
 
   private <T> List<T> shuffle(List<T> elements) {

@@ -101,6 +101,7 @@ class AttemptTimeoutTest extends SimulatedClientTest {
         .isInstanceOf(OutcomeUnknownException.class);
     Attempt firstAttempt = getLastAttempt(DataMethods.WRITE);
     firstServer.serve(DataMethods.WRITE, _ -> WriteResponse.getDefaultInstance());
+    runForMillis(10_000);
 
     writer.tryAdd(createMutation("row", "second"));
     await(writer.flushAsync());

@@ -38,6 +38,12 @@ final class ClientConnection extends Connection {
   /** Admits one retransmitted SYN, so that a new SYN leaves every second during a partition. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * A TLS handshake outlives the calls that wait for it. A new one would join the end of a busy
+   * server's queue, and the server would still spend its time on the abandoned one.
+   */
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
   /** A timeout after this long without a response retires the connection. */
   private static final long MAX_UNRESPONSIVE_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -60,8 +66,9 @@ final class ClientConnection extends Connection {
   private final RpcClient.Route route;
   private final @Nullable ClientTls tls;
   private final Map<Long, PendingCall<?>> callsById = new LinkedHashMap<>();
-  private final long connectDeadlineNanos;
-  private final PeerClock peerClock = new PeerClock();
+  private final long handshakeDeadlineNanos;
+  private long connectDeadlineNanos;
+  private PeerClock peerClock = new PeerClock();
   private State state = State.CONNECTING;
   private long callCount;
   private long sentClusterId = CallOptions.NO_CLUSTER_ID;
@@ -94,6 +101,7 @@ final class ClientConnection extends Connection {
     this.client = client;
     this.route = route;
     this.connectDeadlineNanos = nowNanos + CONNECT_TIMEOUT.toNanos();
+    this.handshakeDeadlineNanos = nowNanos + HANDSHAKE_TIMEOUT.toNanos();
     this.earliestDeadlineNanos = connectDeadlineNanos;
   }
 
@@ -165,8 +173,7 @@ final class ClientConnection extends Connection {
    */
   void expireCalls(long nowNanos) {
     if (state == State.CONNECTING && nowNanos >= connectDeadlineNanos) {
-      failConnect(
-          ErrorCode.UNAVAILABLE, "no response within " + CONNECT_TIMEOUT.toMillis() + " ms");
+      expireConnect(nowNanos);
       return;
     }
     earliestDeadlineNanos = state == State.CONNECTING ? connectDeadlineNanos : NEVER;
@@ -367,6 +374,24 @@ final class ClientConnection extends Connection {
     }
   }
 
+  /** Fails the buffered calls, and closes the connection unless its handshake may continue. */
+  private void expireConnect(long nowNanos) {
+    List<PendingCall<?>> calls = removeAllCalls();
+    String reason = "cannot connect: no response within " + CONNECT_TIMEOUT.toMillis() + " ms";
+    if (tls != null && channel.isActive() && nowNanos < handshakeDeadlineNanos) {
+      writer.resetStream();
+      peerClock = new PeerClock();
+      sentClusterId = CallOptions.NO_CLUSTER_ID;
+      connectDeadlineNanos = nowNanos + CONNECT_TIMEOUT.toNanos();
+      earliestDeadlineNanos = connectDeadlineNanos;
+    } else {
+      close(reason);
+    }
+    for (PendingCall<?> call : calls) {
+      call.result().completeExceptionally(new ConnectTimeoutException(describeFailure(call, reason)));
+    }
+  }
+
   private void finishConnect(@Nullable Throwable failure, boolean isSelfConnected) {
     if (state != State.CONNECTING) {
       return;
@@ -418,7 +443,7 @@ final class ClientConnection extends Connection {
   private void markOpen() {
     state = State.OPEN;
     writer.setSuspended(false);
-    writer.flush();
+    writer.sendPreamble();
   }
 
   private void failConnect(ErrorCode code, String reason) {
@@ -438,13 +463,17 @@ final class ClientConnection extends Connection {
     state = State.CLOSED;
     client.removeConnection(this);
     closeChannel();
+    removeAllCalls().forEach(call -> failCall(call, code, reason));
+  }
+
+  private List<PendingCall<?>> removeAllCalls() {
     if (deferredWriter != null) {
       deferredWriter.release();
       deferredWriter = null;
     }
     List<PendingCall<?>> calls = List.copyOf(callsById.values());
     callsById.clear();
-    calls.forEach(call -> failCall(call, code, reason));
+    return calls;
   }
 
   private <R> void completeCall(PendingCall<R> call, ByteBuf body) {
@@ -456,7 +485,10 @@ final class ClientConnection extends Connection {
   }
 
   private void failCall(PendingCall<?> call, ErrorCode code, String reason) {
-    String message = call.method().name() + " to " + route.address() + ": " + reason;
-    call.result().completeExceptionally(new RpcException(code, message));
+    call.result().completeExceptionally(new RpcException(code, describeFailure(call, reason)));
+  }
+
+  private String describeFailure(PendingCall<?> call, String reason) {
+    return call.method().name() + " to " + route.address() + ": " + reason;
   }
 }

@@ -23,7 +23,10 @@ final class ClientTls {
   }
 
   SslHandler createHandler(Channel channel) {
-    return context.newHandler(channel.alloc());
+    SslHandler handler = context.newHandler(channel.alloc());
+    // The connection has its own timeout, which leaves out the pauses of this process.
+    handler.setHandshakeTimeoutMillis(0);
+    return handler;
   }
 
   /** Describes why a handshake failed. Empty if {@code failure} is a network error. */

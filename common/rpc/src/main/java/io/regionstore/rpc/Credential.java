@@ -117,7 +117,7 @@ public final class Credential {
   }
 
   /** Describes why the certificate is not valid at this time. Empty if it is valid. */
-  Optional<String> findValidityError() {
+  public Optional<String> findValidityError() {
     Instant now = Instant.now();
     Instant notBefore = certificate.getNotBefore().toInstant();
     Instant notAfter = certificate.getNotAfter().toInstant();

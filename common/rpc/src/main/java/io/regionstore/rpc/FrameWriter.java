@@ -159,6 +159,13 @@ final class FrameWriter {
     openBuffer = null;
   }
 
+  /** Discards all frames. Nothing may have been written to the channel. */
+  void resetStream() {
+    release();
+    queuedBytes.set(0);
+    hasPreamble = false;
+  }
+
   private static int checkBodyLength(int bodyLength) {
     if (bodyLength > Transport.MAX_MESSAGE_BYTES) {
       throw new StoreException(

@@ -181,6 +181,7 @@ public final class NettyRuntime implements AutoCloseable {
     ChannelFuture binding =
         sockets.bind(
             socketAddress,
+            /* usesTls= */ tls != null,
             channel -> selectServer(0).acceptConnection(channel, tls, this::selectServer));
     Throwable failure = binding.awaitUninterruptibly().cause();
     if (failure != null) {

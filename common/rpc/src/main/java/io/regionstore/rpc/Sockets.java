@@ -1,5 +1,6 @@
 package io.regionstore.rpc;
 
+import io.netty.util.NetUtil;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -40,6 +41,9 @@ final class Sockets {
 
   /** A server stops reading a connection above the high mark, and resumes below the low mark. */
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
+
+  /** Bounds the wait for a handshake, so that it ends before its client gives up. */
+  private static final int TLS_BACKLOG = 512;
 
   private static final int MIN_READ_BYTES = 512;
   private static final int FIRST_READ_BYTES = 4 << 10;
@@ -122,11 +126,12 @@ final class Sockets {
   }
 
   /** Binds {@code address}, and passes each accepted channel to {@code acceptor} on the loop. */
-  ChannelFuture bind(InetSocketAddress address, Consumer<Channel> acceptor) {
+  ChannelFuture bind(InetSocketAddress address, boolean usesTls, Consumer<Channel> acceptor) {
     return new ServerBootstrap()
         .group(loop)
         .channel(getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_BACKLOG, usesTls ? TLS_BACKLOG : NetUtil.SOMAXCONN)
         .childHandler(
             new ChannelInitializer<>() {
               @Override

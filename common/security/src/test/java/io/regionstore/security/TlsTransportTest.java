@@ -1,5 +1,12 @@
 package io.regionstore.security;
 
+import io.regionstore.rpc.ConnectTimeoutException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,6 +71,28 @@ class TlsTransportTest {
   void carriesMessageOfManyRecords() {
     String text = "0123456789".repeat(500_000);
     assertThat(callEcho(clientCredential, startServer(serverCredential), text)).isEqualTo(text);
+  }
+
+  @Test
+  void handshakeOutlivesConnectTimeoutAndSendsNoFailedCall() throws IOException {
+    Address server = startServer(serverCredential);
+    NettyRuntime client = createRuntime();
+    client.callWithTls(clientCredential);
+    try (var proxy = new ServerSocket(0, 0, InetAddress.getByName(HOST))) {
+      var proxyAddress = new Address(HOST, proxy.getLocalPort());
+      Supplier<CompletableFuture<TableRequest>> sender =
+          () -> Futures.invokeOn(client.getEnvironment().getEventLoop(),
+              () -> client.getTransport().call(proxyAddress, ECHO.withStrictTimeout(), TableRequest.getDefaultInstance(), Duration.ofMinutes(1)));
+      assertThatThrownBy(sender.get()::join).hasCauseInstanceOf(ConnectTimeoutException.class);
+
+      // Only the first connection reaches the server.
+      try (Socket inbound = proxy.accept(); var outbound = new Socket(server.host(), server.port())) {
+        startCopy(inbound, outbound);
+        startCopy(outbound, inbound);
+        await().atMost(Duration.ofSeconds(30)).until(() -> catchThrowable(sender.get()::join) == null);
+      }
+    }
+    assertThat(handledCallCount).hasValue(1);
   }
 
   @Test
@@ -191,6 +220,10 @@ class TlsTransportTest {
         .hasMessageContaining("invalid client name");
     assertThatThrownBy(() -> directory.issueServer(List.of("db1:7400"), VALIDITY))
         .hasMessageContaining("without a port");
+  }
+
+  private static void startCopy(Socket source, Socket target) {
+    Thread.startVirtualThread(new FutureTask<>(() -> source.getInputStream().transferTo(target.getOutputStream())));
   }
 
   private SecurityDirectory initializeDirectory(String name) throws IOException {

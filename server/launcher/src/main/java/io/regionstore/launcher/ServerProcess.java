@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import io.regionstore.monitoring.CertificateCheckedService;
 import io.regionstore.gateway.GatewaySettings;
 import io.regionstore.monitoring.Monitoring;
 import io.regionstore.monitoring.node.NodeServices;
@@ -146,7 +147,7 @@ public final class ServerProcess {
         loop,
         transport,
         createIdentity(configuration),
-        service,
+        CertificateCheckedService.wrapService(service, accessControl.orElse(null)),
         () -> accessControl.map(AccessControl::getEnforcedVersion).orElse(OptionalLong.empty()),
         receivers);
   }

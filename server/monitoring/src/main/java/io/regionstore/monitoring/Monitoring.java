@@ -65,9 +65,11 @@ public final class Monitoring {
   public record MetricSource(EventLoop loop, Consumer<MetricSink> reporter) {}
 
   private final Target target;
+  private final Service checkedService;
   private final PauseMonitor pauseMonitor;
 
-  private Monitoring(Target target) {
+  private Monitoring(Target target, @Nullable AccessControl accessControl) {
+    this.checkedService = CertificateCheckedService.wrapService(target.service(), accessControl);
     this.target = target;
     this.pauseMonitor =
         new PauseMonitor(
@@ -86,7 +88,7 @@ public final class Monitoring {
    */
   public static AutoCloseable serve(
       Address address, Target target, @Nullable AccessControl accessControl) {
-    var monitoring = new Monitoring(target);
+    var monitoring = new Monitoring(target, accessControl);
     AutoCloseable endpoint = new HttpEndpoint(address, monitoring.createRoutes(), accessControl);
     ScheduledExecutorService timer =
         Executors.newSingleThreadScheduledExecutor(
@@ -125,7 +127,7 @@ public final class Monitoring {
   }
 
   private Response checkReadiness() {
-    return readOnLoop(() -> NodeWaits.findUnreadyReason(target.service()))
+    return readOnLoop(() -> NodeWaits.findUnreadyReason(checkedService))
         .map(reason -> Response.ofText(503, "not ready: " + reason))
         .orElseGet(() -> Response.ofText(200, "ready"));
   }
@@ -161,7 +163,7 @@ public final class Monitoring {
     scrape.addGauge(
         "ready",
         "1 if /health/ready succeeds",
-        NodeWaits.findUnreadyReason(target.service()).isEmpty() ? 1 : 0,
+        NodeWaits.findUnreadyReason(checkedService).isEmpty() ? 1 : 0,
         "name",
         target.name(),
         "role",

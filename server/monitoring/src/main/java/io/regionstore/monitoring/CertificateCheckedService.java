@@ -1,0 +1,46 @@
+package io.regionstore.monitoring;
+
+import io.regionstore.rpc.Credential;
+import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.Service;
+import io.regionstore.security.AccessControl;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A role that is not ready while its certificate is invalid, since no new connection succeeds. */
+public record CertificateCheckedService(Service delegate, Credential credential) implements Service {
+  /** {@code accessControl} is null without TLS. */
+  public static Service wrapService(Service service, @Nullable AccessControl accessControl) {
+    return accessControl == null ? service : new CertificateCheckedService(service, accessControl.getCredential());
+  }
+
+  @Override
+  public CompletableFuture<Void> start() {
+    return delegate.start();
+  }
+
+  @Override
+  public CompletableFuture<Void> stop() {
+    return delegate.stop();
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return credential
+        .findValidityError()
+        .map(error -> error + ". Renew it, and restart this process")
+        .or(delegate::findUnreadyReason);
+  }
+
+  @Override
+  public Collection<String> getAwaitedNodeNames() {
+    return delegate.getAwaitedNodeNames();
+  }
+
+  @Override
+  public void reportMetrics(MetricSink sink) {
+    delegate.reportMetrics(sink);
+  }
+}
