@@ -1,7 +1,5 @@
 package io.regionstore.client;
 
-import java.util.function.Function;
-import io.regionstore.rpc.ConnectTimeoutException;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.DataMethods;
@@ -11,6 +9,7 @@ import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.NodeWaitList;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.ClusterTransport;
+import io.regionstore.rpc.ConnectTimeoutException;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

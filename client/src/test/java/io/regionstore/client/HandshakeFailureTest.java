@@ -27,7 +27,11 @@ class HandshakeFailureTest extends SimulatedClientTest {
   @Test
   void awaitsSeedsBeyondConnectTimeoutOfTransport() {
     long resumeNanos = simulation.getNowNanos() + Duration.ofMillis(3_500).toNanos();
-    startClientWithHandshake((_, timeout) -> simulation.getNowNanos() < resumeNanos ? failAfterTimeout(timeout) : Futures.completedVoid());
+    startClientWithHandshake(
+        (_, timeout) ->
+            simulation.getNowNanos() < resumeNanos
+                ? failAfterTimeout(timeout)
+                : Futures.completedVoid());
 
     assertThat(await(table.get("row"))).isEmpty();
   }
@@ -39,14 +43,19 @@ class HandshakeFailureTest extends SimulatedClientTest {
 
     runForMillis(4_900);
     assertThat(read).isNotDone();
-    assertThatThrownBy(() -> awaitWithinMillis(read, 500)).hasMessageContaining("server0:1: no response within 5000 ms");
+    assertThatThrownBy(() -> awaitWithinMillis(read, 500))
+        .hasMessageContaining("server0:1: no response within 5000 ms");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"server0", "server1"})
   void usesOtherSeedIfOneHasExpiredCertificate(String expiredHost) {
     cluster.moveRegion("row", 2);
-    startClientWithHandshake((server, _) -> server.host().equals(expiredHost) ? Futures.fail(ErrorCode.UNAUTHENTICATED, "expired") : Futures.completedVoid());
+    startClientWithHandshake(
+        (server, _) ->
+            server.host().equals(expiredHost)
+                ? Futures.fail(ErrorCode.UNAUTHENTICATED, "expired")
+                : Futures.completedVoid());
 
     assertThat(await(table.get("row"))).isEmpty();
   }
@@ -61,22 +70,30 @@ class HandshakeFailureTest extends SimulatedClientTest {
   }
 
   private CompletableFuture<Void> failAfterTimeout(Duration timeout) {
-    return Futures.sleep(clientProcess.getContext().environment().getEventLoop(), Collections.min(List.of(timeout, TRANSPORT_CONNECT_TIMEOUT)))
-        .thenCompose(_ -> CompletableFuture.failedFuture(new ConnectTimeoutException("cannot connect")));
+    return Futures.sleep(
+            clientProcess.getContext().environment().getEventLoop(),
+            Collections.min(List.of(timeout, TRANSPORT_CONNECT_TIMEOUT)))
+        .thenCompose(
+            _ -> CompletableFuture.failedFuture(new ConnectTimeoutException("cannot connect")));
   }
 
   /** {@code handshake} receives the address and the timeout of each call, and precedes it. */
-  private void startClientWithHandshake(BiFunction<Address, Duration, CompletableFuture<Void>> handshake) {
+  private void startClientWithHandshake(
+      BiFunction<Address, Duration, CompletableFuture<Void>> handshake) {
     var context = clientProcess.getContext();
     var transport =
         new Transport() {
           @Override
-          public <Q, R> CompletableFuture<R> call(Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
-            return handshake.apply(address, timeout).thenCompose(_ -> context.transport().call(address, method, request, timeout));
+          public <Q, R> CompletableFuture<R> call(
+              Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+            return handshake
+                .apply(address, timeout)
+                .thenCompose(_ -> context.transport().call(address, method, request, timeout));
           }
 
           @Override
-          public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+          public <Q, R> void serve(
+              RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
             context.transport().serve(method, handler);
           }
         };

@@ -87,6 +87,14 @@ final class ClientConnection extends Connection {
 
   private long lastReadNanos;
 
+  /**
+   * The last call whose request the server reported twice as in transit. If it expires, new calls
+   * must not queue behind the rest of that request.
+   */
+  private long uploadCallId;
+
+  private long lastReportedCallId;
+
   ClientConnection(
       Channel channel,
       RpcClient client,
@@ -176,6 +184,7 @@ final class ClientConnection extends Connection {
       expireConnect(nowNanos);
       return;
     }
+    boolean wasUploadPending = callsById.containsKey(uploadCallId);
     earliestDeadlineNanos = state == State.CONNECTING ? connectDeadlineNanos : NEVER;
     var expiredCalls = new ArrayList<PendingCall<?>>();
     for (Iterator<PendingCall<?>> calls = callsById.values().iterator(); calls.hasNext(); ) {
@@ -188,9 +197,10 @@ final class ClientConnection extends Connection {
         earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
       }
     }
+    boolean hasExpiredUpload = wasUploadPending && !callsById.containsKey(uploadCallId);
     if (state == State.OPEN
         && !expiredCalls.isEmpty()
-        && nowNanos - MAX_UNRESPONSIVE_NANOS >= unresponsiveSinceNanos) {
+        && (nowNanos - MAX_UNRESPONSIVE_NANOS >= unresponsiveSinceNanos || hasExpiredUpload)) {
       state = State.RETIRED;
       client.removeRoute(this);
       // A reset at close keeps the kernel from retransmitting calls that have timed out.
@@ -239,8 +249,13 @@ final class ClientConnection extends Connection {
       return true;
     }
     PendingCall<?> call = callsById.get(callId);
-    return call != null
-        && (TransportMemory.isResponseExempt(call.method()) || tryReserveFrame(bodyBytes));
+    if (call != null
+        && !TransportMemory.isResponseExempt(call.method())
+        && !tryReserveFrame(bodyBytes)) {
+      markFrameOverBudget();
+      return false;
+    }
+    return call != null;
   }
 
   @Override
@@ -320,6 +335,8 @@ final class ClientConnection extends Connection {
 
   /** The server is receiving the request of {@code firstCallId}, and later ones wait behind it. */
   private void restartTimeoutsFrom(long firstCallId) {
+    uploadCallId = firstCallId == lastReportedCallId ? firstCallId : WireFormat.CONNECTION_CALL_ID;
+    lastReportedCallId = firstCallId;
     callsById.forEach(
         (callId, call) -> {
           if (WireFormat.decodeSequence(callId) >= WireFormat.decodeSequence(firstCallId)) {
@@ -388,7 +405,8 @@ final class ClientConnection extends Connection {
       close(reason);
     }
     for (PendingCall<?> call : calls) {
-      call.result().completeExceptionally(new ConnectTimeoutException(describeFailure(call, reason)));
+      call.result()
+          .completeExceptionally(new ConnectTimeoutException(describeFailure(call, reason)));
     }
   }
 

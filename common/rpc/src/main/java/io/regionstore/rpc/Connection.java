@@ -42,13 +42,17 @@ abstract class Connection extends ChannelInboundHandlerAdapter
   /** Called at most once, when the peer has violated the {@link WireFormat}. */
   abstract void handleProtocolError(String description);
 
-  /** Called at the end of a frame for which {@link #tryReserveFrame} has failed. */
+  /** Called at the end of a frame after {@link #markFrameOverBudget}. */
   abstract void handleFrameOverBudget(long callId);
 
   /** Reserves the whole of a partial frame, so that it never waits for the memory of another. */
   final boolean tryReserveFrame(int bodyBytes) {
-    isFrameOverBudget = !frameAccount.tryReserveBytes(WireFormat.HEADER_BYTES + (long) bodyBytes);
-    return !isFrameOverBudget;
+    return frameAccount.tryReserveBytes(WireFormat.HEADER_BYTES + (long) bodyBytes);
+  }
+
+  /** Records that the partial frame is skipped for lack of memory. */
+  final void markFrameOverBudget() {
+    isFrameOverBudget = true;
   }
 
   @Override

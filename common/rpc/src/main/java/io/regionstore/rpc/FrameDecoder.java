@@ -114,6 +114,7 @@ final class FrameDecoder {
     int index = start.readerIndex();
     long callId = start.getLong(index + WireFormat.CALL_ID_OFFSET);
     partialCallId = OptionalLong.of(callId);
+    fragmentTargetBytes = frameBytes;
     if (listener.admitFrame(
         start.getUnsignedShort(index + WireFormat.TYPE_OFFSET),
         start.getUnsignedShort(index + WireFormat.SUBJECT_OFFSET),
@@ -139,6 +140,16 @@ final class FrameDecoder {
     OptionalLong callId = partialCallId;
     partialCallId = OptionalLong.empty();
     callId.ifPresent(listener::finishPartialFrame);
+  }
+
+  int getBufferCapacity() {
+    return fragment == null ? 0 : fragment.capacity();
+  }
+
+  /** Frees the buffered part of an admitted frame, and skips its rest. */
+  void skipPartialFrame() {
+    remainingSkipBytes = getMissingBytes();
+    release();
   }
 
   /** Frees the buffered part of an incomplete frame. */

@@ -37,6 +37,7 @@ final class ServerConnection extends Connection {
 
   private final RpcServer server;
   private final MemoryBudget.Account responseAccount;
+  private final WaitingRequest waitingRequest;
   private final @Nullable ServerTls tls;
   private int runningCallCount;
   private long callerClusterId = CallOptions.NO_CLUSTER_ID;
@@ -58,6 +59,7 @@ final class ServerConnection extends Connection {
       Channel channel, RpcServer server, TransportMemory memory, @Nullable ServerTls tls) {
     super(channel, channel.eventLoop(), memory);
     this.responseAccount = memory.unsentResponses().createAccount();
+    this.waitingRequest = new WaitingRequest(this, memory.waitingRequests());
     this.server = server;
     this.tls = tls;
     this.guard = tls == null ? CallGuard.UNRESTRICTED : null;
@@ -90,6 +92,7 @@ final class ServerConnection extends Connection {
           "the server requires TLS (security.mode=tls), and the caller has no credential");
     }
     super.channelRead(context, message);
+    waitingRequest.reserveBuffer();
     hasUnreportedInput = true;
     Sockets.limitRequestReads(channel, decoder.getMissingBytes());
   }
@@ -102,16 +105,19 @@ final class ServerConnection extends Connection {
       return true;
     }
     RpcServer.Endpoint<?, ?> endpoint = admitRequest(methodId, callId, bodyBytes);
-    if (endpoint != null
-        && (TransportMemory.isRequestExempt(endpoint.method()) || tryReserveFrame(bodyBytes))) {
-      return true;
+    if (endpoint == null) {
+      nextCallNanos = OptionalLong.empty();
+      return false;
     }
-    nextCallNanos = OptionalLong.empty();
-    return false;
+    if (!TransportMemory.isRequestExempt(endpoint.method()) && !tryReserveFrame(bodyBytes)) {
+      waitingRequest.startWait(bodyBytes);
+    }
+    return true;
   }
 
   @Override
   void handleFrameOverBudget(long callId) {
+    nextCallNanos = OptionalLong.empty();
     sendOverloadError(
         callId,
         ErrorCode.UNAVAILABLE,
@@ -122,6 +128,7 @@ final class ServerConnection extends Connection {
   public void handleFrame(int type, int methodId, long callId, ByteBuf body)
       throws ProtocolException {
     checkHeader(type, callId, body.readableBytes());
+    waitingRequest.endWait();
     OptionalLong callNanos = nextCallNanos;
     nextCallNanos = OptionalLong.empty();
     if (callId == WireFormat.CONTROL_CALL_ID) {
@@ -226,13 +233,14 @@ final class ServerConnection extends Connection {
       closeChannel();
     } else {
       reportProgress();
+      waitingRequest.checkTimeout();
     }
   }
 
   /** The sender cannot see the progress of the bytes in its socket buffer, or in a proxy. */
   private void reportProgress() {
     OptionalLong callId = decoder.getPartialCallId();
-    if (hasUnreportedInput
+    if ((hasUnreportedInput || waitingRequest.isWaiting())
         && !isDiscardingInput()
         && callId.isPresent()
         && callId.getAsLong() != WireFormat.CONTROL_CALL_ID) {
@@ -253,13 +261,18 @@ final class ServerConnection extends Connection {
   /** Stops reading requests from a peer that does not read its responses. */
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    channel.config().setAutoRead(channel.isWritable());
+    updateAutoRead();
+  }
+
+  void updateAutoRead() {
+    channel.config().setAutoRead(channel.isWritable() && !waitingRequest.isWaiting());
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     closeChannel();
     updateResponseAccount();
+    waitingRequest.endWait();
     server.removeConnection(this);
   }
 

@@ -3,9 +3,12 @@ package io.regionstore.rpc;
 import io.netty.util.internal.PlatformDependent;
 
 /** The budgets for the direct buffers that connections hold while they wait for the network. */
-record TransportMemory(MemoryBudget partialFrames, MemoryBudget unsentResponses) {
+record TransportMemory(
+    MemoryBudget partialFrames, MemoryBudget waitingRequests, MemoryBudget unsentResponses) {
   /** Leaves room for the overflow frames, and for the fragmentation of the buffer pool. */
   private static final int MEMORY_DIVISOR = 6;
+
+  private static final int WAITING_REQUESTS_DIVISOR = 4;
 
   /** Shared by all runtimes of this process, as the buffer pool is. */
   static final TransportMemory PROCESS =
@@ -13,9 +16,11 @@ record TransportMemory(MemoryBudget partialFrames, MemoryBudget unsentResponses)
           Math.min(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory())
               / MEMORY_DIVISOR);
 
-  /** Returns budgets of {@code limitBytes} each. */
   static TransportMemory createWithLimit(long limitBytes) {
-    return new TransportMemory(new MemoryBudget(limitBytes), new MemoryBudget(limitBytes));
+    return new TransportMemory(
+        new MemoryBudget(limitBytes),
+        new MemoryBudget(limitBytes / WAITING_REQUESTS_DIVISOR),
+        new MemoryBudget(limitBytes));
   }
 
   /** Heartbeats, commits and log appends are exempt. The number of servers bounds them. */

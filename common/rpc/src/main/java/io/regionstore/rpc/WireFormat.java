@@ -40,9 +40,9 @@ import java.util.concurrent.TimeUnit;
  * </pre>
  *
  * <p>The call time includes the {@link CallOptions#transitAllowance}. After each second in which it
- * has received a part of a request, the server sends a response with {@link #CONTROL_CALL_ID}, the
- * subject {@link #REPORT_PROGRESS}, and the request's call id as its body. Versions 0.1 and 0.2
- * ignore it.
+ * has received a part of a request or has made it wait for memory, the server sends a response with
+ * {@link #CONTROL_CALL_ID}, the subject {@link #REPORT_PROGRESS}, and the request's call id as its
+ * body. Versions 0.1 and 0.2 ignore it.
  *
  * <p>Inside TLS, the server sends its preamble when it has accepted the client's certificate, and
  * the client sends nothing before that. So a failed handshake leaves no call with an unknown

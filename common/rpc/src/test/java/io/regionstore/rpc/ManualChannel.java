@@ -1,6 +1,7 @@
 package io.regionstore.rpc;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -12,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 
 /** A channel whose peer reads only during {@link #readFrames}. */
 final class ManualChannel extends EmbeddedChannel {
+  private static final int READ_BYTES = 4 << 10;
+
   record Frame(int type, int subject, long callId, ByteBuf body) {}
 
   private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
@@ -21,10 +24,12 @@ final class ManualChannel extends EmbeddedChannel {
           UnpooledByteBufAllocator.DEFAULT,
           (type, subject, callId, body) ->
               frames.add(new Frame(type, subject, callId, Unpooled.copiedBuffer(body))));
+  private ByteBuf pendingInput = Unpooled.EMPTY_BUFFER;
   private boolean isPeerReading;
 
   ManualChannel() {
     config().setAllocator(allocator);
+    freezeTime();
   }
 
   static ByteBuf encodeHeader(int type, int subject, long callId, int bodyBytes) {
@@ -39,8 +44,18 @@ final class ManualChannel extends EmbeddedChannel {
     return allocator.metric().usedDirectMemory() + allocator.metric().usedHeapMemory();
   }
 
+  /** Delivers {@code input} in reads of {@link #READ_BYTES}, while auto-read is on. */
+  void receiveBytes(ByteBuf input) {
+    pendingInput =
+        Unpooled.wrappedBuffer(ByteBufUtil.getBytes(pendingInput), ByteBufUtil.getBytes(input));
+    while (pendingInput.isReadable() && config().isAutoRead()) {
+      writeInbound(
+          pendingInput.readRetainedSlice(Math.min(READ_BYTES, pendingInput.readableBytes())));
+    }
+  }
+
   void receiveZeros(int byteCount) {
-    writeInbound(Unpooled.wrappedBuffer(new byte[byteCount]));
+    receiveBytes(Unpooled.wrappedBuffer(new byte[byteCount]));
   }
 
   void receiveControlFrame(int type, int subject, long value) {
@@ -51,8 +66,10 @@ final class ManualChannel extends EmbeddedChannel {
   /** Returns the frames since the last call, including those that are delayed by up to 1 s. */
   List<Frame> readFrames() throws ProtocolException {
     isPeerReading = true;
+    receiveZeros(0);
     advanceTimeBy(1, TimeUnit.SECONDS);
     runScheduledPendingTasks();
+    receiveZeros(0);
     runPendingTasks();
     flushOutbound();
     isPeerReading = false;

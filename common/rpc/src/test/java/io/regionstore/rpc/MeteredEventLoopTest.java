@@ -29,7 +29,7 @@ class MeteredEventLoopTest {
     var binding =
         sockets.bind(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-/* usesTls= */ false,
+            /* usesTls= */ false,
             channel -> {
               occupyThread();
               accepted.complete(null);

@@ -29,7 +29,7 @@ class ServerConnectionTest {
   private static final int LARGE_BYTES = 1 << 20;
   private static final int SMALL_BYTES = 10_000;
   private static final int MAX_REQUEST_BYTES = 2 * LIMIT_BYTES;
-  private static final int CONNECTION_COUNT = 50;
+  private static final int CONNECTION_COUNT = 100;
 
   /** A request starts with the size of its response. */
   private static final Codec<Integer> REQUEST_CODEC =
@@ -64,6 +64,7 @@ class ServerConnectionTest {
   void closeChannelsAndCheckBudgets() {
     channels.forEach(ManualChannel::finishAndReleaseAll);
     assertThat(memory.partialFrames().isEmpty()).isTrue();
+    assertThat(memory.waitingRequests().isEmpty()).isTrue();
     assertThat(memory.unsentResponses().isEmpty()).isTrue();
     assertThat(sumAllocatedBytes()).isZero();
   }
@@ -84,7 +85,7 @@ class ServerConnectionTest {
   void boundsPartialRequestsOverAllConnections() throws ProtocolException {
     fillFrameBudget();
 
-    assertThat(sumAllocatedBytes()).isLessThan(LIMIT_BYTES + LARGE_BYTES);
+    assertThat(sumAllocatedBytes()).isLessThan(LIMIT_BYTES + LIMIT_BYTES / 4 + LARGE_BYTES);
     assertResponse(sendRequest(GET, SMALL_BYTES, 0));
     assertResponse(sendRequest(HEARTBEAT, LARGE_BYTES, 0));
     assertResponse(sendRequest(APPEND_LOG, LARGE_BYTES, 0));
@@ -101,13 +102,45 @@ class ServerConnectionTest {
     ByteBuf input =
         encodeRequest(GET, LARGE_BYTES, 0).writeBytes(encodeRequest(GET, SMALL_BYTES, 0));
 
-    channel.writeInbound(input.readRetainedSlice(firstReadBytes), input);
+    channel.receiveBytes(input.readSlice(firstReadBytes));
+    channel.receiveBytes(input);
+    for (int second = 0; second < WaitingRequest.MAX_WAIT_SECONDS; second++) {
+      channel.pipeline().get(ServerConnection.class).closeIfIdle();
+    }
 
     assertThat(channel.readFrames())
+        .filteredOn(frame -> frame.callId() != WireFormat.CONTROL_CALL_ID)
         .extracting(Frame::type, Frame::subject)
         .containsExactlyInAnyOrder(
             tuple(WireFormat.RESPONSE, 0),
             tuple(WireFormat.ERROR, ErrorCode.UNAVAILABLE.getNumber()));
+  }
+
+  @Test
+  void resumesWaitingRequestWhenMemoryIsFree() throws ProtocolException {
+    ManualChannel admitted = startRequest(GET, LIMIT_BYTES, 0);
+    ManualChannel waiting = sendRequest(GET, LIMIT_BYTES, 0);
+    for (int second = 0; second < 2; second++) {
+      runPeriodicChecks();
+      assertThat(waiting.readFrames())
+          .extracting(Frame::subject)
+          .containsExactly(WireFormat.REPORT_PROGRESS);
+    }
+
+    admitted.receiveZeros(1);
+
+    assertResponse(waiting);
+  }
+
+  @Test
+  void sendsNoRejectionForWaitingRequestThatCompletesInSameRead() throws ProtocolException {
+    fillFrameBudget();
+    ManualChannel channel = openChannel();
+    ByteBuf input = encodeRequest(GET, LARGE_BYTES, 0);
+
+    channel.writeInbound(input.readRetainedSlice(1), input);
+
+    assertResponse(channel);
   }
 
   @Test
@@ -141,9 +174,7 @@ class ServerConnectionTest {
     }
     assertThat(channels).allMatch(ManualChannel::isOpen);
 
-    assertError(
-        sendRequest(GET, LARGE_BYTES, LARGE_BYTES),
-        isUpload ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN);
+    sendRequest(GET, LARGE_BYTES, LARGE_BYTES);
     runPeriodicChecks();
 
     assertThat(channels.get(0).isOpen()).isFalse();
@@ -156,7 +187,8 @@ class ServerConnectionTest {
     channel.writeInbound(encodeHeader(REQUEST, GET.id(), 7, MAX_REQUEST_BYTES));
     for (int second = 0; second < 2 * Connection.STALL_TIMEOUT_SECONDS; second++) {
       channel.receiveZeros(1);
-      assertError(sendRequest(GET, LIMIT_BYTES, 0), ErrorCode.UNAVAILABLE);
+      sendRequest(GET, LIMIT_BYTES, 0);
+      assertThat(memory.getRejectionCount()).isGreaterThan(second);
       runPeriodicChecks();
       assertThat(channel.readFrames())
           .extracting(Frame::subject, frame -> frame.body().readLong())

@@ -1,12 +1,5 @@
 package io.regionstore.security;
 
-import io.regionstore.rpc.ConnectTimeoutException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.CallGuard;
+import io.regionstore.rpc.ConnectTimeoutException;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
@@ -26,6 +20,9 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -33,7 +30,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,15 +81,27 @@ class TlsTransportTest {
     try (var proxy = new ServerSocket(0, 0, InetAddress.getByName(HOST))) {
       var proxyAddress = new Address(HOST, proxy.getLocalPort());
       Supplier<CompletableFuture<TableRequest>> sender =
-          () -> Futures.invokeOn(client.getEnvironment().getEventLoop(),
-              () -> client.getTransport().call(proxyAddress, ECHO.withStrictTimeout(), TableRequest.getDefaultInstance(), Duration.ofMinutes(1)));
+          () ->
+              Futures.invokeOn(
+                  client.getEnvironment().getEventLoop(),
+                  () ->
+                      client
+                          .getTransport()
+                          .call(
+                              proxyAddress,
+                              ECHO.withStrictTimeout(),
+                              TableRequest.getDefaultInstance(),
+                              Duration.ofMinutes(1)));
       assertThatThrownBy(sender.get()::join).hasCauseInstanceOf(ConnectTimeoutException.class);
 
       // Only the first connection reaches the server.
-      try (Socket inbound = proxy.accept(); var outbound = new Socket(server.host(), server.port())) {
+      try (Socket inbound = proxy.accept();
+          var outbound = new Socket(server.host(), server.port())) {
         startCopy(inbound, outbound);
         startCopy(outbound, inbound);
-        await().atMost(Duration.ofSeconds(30)).until(() -> catchThrowable(sender.get()::join) == null);
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .until(() -> catchThrowable(sender.get()::join) == null);
       }
     }
     assertThat(handledCallCount).hasValue(1);
@@ -223,7 +235,8 @@ class TlsTransportTest {
   }
 
   private static void startCopy(Socket source, Socket target) {
-    Thread.startVirtualThread(new FutureTask<>(() -> source.getInputStream().transferTo(target.getOutputStream())));
+    Thread.startVirtualThread(
+        new FutureTask<>(() -> source.getInputStream().transferTo(target.getOutputStream())));
   }
 
   private SecurityDirectory initializeDirectory(String name) throws IOException {

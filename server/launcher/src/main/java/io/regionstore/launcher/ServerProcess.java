@@ -1,7 +1,7 @@
 package io.regionstore.launcher;
 
-import io.regionstore.monitoring.CertificateCheckedService;
 import io.regionstore.gateway.GatewaySettings;
+import io.regionstore.monitoring.CertificateCheckedService;
 import io.regionstore.monitoring.Monitoring;
 import io.regionstore.monitoring.node.NodeServices;
 import io.regionstore.protocol.NodeIdentity;

@@ -10,10 +10,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A role that is not ready while its certificate is invalid, since no new connection succeeds. */
-public record CertificateCheckedService(Service delegate, Credential credential) implements Service {
+public record CertificateCheckedService(Service delegate, Credential credential)
+    implements Service {
   /** {@code accessControl} is null without TLS. */
   public static Service wrapService(Service service, @Nullable AccessControl accessControl) {
-    return accessControl == null ? service : new CertificateCheckedService(service, accessControl.getCredential());
+    return accessControl == null
+        ? service
+        : new CertificateCheckedService(service, accessControl.getCredential());
   }
 
   @Override

@@ -35,7 +35,8 @@ class CertificateCheckedServiceTest {
     var directory = new SecurityDirectory(root.resolve("security"));
     directory.initialize(List.of("valid"), Duration.ofDays(1));
     var valid = Credential.load(directory.getServerDirectory("valid"));
-    var expiring = Credential.load(directory.issueServer(List.of("expiring"), Duration.ofSeconds(6)));
+    var expiring =
+        Credential.load(directory.issueServer(List.of("expiring"), Duration.ofSeconds(6)));
     Instant expiry = expiring.getCertificate().getNotAfter().toInstant();
 
     await().forever().until(() -> Instant.now().isAfter(expiry));
