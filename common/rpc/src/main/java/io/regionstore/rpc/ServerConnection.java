@@ -33,7 +33,9 @@ final class ServerConnection extends Connection {
   private static final int IDLE_TIMEOUT_SECONDS = 3 * ClientConnection.IDLE_TIMEOUT_SECONDS;
 
   /** Paces the retries of a caller, which would otherwise repeat a large read every 32 ms. */
-  private static final long OVERLOAD_ERROR_DELAY_MILLIS = 250;
+  private static final long MIN_OVERLOAD_DELAY_MILLIS = 250;
+
+  private static final long MAX_OVERLOAD_DELAY_MILLIS = 4_000;
 
   private final RpcServer server;
   private final MemoryBudget.Account responseAccount;
@@ -44,6 +46,9 @@ final class ServerConnection extends Connection {
   private long clockOffsetNanos;
   private boolean isOldCallerLogged;
   private boolean hasUnreportedInput;
+
+  /** Doubles with each rejection, and falls by its minimum each second. */
+  private long overloadDelayMillis = MIN_OVERLOAD_DELAY_MILLIS;
 
   /**
    * When the call in the next frame was made, by this process's clock, if its timeout is strict.
@@ -221,6 +226,8 @@ final class ServerConnection extends Connection {
 
   @Override
   void closeIfIdle() {
+    overloadDelayMillis =
+        Math.max(MIN_OVERLOAD_DELAY_MILLIS, overloadDelayMillis - MIN_OVERLOAD_DELAY_MILLIS);
     boolean isWaitingForHandler = runningCallCount > 0 && !isDiscardingInput();
     idleSeconds = isWaitingForHandler ? 0 : idleSeconds + 1;
     if (idleSeconds >= getIdleTimeoutSeconds()) {
@@ -383,9 +390,8 @@ final class ServerConnection extends Connection {
     channel
         .eventLoop()
         .schedule(
-            () -> sendError(callId, code, message),
-            OVERLOAD_ERROR_DELAY_MILLIS,
-            TimeUnit.MILLISECONDS);
+            () -> sendError(callId, code, message), overloadDelayMillis, TimeUnit.MILLISECONDS);
+    overloadDelayMillis = Math.min(MAX_OVERLOAD_DELAY_MILLIS, 2 * overloadDelayMillis);
   }
 
   private void sendMalformedError(RpcMethod<?, ?> method, long callId, RuntimeException cause) {
