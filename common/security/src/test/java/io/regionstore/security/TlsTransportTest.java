@@ -78,7 +78,7 @@ class TlsTransportTest {
     Address server = startServer(serverCredential);
     NettyRuntime client = createRuntime();
     client.callWithTls(clientCredential);
-    try (var proxy = new ServerSocket(0, 0, InetAddress.getByName(HOST))) {
+    try (var proxy = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       var proxyAddress = new Address(HOST, proxy.getLocalPort());
       Supplier<CompletableFuture<TableRequest>> sender =
           () ->
