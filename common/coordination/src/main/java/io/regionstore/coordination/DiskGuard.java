@@ -234,6 +234,10 @@ final class DiskGuard {
    * declaration has made such a quorum impossible.
    */
   private CompletableFuture<Void> renewOldDisk() {
+    if (diskEpochs.isDeclaredLost(ensemble.ownIndex()) && !peers.isConflictRuledOut()) {
+      // A renewal would revoke the declaration that the move of this member to a new address needs.
+      return awaitPeers("the other coordinators to accept this one, which is declared lost");
+    }
     CompletableFuture<Void> retirement;
     if (evidence.isEmptyVoterRequired()) {
       LOGGER.error(
@@ -366,6 +370,7 @@ final class DiskGuard {
   private List<Integer> listAwaitedPeers() {
     return peers.listFailedPeers().stream()
         .filter(index -> isAwaitingPeers && !diskEpochs.isDeclaredLost(index))
+        .filter(index -> !peers.hasConflict(index))
         .toList();
   }
 

@@ -129,6 +129,18 @@ final class PeerExchange {
     return peers.stream().anyMatch(peer -> peer.index == memberIndex && peer.hasOldRelease);
   }
 
+  /** Returns whether the peer runs, and it and this member reject each other. */
+  boolean hasConflict(int peerIndex) {
+    Throwable failure = getPeer(peerIndex).failure;
+    return failure != null && StoreException.getCode(failure) == ErrorCode.INVALID_ARGUMENT;
+  }
+
+  /** Returns whether a call to each peer has ended, and the last one found no conflict. */
+  boolean isConflictRuledOut() {
+    return peers.stream()
+        .allMatch(peer -> peer.failure == null ? peer.status != null : !hasConflict(peer.index));
+  }
+
   boolean isConnectionRefused(int peerIndex) {
     Throwable failure = getPeer(peerIndex).failure;
     return failure != null && StoreException.getCode(failure) == ErrorCode.CONNECTION_REFUSED;
@@ -142,9 +154,9 @@ final class PeerExchange {
   /** Returns why a running peer and this member reject each other's settings or directory. */
   Optional<String> findConflict() {
     return peers.stream()
+        .filter(peer -> hasConflict(peer.index))
         .map(peer -> peer.failure)
         .filter(Objects::nonNull)
-        .filter(failure -> StoreException.getCode(failure) == ErrorCode.INVALID_ARGUMENT)
         .findFirst()
         .map(failure -> Futures.unwrap(failure).getMessage());
   }

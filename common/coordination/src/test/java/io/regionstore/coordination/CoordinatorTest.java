@@ -134,6 +134,28 @@ class CoordinatorTest extends EnsembleFixture {
   }
 
   @Test
+  void keepsTheDeclarationIfTheOldProcessReturnsDuringAMove() throws IOException {
+    formEnsemble();
+    ensemble.stopMembers(2);
+    declareLost("member-2");
+    long lostDiskEpoch = ensemble.readDiskEpochs(1).getKnownDiskEpochs(2);
+    Address oldAddress = ensemble.getAddresses().get(2);
+    ensemble.assignNewAddress(2);
+    ensemble.stopMembers(0);
+    ensemble.startMembers(0);
+    ensemble.waitUntilAllServe();
+
+    ensemble.assignAddress(2, oldAddress);
+    ensemble.startMembers(2);
+    ensemble.waitUntilStored(2, record -> record.getKnownDiskEpochs(2) >= lostDiskEpoch);
+    assertNotServing(2);
+
+    assertThat(ensemble.readDiskEpochs(2).getKnownDiskEpochs(2)).isEqualTo(lostDiskEpoch);
+    ensemble.waitUntilUnready(2, "the members disagree");
+    ensemble.waitUntilAwaiting(2);
+  }
+
+  @Test
   void acceptsAPeerListOnlyIfItDiffersInOneThirdMember() {
     var ownEnsemble = new Ensemble(Address.parseList("a:1,b:1,c:1,d:1,e:1"), 0);
     Map.of(

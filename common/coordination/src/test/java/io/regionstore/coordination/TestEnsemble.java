@@ -77,7 +77,11 @@ final class TestEnsemble implements AutoCloseable {
 
   /** Applies to the members that start afterwards. */
   void assignNewAddress(int index) {
-    addresses.set(index, new Address("127.0.0.1", LocalPorts.reservePorts(PORTS_PER_MEMBER)));
+    assignAddress(index, new Address("127.0.0.1", LocalPorts.reservePorts(PORTS_PER_MEMBER)));
+  }
+
+  void assignAddress(int index, Address address) {
+    addresses.set(index, address);
     setSetting(CoordinatorSettings.COORDINATORS, new Ensemble(addresses, 0).formatMembers());
   }
 
