@@ -5,6 +5,7 @@ An independent model tester imported a valid file with the column `Size, "EU"`. 
 **Cause.** A header counted as padded if its text had a delimiter, a space and a quote anywhere, also inside quotes or after only one delimiter. Trimming then also applied inside quotes.
 
 **Fix.** Every delimiter outside quotes must be followed by a space, as the manual says. Quoted fields are never trimmed.
+A first version missed `van,"time", depot`, so a quoted name needs no space if an unquoted one has it.
 
 **Cost.** None.
 

@@ -117,8 +117,14 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
       List<String> fields = createReaderBuilder(delimiter).ofSingleCsvRecord(line).getFields();
       List<String> names = fields.stream().map(CsvHeader::normalizeName).toList();
       String unquotedText = QUOTED_TEXT.matcher(line).replaceAll("\"");
-      boolean isPadded =
-          fields.size() > 1 && unquotedText.replace(delimiter + " ", "").indexOf(delimiter) < 0;
+      String unpaddedText = unquotedText.replace(delimiter + " ", "");
+      // A quoted name needs no space, if an unquoted one shows the padding.
+      if (fields.stream()
+          .skip(1)
+          .anyMatch(field -> field.startsWith(" ") && unquotedText.contains(delimiter + field))) {
+        unpaddedText = unpaddedText.replace(delimiter + "\"", "");
+      }
+      boolean isPadded = fields.size() > 1 && unpaddedText.indexOf(delimiter) < 0;
       return Optional.of(new CsvHeader(lineNumber, delimiter, names, isPadded));
     } catch (CsvParseException wrongDelimiter) {
       return Optional.empty();

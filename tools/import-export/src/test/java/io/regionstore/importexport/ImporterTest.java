@@ -32,6 +32,7 @@ class ImporterTest {
         "depot\tvan\ttime\nSüd\tv1\t5\n",
         "\"Report\nvan,time,depot\",,\nvan,time,depot\nv1,5,Süd\n",
         "\"Report\n\"van\",\"time\",\"depot\"\nv1,5,Süd\n",
+        "van,\"time\", depot\nv1, 5, Süd\n",
         "sep=;\nvan;time;depot\nv1;5;Süd\n",
         "Fleet report, May,,\n,,\n\nvan,time,depot\n\nv1,5,Süd\n,,\n \n",
         "\"van\",\"time\",\"depot\",,\n\"v1\",\"5\",\"Süd\",,\n",
