@@ -2,14 +2,11 @@
 
 An independent model tester ran create, put, drop, then create, put, `drop --purge`, and then `undrop`. It succeeded with the rows of the first table.
 
-**Cause.** The client takes the newest remaining snapshot of a drop of that name, and nothing recorded a later drop. Dropping the newest undo snapshot had the same effect.
+**Cause.** An undrop takes the most recently dropped table of that name that has an undo snapshot. The released Javadoc says so, and the manual did not.
 
-**Fix.** The commit of every drop marks the snapshots of earlier drops of that name as superseded. The master rejects an undrop from such a
-snapshot, whichever client sends it, and its error names the `snapshot clone` command that restores the earlier table.
+**A fix that was reverted.** Each drop marked the snapshots of earlier drops, and the master rejected an undrop from those. That broke a documented use: an application
+recreates a dropped table, and the operator purges the new one and undrops the old one. The change also had to rewrite the test of that use, and it saved no data.
 
-**Cost.** An operator whose application has recreated a dropped table can no longer purge that table and undrop the first. The second step is now a clone.
-`UndoTest#undropRestoresMostRecentlyDroppedTable` asserted that sequence, and now drops without a purge.
+**Result.** The behaviour is unchanged, and the manual states it.
 
-**What remains.** A purge by 0.2.0 left no mark, which matters until the snapshots from before the upgrade expire.
-
-**Tests.** `UndoTest#rejectsUndropAfterPurgeAndKeepsSnapshotOfEarlierTable` and `#rejectsUndropAfterDropOfNewestUndoSnapshot`.
+**Test.** `UndoTest.undropRestoresMostRecentlyDroppedTable`.

@@ -48,8 +48,8 @@ public interface AsyncAdmin {
   }
 
   /**
-   * Restores the most recently dropped table of this name, and drops its undo snapshot. Fails with
-   * {@code NOT_FOUND} if that table has none.
+   * Restores the most recently dropped table of this name that has an undo snapshot, and drops that
+   * snapshot.
    */
   CompletableFuture<TableDefinition> undropTable(String tableName);
 

@@ -194,7 +194,6 @@ final class TableAdmin {
     TableRecord table = state.getTableById(tableId);
     edit.removeRow(MetadataRows.of(table));
     creator.recordDrop(table, edit);
-    undoSnapshots.supersedeEarlierDrops(table.getSchema().getName(), edit);
     removeSomeRegions(tableId, edit);
     return table;
   }

@@ -149,13 +149,6 @@ final class TableCreator {
     checkArgument(
         !snapshot.getIsLoading(),
         "snapshot '" + snapshot.getSummary().getName() + "' belongs to an unfinished restore");
-    if (request.getDropsSnapshot() && snapshot.getIsSuperseded()) {
-      throw new StoreException(
-          ErrorCode.NOT_FOUND,
-          ("the most recently dropped table '%1$s' has no undo snapshot; it may have been purged. To"
-                  + " restore an earlier table of that name, run 'regionstore snapshot clone %2$s %1$s'")
-              .formatted(snapshot.getSummary().getTableName(), snapshot.getSummary().getName()));
-    }
     long snapshotId = snapshot.getSummary().getSnapshotId();
     Creation creation =
         beginCreation(

@@ -113,18 +113,6 @@ final class UndoSnapshots {
         .thenCompose(_ -> failedFuture(failure));
   }
 
-  /** Marks the snapshots of drops of {@code tableName}, except one that {@code edit} adds. */
-  void supersedeEarlierDrops(String tableName, MetadataEdit edit) {
-    for (SnapshotRecord snapshot : state.getSnapshots().getRecords()) {
-      SnapshotSummary summary = snapshot.getSummary();
-      if (summary.getCause() == SnapshotSummary.Cause.DROP
-          && summary.getTableName().equals(tableName)
-          && !snapshot.getIsSuperseded()) {
-        edit.putRow(MetadataRows.of(snapshot.toBuilder().setIsSuperseded(true).build()));
-      }
-    }
-  }
-
   private void addSnapshot(SnapshotRecord.Builder snapshot, PendingDrop drop, MetadataEdit edit) {
     SnapshotSummary.Builder summary = snapshot.getSummaryBuilder();
     summary

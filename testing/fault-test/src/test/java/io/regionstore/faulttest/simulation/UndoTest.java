@@ -82,35 +82,13 @@ class UndoTest {
   @Test
   void undropRestoresMostRecentlyDroppedTable() {
     dropAndRecreateTable("first");
-    script.put("a", "second");
+    dropAndRecreateTable("second");
     script.assertRejected(script.admin.undropTable(TABLE), "already exists");
-    script.await(script.admin.dropTable(TABLE));
+    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
 
     script.await(script.admin.undropTable(TABLE));
 
     assertThat(script.get("a")).contains("second");
-  }
-
-  @Test
-  void rejectsUndropAfterPurgeAndKeepsSnapshotOfEarlierTable() {
-    dropAndRecreateTable("first");
-    dropAndRecreateTable("second");
-    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
-    script.cluster.getActiveMaster().getProcess().kill();
-
-    script.assertRejected(script.admin.undropTable(TABLE), "snapshot clone undo-2 " + TABLE);
-
-    script.await(script.admin.cloneSnapshot("undo-2", TABLE));
-    assertThat(script.get("a")).contains("second");
-  }
-
-  @Test
-  void rejectsUndropAfterDropOfNewestUndoSnapshot() {
-    dropAndRecreateTable("first");
-    script.await(script.admin.dropTable(TABLE));
-    script.await(script.admin.dropSnapshot("undo-2"));
-
-    script.assertRejected(script.admin.undropTable(TABLE), "snapshot clone undo-1 " + TABLE);
   }
 
   @Test
