@@ -114,6 +114,12 @@ public final class MutationCursor {
     return endTimestampMicros;
   }
 
+  /** Returns whether the mutation deletes only part of a column's timestamp range. */
+  public boolean isTimeRangeDelete() {
+    return getType() == MutationType.DELETE_COLUMN
+        && (getTimestampMicros() > 0 || getEndTimestampMicros() < PackedMutations.END_OF_TIME);
+  }
+
   public int getValueOffset() {
     return valueOffset;
   }

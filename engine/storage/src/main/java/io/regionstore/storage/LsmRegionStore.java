@@ -129,6 +129,20 @@ final class LsmRegionStore implements RegionStore {
   }
 
   @Override
+  public boolean hasProvisionalExpiry(
+      byte[] key,
+      CellSelection selection,
+      TableSchema schema,
+      long erasureMicros,
+      ReadContext context) {
+    return rowReader.hasProvisionalExpiry(
+        sources,
+        key,
+        rowReader.createFilter(schema, erasureMicros, selection, (RequestContext) context),
+        (RequestContext) context);
+  }
+
+  @Override
   public ScanResponse scanPage(
       ScanRequest request, TableSchema schema, long nowMicros, ReadContext context) {
     long previousCount = rowReader.getSkippedRowCount();

@@ -60,6 +60,17 @@ public interface RegionStore {
       byte[] key, CellSelection selection, TableSchema schema, long nowMicros, ReadContext context);
 
   /**
+   * Returns whether a selected column has a cell that a retired rule expires only at its
+   * provisional time. A write must not rewrite such a column.
+   */
+  boolean hasProvisionalExpiry(
+      byte[] key,
+      CellSelection selection,
+      TableSchema schema,
+      long erasureMicros,
+      ReadContext context);
+
+  /**
    * Returns the first page of the part of the request's range that lies in this store's range. The
    * page is bounded in bytes and in rows examined, so it may be empty. Its resume key is empty only
    * if nothing remains of the request's whole range.

@@ -255,9 +255,11 @@ final class ClusterClock {
     ClockSteps steps = pendingSteps.toMessage();
     var retirementTimes =
         new RetirementTimes(
-            timeMicros,
+            computeTimes(timeMicros),
             stepMicros,
-            pendingSteps.computeErasureTimeMicros(timeMicros) - getStepDelayMicros());
+            /* includesDowntime= */ !isConfirmed(),
+            pendingSteps.hasForwardJump(),
+            getStepDelayMicros());
     term.runInBackground(
         store.update(
             edit -> {

@@ -1,11 +1,14 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.ClusterTimes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * The steps of cluster time that a correction of the clocks may still revert. A downtime is a
- * forward step too, because no process can distinguish the two.
+ * forward step too, because no process can distinguish it from a clock error. A <b>jump</b> is a
+ * step that a running master has observed.
  *
  * <p>The <b>stable time</b> excludes the pending steps of both directions. The <b>erasure time</b>
  * follows a step back at once, so it is the lowest time that any recent cluster time implies. It is
@@ -15,7 +18,10 @@ final class PendingClockSteps {
   /** Bounds the metadata row. A further step is merged with the newest, whose age restarts. */
   private static final int MAX_STEP_COUNT = 64;
 
-  // Oldest first. The steps of one list have the same sign.
+  /** A step back corrects a downtime if it is this many times larger than what it leaves of it. */
+  private static final int MIN_CORRECTION_TO_DOWNTIME_RATIO = 100;
+
+  // The last step is reverted first. The steps of one list have the same sign.
   private final List<ClockStep> stableTimeSteps;
   private final List<ClockStep> erasureTimeSteps;
 
@@ -49,25 +55,33 @@ final class PendingClockSteps {
    * @param includesDowntime whether the step starts from the time that an earlier term stored
    */
   void recordStep(long sizeMicros, boolean includesDowntime) {
-    // Clocks that are still far behind have measured a downtime, which the stable time must
-    // include.
-    boolean isOnlyDowntime =
-        includesDowntime && sizeMicros > 0 && sizeMicros < -sumSizes(stableTimeSteps) / 2;
-    if (!isOnlyDowntime) {
-      long remainderMicros = revertSteps(stableTimeSteps, sizeMicros);
-      // The forward steps that a step back has reverted may have been downtimes.
-      long downtimeMicros = includesDowntime ? -sizeMicros : remainderMicros - sizeMicros;
-      appendStep(stableTimeSteps, remainderMicros, Math.max(0, downtimeMicros));
-    }
+    ClockStep.Builder step = ClockStep.newBuilder().setIncludesDowntime(includesDowntime);
     appendStep(
         erasureTimeSteps,
-        Math.max(0, revertSteps(erasureTimeSteps, sizeMicros)),
-        /* maxDowntimeMicros= */ 0);
+        step.setSizeMicros(Math.max(0, revertSteps(erasureTimeSteps, sizeMicros))).build());
+    // Clocks that are still far behind have measured a downtime, which the stable time must
+    // include.
+    if (includesDowntime && sizeMicros > 0 && sizeMicros < -sumSizes(stableTimeSteps) / 2) {
+      return;
+    }
+    long remainderMicros =
+        sizeMicros < 0 && sumSizes(stableTimeSteps) > 0
+            ? revertForwardStableTimeSteps(sizeMicros)
+            : revertSteps(stableTimeSteps, sizeMicros);
+    step.setMaxDowntimeMicros(includesDowntime ? Math.max(0, -sizeMicros) : 0);
+    appendStep(stableTimeSteps, step.setSizeMicros(remainderMicros).build());
+  }
+
+  /** Returns whether the erasure time lags by a jump, and not only by downtimes. */
+  boolean hasForwardJump() {
+    return ClusterTimes.isStep(sumJumpSizes(erasureTimeSteps));
   }
 
   /** Restarts the erasure time from 0, for cells that precede the first stored cluster time. */
   void suspendErasure(long clusterTimeMicros) {
-    appendStep(erasureTimeSteps, clusterTimeMicros, /* maxDowntimeMicros= */ 0);
+    appendStep(
+        erasureTimeSteps,
+        ClockStep.newBuilder().setSizeMicros(clusterTimeMicros).setIncludesDowntime(true).build());
   }
 
   /**
@@ -88,6 +102,26 @@ final class PendingClockSteps {
         .build();
   }
 
+  /**
+   * Cancels the negative {@code sizeMicros} against the jumps, and returns the remainder. It also
+   * reverts a downtime that it matches. Otherwise it may be a new error, which must not lower the
+   * assigned timestamps, so the stable time adopts the downtimes.
+   */
+  private long revertForwardStableTimeSteps(long sizeMicros) {
+    long remainderMicros = Math.min(0, sizeMicros + sumJumpSizes(stableTimeSteps));
+    stableTimeSteps.sort(Comparator.comparing(step -> !step.getIncludesDowntime()));
+    revertSteps(stableTimeSteps, sizeMicros);
+    boolean matchesDowntime =
+        !stableTimeSteps.isEmpty()
+            && stableTimeSteps.getLast().getSizeMicros()
+                <= -remainderMicros / MIN_CORRECTION_TO_DOWNTIME_RATIO;
+    if (matchesDowntime || !ClusterTimes.isStep(remainderMicros)) {
+      return 0;
+    }
+    stableTimeSteps.clear();
+    return remainderMicros;
+  }
+
   /** Cancels {@code sizeMicros} against opposite steps, newest first, and returns the remainder. */
   private static long revertSteps(List<ClockStep> steps, long sizeMicros) {
     long remainderMicros = sizeMicros;
@@ -103,15 +137,23 @@ final class PendingClockSteps {
     return remainderMicros;
   }
 
-  private static void appendStep(List<ClockStep> steps, long sizeMicros, long maxDowntimeMicros) {
-    if (sizeMicros != 0) {
-      long mergedMicros = steps.size() < MAX_STEP_COUNT ? 0 : steps.removeLast().getSizeMicros();
-      steps.add(
-          ClockStep.newBuilder()
-              .setSizeMicros(sizeMicros + mergedMicros)
-              .setMaxDowntimeMicros(maxDowntimeMicros)
-              .build());
+  private static void appendStep(List<ClockStep> steps, ClockStep step) {
+    if (step.getSizeMicros() == 0) {
+      return;
     }
+    ClockStep.Builder merged = step.toBuilder();
+    if (steps.size() >= MAX_STEP_COUNT) {
+      ClockStep newest = steps.removeLast();
+      merged
+          .setSizeMicros(step.getSizeMicros() + newest.getSizeMicros())
+          .setMaxDowntimeMicros(step.getMaxDowntimeMicros() + newest.getMaxDowntimeMicros())
+          .setIncludesDowntime(step.getIncludesDowntime() && newest.getIncludesDowntime());
+    }
+    steps.add(merged.build());
+  }
+
+  private static long sumJumpSizes(List<ClockStep> steps) {
+    return sumSizes(steps.stream().filter(step -> !step.getIncludesDowntime()).toList());
   }
 
   private static long sumSizes(List<ClockStep> steps) {

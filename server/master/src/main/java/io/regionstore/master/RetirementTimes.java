@@ -1,5 +1,6 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import java.util.List;
@@ -10,9 +11,16 @@ import java.util.Optional;
  * time that is ahead would otherwise keep live cells expired after the clocks are corrected.
  *
  * @param stepMicros the step of cluster time that the same edit stores, or 0
- * @param maxFinalTimeMicros a retirement up to this time can no longer be corrected
+ * @param includesDowntime whether that step starts from the time that an earlier term stored
+ * @param hasForwardJump see {@link PendingClockSteps#hasForwardJump}
+ * @param stepDelayMicros how long a retirement time can be corrected
  */
-record RetirementTimes(long nowMicros, long stepMicros, long maxFinalTimeMicros) {
+record RetirementTimes(
+    ClusterTimes times,
+    long stepMicros,
+    boolean includesDowntime,
+    boolean hasForwardJump,
+    long stepDelayMicros) {
   void reviseSchemas(MetadataState state, MetadataEdit edit) {
     for (TableRecord table : state.getTables()) {
       reviseSchema(table.getSchema())
@@ -45,19 +53,37 @@ record RetirementTimes(long nowMicros, long stepMicros, long maxFinalTimeMicros)
     if (!rules.hasMinRetiredAtMicros()) {
       return rules;
     }
-    long timeMicros = rules.getRetiredAtMicros();
-    long minTimeMicros = rules.getMinRetiredAtMicros();
-    RetiredRules.Builder revised = rules.toBuilder();
-    // A backup has missed the corrections since its creation, so its time can be in the future.
-    long correctionMicros = Math.max(-stepMicros, timeMicros - nowMicros);
-    if (correctionMicros > (timeMicros - minTimeMicros) / 2) {
-      // A downtime hides part of a correction, so most of the interval counts as all of it.
-      revised.setRetiredAtMicros(minTimeMicros).clearMinRetiredAtMicros();
-    } else if (correctionMicros > 0) {
-      revised.setRetiredAtMicros(timeMicros - correctionMicros);
-    } else if (timeMicros <= maxFinalTimeMicros) {
-      revised.clearMinRetiredAtMicros();
+    long timeMicros = computeCorrectedTimeMicros(rules);
+    RetiredRules.Builder revised = rules.toBuilder().setRetiredAtMicros(timeMicros);
+    if (timeMicros == rules.getMinRetiredAtMicros()
+        || timeMicros <= times.erasureMicros() - stepDelayMicros) {
+      return revised
+          .clearMinRetiredAtMicros()
+          .clearLaterJumpMicros()
+          .clearIsFinalForWrites()
+          .build();
+    }
+    if (!includesDowntime) {
+      revised.setLaterJumpMicros(Math.max(0, rules.getLaterJumpMicros() + stepMicros));
+    } else if (stepMicros < 0) {
+      revised.clearLaterJumpMicros();
+    }
+    // As without a rule change, a downtime rejects writes for at most its own length.
+    if (!hasForwardJump && timeMicros <= times.erasureMicros()) {
+      revised.setIsFinalForWrites(true);
     }
     return revised.build();
+  }
+
+  private long computeCorrectedTimeMicros(RetiredRules rules) {
+    long minTimeMicros = rules.getMinRetiredAtMicros();
+    long correctionMicros = Math.max(0, -stepMicros - rules.getLaterJumpMicros());
+    long timeMicros = Math.max(minTimeMicros, rules.getRetiredAtMicros() - correctionMicros);
+    // A downtime hides part of a correction. A backup has missed those since its creation, so its
+    // time can be in the future.
+    boolean isCorrectionSizeUnknown =
+        (includesDowntime && correctionMicros > 0)
+            || timeMicros - times.nowMicros() > (timeMicros - minTimeMicros) / 2;
+    return isCorrectionSizeUnknown ? minTimeMicros : Math.min(timeMicros, times.nowMicros());
   }
 }

@@ -17,13 +17,12 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.row.MutationSorter;
-import io.regionstore.storage.row.ProvisionalRetirements;
+import io.regionstore.storage.row.Retention;
 import io.regionstore.storage.row.RowMerger;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 
 /**
  * Validates a row entry, and removes what depends on the moment at which it is applied, so that a
@@ -226,9 +225,7 @@ final class MutationResolver {
 
   /** Deleting some versions would otherwise reveal those beyond the limit that are still stored. */
   private boolean canUncoverOldVersions(TableSchema schema) {
-    return mutations.getType() == MutationType.DELETE_COLUMN
-        && (mutations.getTimestampMicros() > 0
-            || mutations.getEndTimestampMicros() < PackedMutations.END_OF_TIME)
+    return mutations.isTimeRangeDelete()
         && hasVersionLimit(getFamily(schema, mutations.getFamilyId()).getRetention());
   }
 
@@ -238,17 +235,14 @@ final class MutationResolver {
    */
   private ByteWriter rewriteColumns(
       Set<ColumnSelector> columns, Region region, TableSchema schema, ReadContext context) {
-    long erasureMicros = host.cluster().getClusterTimes().erasureMicros();
+    ClusterTimes times = host.cluster().getClusterTimes();
+    long erasureMicros = times.erasureMicros();
     CellSelection selection = CellSelection.newBuilder().addAllColumns(columns).build();
-    Function<TableSchema, byte[]> readCells =
-        rules ->
-            region.getStore().readRow(copy.copyKey(), selection, rules, erasureMicros, context);
-    byte[] oldCells = readCells.apply(schema);
-    if (!Arrays.equals(
-        oldCells,
-        ProvisionalRetirements.findEarliestSchema(schema).map(readCells).orElse(oldCells))) {
+    byte[] key = copy.copyKey();
+    if (region.getStore().hasProvisionalExpiry(key, selection, schema, erasureMicros, context)) {
       throw ClusterTimes.createPendingStepError("the delete of a time range would also erase");
     }
+    byte[] oldCells = region.getStore().readRow(key, selection, schema, erasureMicros, context);
     var columnMutations = new ByteWriter(0);
     var rewritten = new ByteWriter(0);
     mutations.reset(copy.getArray(), copy.getMutationsOffset(), copy.getMutationsLength());
@@ -264,8 +258,7 @@ final class MutationResolver {
         rewritten.writeBytes(copy.getArray(), mutations.getOffset(), mutations.getLength());
       }
     }
-    byte[] newCells =
-        RowMerger.applyMutations(oldCells, columnMutations.toByteArray(), schema, erasureMicros);
+    byte[] newCells = applyToColumns(oldCells, columnMutations.toByteArray(), schema, times);
     for (ColumnSelector column : columns) {
       PackedMutations.writeDeleteColumn(
           rewritten,
@@ -282,6 +275,29 @@ final class MutationResolver {
     }
 
     return rewritten;
+  }
+
+  /**
+   * Returns the cells to store, including those that only a pending step has expired. Throws {@code
+   * UNAVAILABLE} if {@code columnMutations} would reveal one of those by lowering its version
+   * index: it can then be neither kept nor erased.
+   */
+  private static byte[] applyToColumns(
+      byte[] oldCells, byte[] columnMutations, TableSchema schema, ClusterTimes times) {
+    byte[] expectedCells =
+        RowMerger.applyMutations(oldCells, columnMutations, schema, times.nowMicros());
+    if (!ClusterTimes.isStep(times.nowMicros() - times.erasureMicros())
+        || !Retention.hasAgeLimit(schema)) {
+      return expectedCells;
+    }
+    byte[] storedCells =
+        RowMerger.applyMutations(oldCells, columnMutations, schema, times.erasureMicros());
+    byte[] visibleCells =
+        RowMerger.applyMutations(storedCells, new byte[0], schema, times.nowMicros());
+    if (!Arrays.equals(visibleCells, expectedCells)) {
+      throw ClusterTimes.createPendingStepError("the delete of a time range would reveal");
+    }
+    return storedCells;
   }
 
   private ColumnSelector selectCurrentColumn() {

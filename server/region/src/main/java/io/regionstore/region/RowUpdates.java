@@ -67,10 +67,7 @@ final class RowUpdates {
     boolean isMatched = hasCell(reader.readVisibleCells(selection), isMatch);
     if (!isMatched
         && !check.getMutationsIfFalse().isEmpty()
-        && reader
-            .readCellsAfterCorrection(selection)
-            .filter(cells -> hasCell(cells, isMatch.and(reader::precedesLastStep)))
-            .isPresent()) {
+        && reader.hasCellAfterCorrection(selection, isMatch)) {
       throw ClusterTimes.createPendingStepError("the condition depends on");
     }
     byte[] chosen =
@@ -99,14 +96,10 @@ final class RowUpdates {
     }
     Predicate<MutationCursor> isHiddenByStep =
         cell ->
-            reader.precedesLastStep(cell)
-                && !newestCells.containsKey(
-                    selectColumn(cell.getFamilyId(), ByteString.copyFrom(cell.copyQualifier())));
+            !newestCells.containsKey(
+                selectColumn(cell.getFamilyId(), ByteString.copyFrom(cell.copyQualifier())));
     if (!newestCells.keySet().containsAll(selection.getColumnsList())
-        && reader
-            .readCellsAfterCorrection(selection.build())
-            .filter(cells -> hasCell(cells, isHiddenByStep))
-            .isPresent()) {
+        && reader.hasCellAfterCorrection(selection.build(), isHiddenByStep)) {
       throw ClusterTimes.createPendingStepError("the increment or append would overwrite");
     }
     long timestampMicros = assignTimestampMicros.getAsLong();
@@ -179,7 +172,7 @@ final class RowUpdates {
     return ColumnSelector.newBuilder().setFamilyId(familyId).setQualifier(qualifier).build();
   }
 
-  private static boolean hasCell(byte[] packedCells, Predicate<MutationCursor> predicate) {
+  static boolean hasCell(byte[] packedCells, Predicate<MutationCursor> predicate) {
     for (MutationCursor cells = openCells(packedCells); cells.advance(); ) {
       if (predicate.test(cells)) {
         return true;

@@ -10,6 +10,7 @@ import io.regionstore.storage.RegionStore;
 import io.regionstore.storage.row.ProvisionalRetirements;
 import io.regionstore.storage.row.Retention;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Reads the row of a conditional or read-modify-write operation, as it is now and as it would be
@@ -24,21 +25,42 @@ record UpdateReader(
     ClusterTimes times,
     long lastStepTimeMicros,
     ReadContext context) {
+  /** How far an explicit timestamp may be ahead of the correct time and still be protected. */
+  private static final long MAX_CLIENT_CLOCK_LEAD_MICROS = 60_000_000;
+
   byte[] readVisibleCells(CellSelection selection) {
     return store.readRow(key.toByteArray(), selection, schema, times.nowMicros(), context);
   }
 
-  /** Returns the cells without the effect of pending forward steps, if those can have an effect. */
-  Optional<byte[]> readCellsAfterCorrection(CellSelection selection) {
+  /**
+   * Returns whether a cell that satisfies {@code isMatch} may be visible after a correction of the
+   * clocks. Returns false without a read if no pending step can hide a cell.
+   */
+  boolean hasCellAfterCorrection(CellSelection selection, Predicate<MutationCursor> isMatch) {
+    // A later cell has aged by the monotonic clock alone, so no step can have expired it.
+    Predicate<MutationCursor> isProtected =
+        isMatch.and(cell -> cell.getTimestampMicros() < lastStepTimeMicros);
     long earlierMicros = times.getEarlierTimeMicros();
-    boolean hasForwardStep = ClusterTimes.isStep(times.nowMicros() - earlierMicros);
-    return ProvisionalRetirements.findEarliestSchema(schema)
-        .or(() -> Optional.of(schema).filter(_ -> hasForwardStep && Retention.hasAgeLimit(schema)))
-        .map(rules -> store.readRow(key.toByteArray(), selection, rules, earlierMicros, context));
+    if (hasCellAtTime(selection, earlierMicros, isProtected)) {
+      return true;
+    }
+    // If a step back was reverted, the erasure time may be the correct one. A cell in its future
+    // was dated by the stable time, and has really reached its age.
+    long maxTimestampMicros = times.erasureMicros() + MAX_CLIENT_CLOCK_LEAD_MICROS;
+    return ClusterTimes.isStep(earlierMicros - times.erasureMicros())
+        && hasCellAtTime(
+            selection,
+            times.erasureMicros(),
+            isProtected.and(cell -> cell.getTimestampMicros() <= maxTimestampMicros));
   }
 
-  /** A later cell has aged by the monotonic clock alone, so no step can have expired it. */
-  boolean precedesLastStep(MutationCursor cell) {
-    return cell.getTimestampMicros() < lastStepTimeMicros;
+  private boolean hasCellAtTime(
+      CellSelection selection, long timeMicros, Predicate<MutationCursor> isMatch) {
+    boolean hasForwardStep = ClusterTimes.isStep(times.nowMicros() - timeMicros);
+    return ProvisionalRetirements.findEarliestSchemaForWrite(schema)
+        .or(() -> Optional.of(schema).filter(_ -> hasForwardStep && Retention.hasAgeLimit(schema)))
+        .map(rules -> store.readRow(key.toByteArray(), selection, rules, timeMicros, context))
+        .filter(cells -> RowUpdates.hasCell(cells, isMatch))
+        .isPresent();
   }
 }

@@ -2,25 +2,34 @@ package io.regionstore.storage.row;
 
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Protects the cells that a retired rule expires only at its provisional retirement time. They are
  * live again if the master lowers that time after a correction of the clocks.
  */
 public final class ProvisionalRetirements {
+  private record ColumnKey(int familyId, ByteBuffer qualifier) {
+    ColumnKey(MutationCursor mutation) {
+      this(mutation.getFamilyId(), ByteBuffer.wrap(mutation.copyQualifier()));
+    }
+  }
+
   private final CellFilter filter;
   private final CellFilter earliestFilter;
 
   private ProvisionalRetirements(CellFilter filter, TableSchema earliestSchema) {
-    this.filter = filter;
-    earliestFilter = CellFilter.forRewrite(earliestSchema, filter.retention().nowMicros());
+    this.filter = filter.forRewriteOfSameColumns(filter.retention());
+    earliestFilter =
+        filter.forRewriteOfSameColumns(
+            new Retention(earliestSchema, filter.retention().nowMicros()));
   }
 
   /**
@@ -31,83 +40,160 @@ public final class ProvisionalRetirements {
         .map(earliestSchema -> new ProvisionalRetirements(filter, earliestSchema));
   }
 
+  /** As {@link #findForRewrite}, without the retirements that are final for writes. */
+  public static Optional<ProvisionalRetirements> findForWrite(CellFilter filter) {
+    return findEarliestSchemaForWrite(filter.retention().schema())
+        .map(earliestSchema -> new ProvisionalRetirements(filter, earliestSchema));
+  }
+
   /** Returns {@code schema} with each provisional time at its minimum, if it has such a time. */
   public static Optional<TableSchema> findEarliestSchema(TableSchema schema) {
-    if (schema.getRetiredRulesList().stream().noneMatch(RetiredRules::hasMinRetiredAtMicros)) {
+    return minimizeTimes(schema, RetiredRules::hasMinRetiredAtMicros);
+  }
+
+  /** As {@link #findEarliestSchema}, without the retirements that are final for writes. */
+  public static Optional<TableSchema> findEarliestSchemaForWrite(TableSchema schema) {
+    return minimizeTimes(
+        schema, rules -> rules.hasMinRetiredAtMicros() && !rules.getIsFinalForWrites());
+  }
+
+  private static Optional<TableSchema> minimizeTimes(
+      TableSchema schema, Predicate<RetiredRules> isProvisional) {
+    if (schema.getRetiredRulesList().stream().noneMatch(isProvisional)) {
       return Optional.empty();
     }
     TableSchema.Builder earliest = schema.toBuilder();
     earliest.getRetiredRulesBuilderList().stream()
-        .filter(RetiredRules.Builder::hasMinRetiredAtMicros)
+        .filter(rules -> isProvisional.test(rules.build()))
         .forEach(rules -> rules.setRetiredAtMicros(rules.getMinRetiredAtMicros()));
     return Optional.of(earliest.build());
   }
 
   /**
-   * As {@link DeltaMerger#writeOldestDelta}. A row whose content depends on a provisional time
-   * keeps its retention versions, with only the cells that survive at either end of the interval.
+   * As {@link DeltaMerger#writeOldestDelta}. A column that depends on a provisional time keeps its
+   * cells and deletes in their retention versions, because a retired version limit also counts the
+   * cells that were deleted or overwritten later.
    */
   public void writeOldestDelta(DeltaMerger row, ByteWriter output) {
-    if (row.isNewerThanSchema(filter) || !hasRetiredVersion(row)) {
+    if (row.isNewerThanSchema(filter) || !RetentionVersions.hasRetiredVersion(row, filter)) {
       row.writeOldestDelta(output, filter);
       return;
     }
-    Slice storedRow = row.mergeToDelta(filter);
-    byte[] cells = resolveCells(storedRow, filter);
-    byte[] earliestCells = resolveCells(storedRow, earliestFilter);
-    if (Arrays.equals(cells, earliestCells)) {
-      RetentionVersions.writeWholeRow(
-          output, getCurrentVersion(), () -> output.writeBytes(cells, 0, cells.length));
+    Slice storedRow = removeDeletedColumns(row.mergeToDelta(filter));
+    Set<ColumnKey> affectedColumns = findAffectedColumns(storedRow);
+    if (affectedColumns.isEmpty()) {
+      createMerger(storedRow).writeOldestDelta(output, filter);
       return;
     }
-    var survivors = new HashSet<ByteBuffer>();
-    visitMutations(cells, survivors::add);
-    visitMutations(earliestCells, survivors::add);
-    RetentionVersions.rewriteDeltas(
-        storedRow,
-        output,
-        delta ->
-            visitMutations(
-                delta.toByteArray(),
-                mutation -> {
-                  if (survivors.contains(mutation)) {
-                    output.writeBytes(
-                        mutation.array(),
-                        mutation.arrayOffset() + mutation.position(),
-                        mutation.remaining());
-                  }
-                }));
+    Predicate<MutationCursor> isAffected =
+        mutation -> affectedColumns.contains(new ColumnKey(mutation));
+    var resolvedRow = new ByteWriter(0);
+    createMerger(storedRow).writeOldestDelta(resolvedRow, filter);
+    createMerger(
+            selectMutations(Slice.wrap(resolvedRow), isAffected.negate()),
+            selectMutations(storedRow, isAffected))
+        .writeDelta(output, filter);
   }
 
   /**
    * Returns whether the cells of {@code row}, which this consumes, depend on a provisional time.
    */
-  boolean affectsRow(DeltaMerger row) {
-    Slice storedRow = row.mergeToDelta(filter);
-    return !Arrays.equals(resolveCells(storedRow, filter), resolveCells(storedRow, earliestFilter));
+  public boolean affectsRow(DeltaMerger row) {
+    return RetentionVersions.hasRetiredVersion(row, filter)
+        && !findAffectedColumns(removeDeletedColumns(row.mergeToDelta(filter))).isEmpty();
   }
 
-  private boolean hasRetiredVersion(DeltaMerger row) {
-    return row.getDeltaCount() > 0
-        && row.getRetentionVersion(row.getDeltaCount() - 1) < getCurrentVersion();
-  }
-
-  private int getCurrentVersion() {
-    return RetentionVersions.getCurrent(filter.retention().schema());
-  }
-
-  private static byte[] resolveCells(Slice storedRow, CellFilter cellFilter) {
-    var merger = new DeltaMerger();
-    merger.addOlderValue(storedRow, null);
-    var cells = new ByteWriter(0);
-    merger.writeCells(cells, cellFilter);
-    return cells.toByteArray();
-  }
-
-  private static void visitMutations(byte[] mutations, Consumer<ByteBuffer> visitor) {
-    var cursor = new MutationCursor();
-    for (cursor.reset(mutations, 0, mutations.length); cursor.advance(); ) {
-      visitor.accept(ByteBuffer.wrap(mutations, cursor.getOffset(), cursor.getLength()));
+  /**
+   * Returns the columns whose survivors differ after any retirement. Equal final cells would not
+   * suffice: a time between the minimum and the provisional one can give a third result.
+   */
+  private Set<ColumnKey> findAffectedColumns(Slice storedRow) {
+    var columns = new HashSet<ColumnKey>();
+    DeltaMerger row = createMerger(storedRow);
+    DeltaMerger earliestRow = createMerger(storedRow);
+    while (RetentionVersions.hasRetiredVersion(row, filter)) {
+      collectDifferingColumns(
+          openMutations(RetentionVersions.applyOldestRetiredRules(row, filter)),
+          openMutations(RetentionVersions.applyOldestRetiredRules(earliestRow, earliestFilter)),
+          columns);
     }
+    return columns;
+  }
+
+  private static void collectDifferingColumns(
+      MutationCursor left, MutationCursor right, Set<ColumnKey> columns) {
+    boolean hasLeft = left.advance();
+    boolean hasRight = right.advance();
+    while (hasLeft || hasRight) {
+      int order =
+          hasLeft && hasRight
+              ? Canonicalizer.compareMutations(left, right)
+              : Boolean.compare(hasRight, hasLeft);
+      if (order != 0) {
+        columns.add(new ColumnKey(order < 0 ? left : right));
+      }
+      hasLeft = order <= 0 ? left.advance() : hasLeft;
+      hasRight = order >= 0 ? right.advance() : hasRight;
+    }
+  }
+
+  /** Applies and removes the deletes of the whole row, of families and of whole columns. */
+  private static Slice removeDeletedColumns(Slice storedRow) {
+    var deletedFamilyIds = new HashSet<Integer>();
+    var deletedColumns = new HashSet<ColumnKey>();
+    Predicate<MutationCursor> isRetained =
+        mutation ->
+            (mutation.getType() == MutationType.SET_CELL || mutation.isTimeRangeDelete())
+                && !deletedFamilyIds.contains(mutation.getFamilyId())
+                && !deletedColumns.contains(new ColumnKey(mutation));
+    var output = new ByteWriter(storedRow.getLength());
+    RetentionVersions.rewriteDeltas(
+        storedRow,
+        output,
+        delta -> {
+          copyMutations(delta, isRetained, output);
+          for (MutationCursor mutation = openMutations(delta); mutation.advance(); ) {
+            if (mutation.getType() == MutationType.DELETE_FAMILY) {
+              deletedFamilyIds.add(mutation.getFamilyId());
+            } else if (mutation.getType() == MutationType.DELETE_COLUMN
+                && !mutation.isTimeRangeDelete()) {
+              deletedColumns.add(new ColumnKey(mutation));
+            }
+          }
+        });
+    return Slice.wrap(output);
+  }
+
+  private static Slice selectMutations(Slice storedRow, Predicate<MutationCursor> isSelected) {
+    var output = new ByteWriter(0);
+    RetentionVersions.rewriteDeltas(
+        storedRow, output, delta -> copyMutations(delta, isSelected, output));
+    return Slice.wrap(output);
+  }
+
+  private static void copyMutations(
+      Slice delta, Predicate<MutationCursor> isSelected, ByteWriter output) {
+    for (MutationCursor mutation = openMutations(delta); mutation.advance(); ) {
+      if (isSelected.test(mutation)) {
+        output.writeBytes(delta.getArray(), mutation.getOffset(), mutation.getLength());
+      }
+    }
+  }
+
+  /** Returns a merger of the non-empty {@code storedRows}, which are ordered newest first. */
+  private static DeltaMerger createMerger(Slice... storedRows) {
+    var merger = new DeltaMerger();
+    for (Slice storedRow : storedRows) {
+      if (storedRow.getLength() > 0) {
+        merger.addOlderValue(storedRow, null);
+      }
+    }
+    return merger;
+  }
+
+  private static MutationCursor openMutations(Slice delta) {
+    var cursor = new MutationCursor();
+    cursor.reset(delta.getArray(), delta.getOffset(), delta.getLength());
+    return cursor;
   }
 }

@@ -117,28 +117,37 @@ public final class RetentionVersions {
    * survived.
    */
   static void applyRetiredRules(DeltaMerger row, CellFilter filter) {
-    TableSchema schema = filter.retention().schema();
-    while (row.getDeltaCount() > 0) {
-      int startIndex = row.getDeltaCount() - 1;
-      int retentionVersion = row.getRetentionVersion(startIndex);
-      if (retentionVersion >= getCurrent(schema)) {
-        return;
-      }
-      while (startIndex > 0 && row.getRetentionVersion(startIndex - 1) <= retentionVersion) {
-        startIndex--;
-      }
-      int endVersion =
-          startIndex == 0
-              ? getCurrent(schema)
-              : Math.min(getCurrent(schema), row.getRetentionVersion(startIndex - 1));
-      var survivors = new ByteWriter(0);
-      row.selectDeltas(startIndex, row.getDeltaCount())
-          .writeCells(
-              survivors,
-              filter.forRewriteOfSameColumns(
-                  row.getRuleCombiner().combineRules(schema, retentionVersion, endVersion)));
-      row.replaceOldestDeltas(startIndex, Slice.wrap(survivors), endVersion);
+    while (hasRetiredVersion(row, filter)) {
+      applyOldestRetiredRules(row, filter);
     }
+  }
+
+  static boolean hasRetiredVersion(DeltaMerger row, CellFilter filter) {
+    return row.getDeltaCount() > 0
+        && row.getRetentionVersion(row.getDeltaCount() - 1)
+            < getCurrent(filter.retention().schema());
+  }
+
+  /** Replaces the oldest retention version of {@code row} by its survivors, and returns them. */
+  static Slice applyOldestRetiredRules(DeltaMerger row, CellFilter filter) {
+    TableSchema schema = filter.retention().schema();
+    int startIndex = row.getDeltaCount() - 1;
+    int retentionVersion = row.getRetentionVersion(startIndex);
+    while (startIndex > 0 && row.getRetentionVersion(startIndex - 1) <= retentionVersion) {
+      startIndex--;
+    }
+    int endVersion =
+        startIndex == 0
+            ? getCurrent(schema)
+            : Math.min(getCurrent(schema), row.getRetentionVersion(startIndex - 1));
+    var survivors = new ByteWriter(0);
+    row.selectDeltas(startIndex, row.getDeltaCount())
+        .writeCells(
+            survivors,
+            filter.forRewriteOfSameColumns(
+                row.getRuleCombiner().combineRules(schema, retentionVersion, endVersion)));
+    row.replaceOldestDeltas(startIndex, Slice.wrap(survivors), endVersion);
+    return Slice.wrap(survivors);
   }
 
   /**

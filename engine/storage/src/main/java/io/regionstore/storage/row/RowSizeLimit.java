@@ -105,7 +105,7 @@ public final class RowSizeLimit {
     // again.
     pacer.rejectDuringPause();
     var merger = new DeltaMerger();
-    Optional<ProvisionalRetirements> retirements = ProvisionalRetirements.findForRewrite(filter);
+    Optional<ProvisionalRetirements> retirements = ProvisionalRetirements.findForWrite(filter);
     if (retirements.isPresent()) {
       row.loadInto(merger, sources.loader(), context);
       if (retirements.get().affectsRow(merger)) {

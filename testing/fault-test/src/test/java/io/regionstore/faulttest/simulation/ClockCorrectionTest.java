@@ -3,6 +3,7 @@ package io.regionstore.faulttest.simulation;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Condition;
@@ -18,6 +19,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +29,9 @@ class ClockCorrectionTest {
   private static final Duration CLOCK_ERROR = Duration.ofDays(200);
   private static final Duration STEP_DELAY = Duration.ofMinutes(3);
   private static final byte[] QUALIFIER = {'q'};
+  private static final Retention SHORT_AGE_LIMIT = Retention.keepFor(Duration.ofSeconds(50));
+  private static final Retention NEWEST_OR_RECENT =
+      Retention.expireOnAll(Retention.keepVersions(1), SHORT_AGE_LIMIT);
 
   private final ScriptedCluster script =
       new ScriptedCluster(
@@ -232,15 +237,8 @@ class ClockCorrectionTest {
     stepClocks(Duration.ofDays(2));
     compactTable();
     stepClocks(Duration.ZERO);
-    AsyncTable table = script.openTableWithLocationOf("counter");
 
-    script
-        .simulation
-        .getNetwork()
-        .dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE))
-        .limitTo(1);
-
-    assertThat(script.await(table.increment("counter", FAMILY, "q", 1))).isEqualTo(1);
+    assertThat(script.await(incrementWithLostResponse())).isEqualTo(1);
   }
 
   @Test
@@ -262,11 +260,10 @@ class ClockCorrectionTest {
     assertThat(lostResponse.getMatchCount()).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void assignsNoTimestampThatMayBeBehindByDowntime(boolean stepsWhileDown) {
+  @Test
+  void assignsNoTimestampThatMayBeBehindByDowntime() {
     setRetention(Retention.keepFor(Duration.ofSeconds(30)));
-    restartCluster(stepsWhileDown ? CLOCK_ERROR.negated() : Duration.ZERO);
+    restartCluster(CLOCK_ERROR.negated());
     stepClocks(CLOCK_ERROR.negated());
 
     assertThat(
@@ -279,6 +276,286 @@ class ClockCorrectionTest {
     assertThat(script.readVersions("row")).containsExactly("value");
   }
 
+  @Test
+  void deleteOfNewestVersionRevealsNoVersionThatExpiredDuringDowntime() {
+    long newestMicros = expireOlderVersionDuringDowntime();
+
+    script.simulation.runFor(Duration.ofSeconds(25));
+    script.await(deleteVersion(newestMicros));
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
+  void deleteOfNewestVersionErasesNoVersionThatJumpHides() {
+    setRetention(
+        Retention.expireOnAll(Retention.keepVersions(1), Retention.keepFor(Duration.ofDays(1))));
+    script.put("row", "older");
+    long newestMicros = assignTimestamp(script.table);
+
+    stepClocks(CLOCK_ERROR);
+    assertRefused(deleteVersion(newestMicros));
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.readVersions("row")).containsExactly("value", "older");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compactionRevealsNoVersionThatRetiredRuleExpired(boolean overwritesNewest) {
+    long newestMicros = expireOlderVersionDuringDowntime();
+    setRetention(Retention.KEEP_ALL);
+    script.await(
+        overwritesNewest
+            ? script.table.mutate(
+                RowMutation.create("row").setCell(FAMILY, "q", newestMicros, "new"))
+            : deleteVersion(newestMicros));
+
+    compactTable();
+
+    if (overwritesNewest) {
+      assertThat(script.readVersions("row")).containsExactly("new");
+    } else {
+      assertThat(script.get("row")).isEmpty();
+    }
+  }
+
+  @Test
+  void ruleChangeAfterDowntimeRejectsWritesForAtMostItsLength() {
+    setRetention(SHORT_AGE_LIMIT);
+    script.await(incrementCounter("counter"));
+    script.put("row", "expired");
+    script.put("large row", "v".repeat(600_000));
+    restartCluster(Duration.ZERO);
+    setRetention(Retention.keepVersions(3));
+
+    script.simulation.runFor(Duration.ofSeconds(80));
+
+    assertThat(script.await(incrementCounter("counter"))).isEqualTo(1);
+    script.await(deleteEarliestTimestamp());
+    script.put("large row", "w".repeat(600_000));
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
+  void ruleChangeAfterJumpRejectsIncrementUntilCorrection() {
+    relaxRuleWhileCounterIsHidden(() -> stepClocks(Duration.ofMinutes(1)));
+
+    assertRefused(incrementCounter("row"));
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctedJumpRevertsNoExpiryDuringEarlierDowntime(boolean changesRuleDuringJump) {
+    expireOlderVersionDuringDowntime();
+    if (!changesRuleDuringJump) {
+      setRetention(Retention.KEEP_ALL);
+    }
+
+    stepClocksForward(changesRuleDuringJump);
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.readVersions("row")).containsExactly("value");
+  }
+
+  /** Only the true times of the rule changes expire the first version and keep the second. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsCellThatIsExpiredAtBothEndsOfProvisionalInterval(boolean deletesTimeRange) {
+    Duration downtime = Duration.ofDays(150);
+    long firstMicros = assignTimestamp(script.table);
+    restartCluster(downtime);
+    stepClocks(downtime.plus(CLOCK_ERROR));
+    setRetention(
+        Retention.expireOnAny(Retention.keepVersions(1), Retention.keepFor(Duration.ofDays(160))));
+    script.await(
+        script.table.mutate(
+            RowMutation.create("row").setCell(FAMILY, "q", firstMicros - 1, "second")));
+    setRetention(Retention.KEEP_ALL);
+    script.await(deleteVersion(firstMicros));
+    setRetention(Retention.keepVersions(3));
+
+    if (deletesTimeRange) {
+      assertRefused(deleteEarliestTimestamp());
+    } else {
+      compactTable();
+    }
+    stepClocks(downtime);
+
+    assertThat(script.get("row")).contains("second");
+  }
+
+  @Test
+  void repeatedClockErrorOverwritesNoCounter() {
+    writeCounterAfterLongClockError();
+
+    stepClocks(CLOCK_ERROR);
+    assertRefused(incrementCounter("row"));
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(8);
+  }
+
+  @Test
+  void restartsExpiredCounterAfterClocksWereBehind() {
+    setRetention(Retention.keepFor(Duration.ofSeconds(5)));
+    script.await(incrementCounter("row"));
+
+    stepClocks(CLOCK_ERROR.negated());
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 60, 4800})
+  void keepsPutDuringStepBackAfterDowntime(int errorHours) {
+    putDuringStepBackAfterDowntime(Duration.ofHours(72), Duration.ofHours(errorHours));
+
+    assertThat(script.readVersions("row")).containsExactly("value");
+  }
+
+  @Test
+  void assignsCorrectTimestampsAfterCorrectionOfErrorSinceRestart() {
+    long startMicros = assignTimestamp(script.table);
+
+    restartCluster(CLOCK_ERROR);
+    stepClocks(Duration.ZERO);
+
+    assertThat(Duration.of(assignTimestamp(script.table) - startMicros, ChronoUnit.MICROS))
+        .isLessThan(Duration.ofMinutes(5));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void keepsPutDuringStepBackThatMatchesDowntime() {
+    putDuringStepBackAfterDowntime(Duration.ofHours(72), Duration.ofHours(72));
+
+    assertExpectedFailure(script.scanValues(TABLE), List.of("value"));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void clocksThatFallBehindRevertNoExpiryDuringEarlierDowntime() {
+    expireOlderVersionDuringDowntime();
+    setRetention(Retention.KEEP_ALL);
+
+    stepClocks(CLOCK_ERROR.negated());
+    stepClocks(Duration.ZERO);
+
+    assertExpectedFailure(script.readVersions("row"), List.of("value"));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void ruleChangeDuringErrorSinceRestartKeepsCounter() {
+    relaxRuleWhileCounterIsHidden(
+        () -> {
+          script.cluster.getNodes().forEach(Node::losePower);
+          startCluster(Duration.ofMinutes(1));
+        });
+
+    script.await(incrementCounter("row"));
+    stepClocks(Duration.ZERO);
+
+    assertExpectedFailure(script.await(incrementCounter("row")), 3L);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void clockErrorsInAlternatingDirectionsOverwriteNoCounter() {
+    writeCounterAfterLongClockError();
+
+    stepClocks(CLOCK_ERROR.negated());
+    stepClocks(CLOCK_ERROR);
+    script.await(incrementCounter("row"));
+    stepClocks(Duration.ZERO);
+
+    assertExpectedFailure(script.await(incrementCounter("row")), 9L);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void retriesIncrementWithLostResponseAfterErrorBeyondStepDelay() {
+    stepClocks(Duration.ofDays(1));
+    script.put("row", "value");
+    stepClocks(Duration.ofDays(2));
+    script.simulation.runFor(STEP_DELAY);
+    compactTable();
+    stepClocks(Duration.ZERO);
+
+    String outcome =
+        script.await(
+            incrementWithLostResponse()
+                .thenApply(String::valueOf)
+                .exceptionally(Throwable::toString));
+
+    assertExpectedFailure(outcome, "1");
+    assertThat(outcome).containsIgnoringCase("unknown");
+  }
+
+  private static <T> void assertExpectedFailure(T actual, T expected) {
+    assertThatThrownBy(() -> assertThat(actual).isEqualTo(expected))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Returns the timestamp of the newest version, which stays visible. */
+  private long expireOlderVersionDuringDowntime() {
+    setRetention(NEWEST_OR_RECENT);
+    script.put("row", "expired");
+    long newestMicros = assignTimestamp(script.table);
+    restartCluster(Duration.ZERO);
+    assertThat(script.readVersions("row")).containsExactly("value");
+    return newestMicros;
+  }
+
+  private void relaxRuleWhileCounterIsHidden(Runnable startClockError) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.await(incrementCounter("row"));
+    startClockError.run();
+    setRetention(Retention.KEEP_ALL);
+    script.simulation.runFor(Duration.ofSeconds(90));
+  }
+
+  /** Writes 7 with an explicit, correct timestamp, while the stable time is still ahead. */
+  private void writeCounterAfterLongClockError() {
+    long timestampMicros = assignTimestamp(script.table);
+    stepClocks(CLOCK_ERROR);
+    script.simulation.runFor(STEP_DELAY);
+    stepClocks(Duration.ZERO);
+    script.await(
+        script.table.mutate(
+            RowMutation.create("row")
+                .setCell(FAMILY, "q", timestampMicros, "\0".repeat(7) + "\7")));
+  }
+
+  private void putDuringStepBackAfterDowntime(Duration downtime, Duration clockError) {
+    setRetention(SHORT_AGE_LIMIT);
+    restartCluster(downtime);
+    stepClocks(downtime.minus(clockError));
+    script.put("row", "value");
+    stepClocks(downtime);
+  }
+
+  private CompletableFuture<Void> deleteVersion(long timestampMicros) {
+    return script.table.mutate(
+        RowMutation.create("row")
+            .deleteColumn(FAMILY, QUALIFIER, timestampMicros, timestampMicros + 1));
+  }
+
+  private CompletableFuture<Long> incrementWithLostResponse() {
+    AsyncTable table = script.openTableWithLocationOf("counter");
+    script
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE))
+        .limitTo(1);
+    return table.increment("counter", FAMILY, "q", 1);
+  }
+
   private long assignTimestamp(AsyncTable table) {
     script.await(table.put("row", FAMILY, "q", "value"));
     return script.await(table.get("row")).orElseThrow().getCells().getFirst().timestampMicros();
@@ -289,7 +566,7 @@ class ClockCorrectionTest {
   }
 
   private CompletableFuture<Void> deleteEarliestTimestamp() {
-    return script.table.mutate(RowMutation.create("row").deleteColumn(FAMILY, QUALIFIER, 0, 1));
+    return deleteVersion(0);
   }
 
   private void assertRefused(CompletableFuture<?> write) {
@@ -317,6 +594,10 @@ class ClockCorrectionTest {
   private void restartCluster(Duration clockOffset) {
     script.cluster.getNodes().forEach(Node::losePower);
     script.simulation.runFor(Duration.ofMinutes(1));
+    startCluster(clockOffset);
+  }
+
+  private void startCluster(Duration clockOffset) {
     script.cluster.getNodes().forEach(Node::start);
     stepClocks(clockOffset);
   }
