@@ -15,3 +15,4 @@ By the code, the symptom remains in a region that did discard an id from the fut
 So do range deletes beyond the 16 KiB of ids that a region keeps. No operation is lost or repeated in these cases.
 
 Tests: `ClockCorrectionTest.retriesIncrementWithLostResponseAfterCorrection` and `retriesRangeDeleteWithLostResponseAfterCorrection`, which failed before the fix.
+`retriesIncrementWithLostResponseAfterErrorBeyondStepDelay` shows what remains, and is expected to fail.

@@ -413,7 +413,7 @@ class ClockCorrectionTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 60, 4800})
   void keepsPutDuringStepBackAfterDowntime(int errorHours) {
-    putDuringStepBackAfterDowntime(Duration.ofHours(72), Duration.ofHours(errorHours));
+    putDuringStepBackAfterDowntime(Duration.ofDays(3), Duration.ofHours(errorHours));
 
     assertThat(script.readVersions("row")).containsExactly("value");
   }
@@ -432,7 +432,7 @@ class ClockCorrectionTest {
   @Test
   @Tag("expected-failure")
   void keepsPutDuringStepBackThatMatchesDowntime() {
-    putDuringStepBackAfterDowntime(Duration.ofHours(72), Duration.ofHours(72));
+    putDuringStepBackAfterDowntime(Duration.ofDays(3), Duration.ofDays(3));
 
     assertExpectedFailure(script.scanValues(TABLE), List.of("value"));
   }
@@ -497,6 +497,60 @@ class ClockCorrectionTest {
     assertThat(outcome).containsIgnoringCase("unknown");
   }
 
+  @Test
+  @Tag("expected-failure")
+  void ruleChangeKeepsCellIfJumpIsCorrectedDuringLongerDowntime() {
+    relaxRuleWhileCounterIsHidden(() -> stepClocks(Duration.ofSeconds(50)));
+
+    restartCluster(Duration.ZERO);
+
+    assertExpectedFailure(script.get("row").isPresent(), true);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void keepsPutWhenClocksFallBehindAgainAfterLongError() {
+    setRetention(SHORT_AGE_LIMIT);
+    stepClocks(CLOCK_ERROR.negated());
+    script.simulation.runFor(STEP_DELAY);
+    stepClocks(Duration.ZERO);
+
+    stepClocks(CLOCK_ERROR.negated());
+    script.put("row", "value");
+    stepClocks(Duration.ZERO);
+
+    assertExpectedFailure(script.scanValues(TABLE), List.of("value"));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void overwritesNoCounterWithExplicitTimestampFromClockError() {
+    setRetention(SHORT_AGE_LIMIT);
+    stepClocks(Duration.ofMinutes(1));
+    script.simulation.runFor(Duration.ofSeconds(70));
+    putCounter(assignTimestamp(script.table) - 60_000_000, "counter");
+
+    script.await(incrementCounter("counter"));
+    stepClocks(Duration.ZERO);
+
+    assertExpectedFailure(script.await(incrementCounter("counter")), 9L);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void deleteDuringJumpRevealsNoVersionUnderTwoAgeLimits() {
+    setRetention(Retention.expireOnAny(NEWEST_OR_RECENT, Retention.keepFor(Duration.ofDays(100))));
+    script.put("row", "expired");
+    long newestMicros = assignTimestamp(script.table);
+    restartCluster(Duration.ZERO);
+
+    stepClocks(CLOCK_ERROR);
+    script.await(deleteVersion(newestMicros));
+    stepClocks(Duration.ZERO);
+
+    assertExpectedFailure(script.scanValues(TABLE), List.of());
+  }
+
   private static <T> void assertExpectedFailure(T actual, T expected) {
     assertThatThrownBy(() -> assertThat(actual).isEqualTo(expected))
         .isInstanceOf(AssertionError.class);
@@ -526,10 +580,13 @@ class ClockCorrectionTest {
     stepClocks(CLOCK_ERROR);
     script.simulation.runFor(STEP_DELAY);
     stepClocks(Duration.ZERO);
+    putCounter(timestampMicros, "row");
+  }
+
+  private void putCounter(long timestampMicros, String key) {
     script.await(
         script.table.mutate(
-            RowMutation.create("row")
-                .setCell(FAMILY, "q", timestampMicros, "\0".repeat(7) + "\7")));
+            RowMutation.create(key).setCell(FAMILY, "q", timestampMicros, "\0".repeat(7) + "\7")));
   }
 
   private void putDuringStepBackAfterDowntime(Duration downtime, Duration clockError) {
