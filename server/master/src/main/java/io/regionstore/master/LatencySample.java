@@ -77,7 +77,12 @@ record LatencySample(
 
   /** Returns whether the event loop is busier than the median, and is not mostly idle. */
   boolean isBusierThan(LatencySample median) {
-    return busyShare > Math.max(LOW_BUSY_SHARE, median.busyShare);
+    return isBusierThan(median, 1);
+  }
+
+  /** As {@link #isBusierThan(LatencySample)}, with the busy share times {@code loadFactor}. */
+  boolean isBusierThan(LatencySample median, double loadFactor) {
+    return busyShare * loadFactor > Math.max(LOW_BUSY_SHARE, median.busyShare);
   }
 
   /** While most heartbeats are very late, no server has the capacity to take another's load. */

@@ -1,5 +1,8 @@
 package io.regionstore.master;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /**
  * The share of an ordinary server's load, from 0 to 1, that one server may have. It falls
  * multiplicatively while the server is an outlier, and rises additively after a hold period. Times
@@ -24,6 +27,14 @@ final class ServerWeight {
 
   private static final int MIN_HOLD_SAMPLE_COUNT = 10;
   private static final int MAX_HOLD_SAMPLE_COUNT = 640;
+
+  /** Reports lag, so this many samples after an increase lack some or all of the added load. */
+  private static final int REPORT_LAG_SAMPLE_COUNT = 2;
+
+  /**
+   * The values before the latest samples that were neither outliers nor transient, oldest first.
+   */
+  private final Deque<Double> recentValues = new ArrayDeque<>();
 
   private double value = 1;
   private int slowScore;
@@ -100,8 +111,10 @@ final class ServerWeight {
     if (isTransient) {
       return;
     }
+    recordValue();
     if (isDemoted) {
-      if (healthySampleCount > holdSampleCount && !sample.isBusierThan(median)) {
+      if (healthySampleCount > holdSampleCount
+          && !sample.isBusierThan(median, computeLoadFactor())) {
         value = Math.min(1, value + INCREMENT);
         hasRisenSinceDemotion = true;
         isDemoted = value < 1;
@@ -109,6 +122,18 @@ final class ServerWeight {
     } else if (canContinueSlowStart(sample, median, isWarmingUp)) {
       value = Math.min(1, value + (median.lacksHeadroom() ? OVERLOAD_INCREMENT : INCREMENT));
     }
+  }
+
+  private void recordValue() {
+    if (recentValues.size() > REPORT_LAG_SAMPLE_COUNT) {
+      recentValues.removeFirst();
+    }
+    recentValues.addLast(value);
+  }
+
+  /** Returns the factor by which the weight has risen since the load that the sample measured. */
+  private double computeLoadFactor() {
+    return Math.max(1, value / Math.max(INCREMENT, recentValues.getFirst()));
   }
 
   /** Even beside saturated servers, load during the warm-up does more harm than good. */

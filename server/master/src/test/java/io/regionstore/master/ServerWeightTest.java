@@ -113,6 +113,22 @@ class ServerWeightTest {
     assertThat(weight.getValue()).isEqualTo(expectedWeight);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.68, 1, 0.55", "0.68, 3, 0.55", "0.68, 4, 0.6", "0.4, 4, 0.7"})
+  void risesNearMedianBusyShareOnlyAfterPreviousIncreaseIsMeasured(
+      double busyShare, int sampleCountAfterHold, double expectedWeight) {
+    LatencySample median = createBusySample(0.68, 1_000);
+    for (int second = 0; second < 3; second++) {
+      weight.update(createBusySample(1, 2_000), median, false, false, 1);
+    }
+
+    for (int second = 0; second < 10 + sampleCountAfterHold; second++) {
+      weight.update(createBusySample(busyShare, 2_000), median, false, false, 1);
+    }
+
+    assertThat(weight.getValue()).isCloseTo(expectedWeight, within(1e-9));
+  }
+
   private static LatencySample createHeartbeatSample(double delayMillis) {
     return new LatencySample(delayMillis, 8, 8, 0.2, 0.8, 1_000);
   }
