@@ -5,6 +5,7 @@ import io.regionstore.fileservice.wire.DiskRecord;
 import io.regionstore.fileservice.wire.IncarnationRange;
 import io.regionstore.fileservice.wire.ServerRecord;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,6 +23,39 @@ record DiskHistory(ServerRecord server) {
   static boolean isCurrent(DiskIdentity identity, DiskRecord disk) {
     return identity.getDiskId() == disk.getDiskId()
         && identity.getDiskEpoch() >= disk.getDiskEpoch();
+  }
+
+  /**
+   * As {@link #isCurrent}, but also for a data directory that has since run with other journals.
+   */
+  static boolean isDataCurrent(DiskIdentity identity, DiskRecord disk) {
+    return isCurrent(identity, disk)
+        || identity.getPreviousDisksList().contains(clearIncarnations(disk));
+  }
+
+  /** Returns 0 for the identity of an empty directory. */
+  static long getDataDirectoryId(DiskIdentity identity) {
+    return identity.getDataDirectoryId() == 0
+        ? identity.getDiskId()
+        : identity.getDataDirectoryId();
+  }
+
+  /**
+   * Returns the disks that {@code data} can form again with another journal than {@code journal}.
+   */
+  List<DiskRecord> listPreviousDisks(DiskIdentity data, DiskIdentity journal) {
+    return streamDisks()
+        .filter(disk -> isDataCurrent(data, disk) && disk.getDiskId() != journal.getDiskId())
+        .map(DiskHistory::clearIncarnations)
+        .toList();
+  }
+
+  /** Returns the incarnations of all disks that meet {@code condition}. */
+  List<IncarnationRange> listIncarnations(Predicate<DiskRecord> condition) {
+    return streamDisks()
+        .filter(condition)
+        .flatMap(disk -> disk.getIncarnationsList().stream())
+        .toList();
   }
 
   /** Returns the newest disk that meets {@code condition}. */
@@ -60,6 +94,10 @@ record DiskHistory(ServerRecord server) {
         .addAllEarlierCurrentIncarnations(disk.getIncarnationsList())
         .clearReplacedDisks()
         .addAllReplacedDisks(replacedDisks);
+  }
+
+  private static DiskRecord clearIncarnations(DiskRecord disk) {
+    return disk.toBuilder().clearIncarnations().build();
   }
 
   private Stream<DiskRecord> streamDisks() {

@@ -1,5 +1,7 @@
 package io.regionstore.fileservice.server;
 
+import static io.regionstore.fileservice.server.DiskHistory.getDataDirectoryId;
+
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.journal.JournalFile;
 import io.regionstore.fileservice.journal.JournalRecovery;
@@ -19,6 +21,11 @@ record JournalStartCheck(
     DiskIdentity dataIdentity,
     DiskIdentity journalIdentity,
     String directory) {
+  /**
+   * A crash between the two identities' writes loses one disk epoch, and a corrupt page another.
+   */
+  private static final int MAX_DATA_EPOCH_LAG = 2;
+
   /** Throws if the journal's identity is missing for another reason than the loss of its device. */
   void checkJournalHasMoved() {
     boolean isIdentityInData = listing.dataNames().contains(IdentityFile.JOURNAL_NAME);
@@ -43,6 +50,14 @@ record JournalStartCheck(
     return recovered.hasLostCommits()
         || recovered.createCheckpoint().getLastCommit()
             < journalIdentity.getJournalCheckpoint().getLastCommit();
+  }
+
+  /** Returns whether the data directory is not the journal's own, or is an old copy of that. */
+  boolean lacksDataDirectory() {
+    return !listing.isSingleDisk()
+        && journalIdentity.getDiskId() != 0
+        && (getDataDirectoryId(dataIdentity) != getDataDirectoryId(journalIdentity)
+            || dataIdentity.getDiskEpoch() < journalIdentity.getDiskEpoch() - MAX_DATA_EPOCH_LAG);
   }
 
   private boolean lacksFiles() {

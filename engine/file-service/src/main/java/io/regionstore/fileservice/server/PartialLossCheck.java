@@ -7,6 +7,7 @@ import io.regionstore.fileservice.catalog.Versioned;
 import io.regionstore.fileservice.client.SealedFileCache;
 import io.regionstore.fileservice.wire.DiskRecord;
 import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.IncarnationRange;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.runtime.AsyncLoops;
@@ -18,20 +19,21 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Decides whether a server may start although a part of its disk is missing, such as an unmounted
- * journal device. Such a start overwrites the identity of the intact part, so the disk can never
- * become current again. It is refused if an open log segment would then have two lost disks.
+ * journal device. Such a start overwrites the identity of the intact part, and the disk counts as
+ * lost. It is refused if an open log segment would then have two lost disks.
  */
 final class PartialLossCheck {
   private static final int MAX_CONCURRENT_BUCKETS = 16;
 
   private final ProcessContext context;
   private final Catalog catalog;
-  private final DiskRecord disk;
+  private final List<IncarnationRange> lostIncarnations;
 
-  PartialLossCheck(ProcessContext context, Catalog catalog, DiskRecord disk) {
+  PartialLossCheck(
+      ProcessContext context, Catalog catalog, List<IncarnationRange> lostIncarnations) {
     this.context = context;
     this.catalog = catalog;
-    this.disk = disk;
+    this.lostIncarnations = lostIncarnations;
   }
 
   /**
@@ -83,8 +85,7 @@ final class PartialLossCheck {
     return file.getIsLogSegment()
         && !file.hasSealedLength()
         && file.getReplicasList().stream()
-            .anyMatch(
-                it -> isOwnReplica(it) && FileRecords.isCreatedIn(it, disk.getIncarnationsList()));
+            .anyMatch(it -> isOwnReplica(it) && FileRecords.isCreatedIn(it, lostIncarnations));
   }
 
   private boolean isOwnReplica(ReplicaLocation replica) {

@@ -14,6 +14,7 @@ import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.journal.JournalRecovery;
 import io.regionstore.fileservice.wire.DiskIdentity;
 import io.regionstore.fileservice.wire.DiskRecord;
+import io.regionstore.fileservice.wire.IncarnationRange;
 import io.regionstore.fileservice.wire.JournalCheckpoint;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerRecord;
@@ -50,6 +51,7 @@ final class Registration {
   private final TaskLimiter identityWrites = new TaskLimiter(1);
   private DiskIdentity identity = DiskIdentity.getDefaultInstance();
   private DiskIdentity journalIdentity = DiskIdentity.getDefaultInstance();
+  private List<DiskRecord> previousDisks = List.of();
   private ServerRecord published = ServerRecord.getDefaultInstance();
 
   Registration(
@@ -140,11 +142,13 @@ final class Registration {
         .thenCompose(
             stored -> checkNameIsUnused(stored).thenCompose(_ -> checkDisk(stored, journal)))
         .thenCompose(
-            stored ->
-                publishDiskEpoch(
-                    stored,
-                    createIncarnation(stored, journal.lacksCommits()),
-                    journal.recovered()::createCheckpoint));
+            stored -> {
+              previousDisks = getHistory(stored).listPreviousDisks(identity, journalIdentity);
+              return publishDiskEpoch(
+                  stored,
+                  createIncarnation(stored, journal.lacksCommits()),
+                  journal.recovered()::createCheckpoint);
+            });
   }
 
   /** Fails if the start would discard an incomplete disk needlessly. Returns the present record. */
@@ -153,18 +157,32 @@ final class Registration {
     DiskHistory history = getHistory(stored);
     if (history.findDisk(this::areIdentitiesCurrent).isPresent()) {
       journal.checkJournalIsComplete();
-      if (!journal.lacksCommits()) {
-        return completedFuture(stored);
-      }
     }
-    return history
-        .findDisk(disk -> isCurrent(identity, disk) || isCurrent(journalIdentity, disk))
-        .map(
+    Optional<DiskRecord> currentDisk = findCurrentDisk(history, journal.lacksCommits());
+    // The two directories may be parts of different disks.
+    List<IncarnationRange> lostIncarnations =
+        history.listIncarnations(
             disk ->
-                new PartialLossCheck(context, catalog, disk)
-                    .checkLossIsTolerable(stored.orElseThrow())
-                    .thenCompose(_ -> catalog.readServer(context.name())))
-        .orElseGet(() -> completedFuture(stored));
+                !currentDisk.equals(Optional.of(disk))
+                    && (isCurrent(identity, disk) || isCurrent(journalIdentity, disk)));
+    CompletableFuture<Optional<Versioned<ServerRecord>>> checked =
+        lostIncarnations.isEmpty()
+            ? completedFuture(stored)
+            : new PartialLossCheck(context, catalog, lostIncarnations)
+                .checkLossIsTolerable(stored.orElseThrow())
+                .thenCompose(_ -> catalog.readServer(context.name()));
+    return checked.thenCompose(server -> checkJournalIsUsable(journal).thenApply(_ -> server));
+  }
+
+  private CompletableFuture<Void> checkJournalIsUsable(JournalStartCheck journal) {
+    return journal.lacksDataDirectory()
+        ? new JournalRedundancyCheck(context, catalog)
+            .checkSegments(journal.recovered().index().listFileIds())
+        : Futures.completedVoid();
+  }
+
+  private Optional<DiskRecord> findCurrentDisk(DiskHistory history, boolean hasLostWrites) {
+    return hasLostWrites ? Optional.empty() : history.findDisk(this::areIdentitiesCurrent);
   }
 
   private String getJournalDirectory() {
@@ -226,8 +244,7 @@ final class Registration {
   private ServerRecord.Builder createIncarnation(
       Optional<Versioned<ServerRecord>> stored, boolean hasLostWrites) {
     DiskHistory history = getHistory(stored);
-    Optional<DiskRecord> currentDisk =
-        hasLostWrites ? Optional.empty() : history.findDisk(this::areIdentitiesCurrent);
+    Optional<DiskRecord> currentDisk = findCurrentDisk(history, hasLostWrites);
     if (currentDisk.isEmpty() && history.server().getIncarnation() > 0) {
       LOGGER.warn(
           "the disk of {} is empty or old: disk epoch={}, journal epoch={}, published epoch={}, lost journal commits={}",
@@ -258,16 +275,20 @@ final class Registration {
   }
 
   private boolean areIdentitiesCurrent(DiskRecord disk) {
-    return isCurrent(identity, disk)
+    return DiskHistory.isDataCurrent(identity, disk)
         && (!identity.getHasJournal() || isCurrent(journalIdentity, disk));
   }
 
   private CompletableFuture<Void> writeIdentities(
       ServerRecord server, JournalCheckpoint checkpoint) {
+    long directoryId = DiskHistory.getDataDirectoryId(identity);
     DiskIdentity nextIdentity =
         identity.toBuilder()
             .setDiskId(server.getDiskId())
             .setDiskEpoch(server.getDiskEpoch())
+            .setDataDirectoryId(directoryId == 0 ? server.getDiskId() : directoryId)
+            .clearPreviousDisks()
+            .addAllPreviousDisks(previousDisks)
             .setHasJournal(true)
             .setJournalDirectory(getJournalDirectory())
             .setJournalCheckpoint(checkpoint)

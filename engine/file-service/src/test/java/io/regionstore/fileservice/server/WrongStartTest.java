@@ -9,6 +9,7 @@ import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.SimulatedDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,6 +114,120 @@ class WrongStartTest extends OpenSegmentFixture {
                 assertThat(start.exceptionNow())
                     .hasMessageContaining("shares an open log segment"));
     assertRecoversAfter(restoration);
+  }
+
+  @Test
+  void recoversAfterDevicesAreMountedInTwoSteps() {
+    cluster.nodes.forEach(Node::moveJournalToSeparateDisk);
+    killServers();
+    Runnable dataRestoration = saveDisks(node -> node.disk);
+    Runnable journalRestoration = saveDisks(node -> node.journalDisk);
+    for (Node node : cluster.nodes) {
+      node.disk.wipe();
+      node.journalDisk.wipe();
+      node.start();
+    }
+    killServers();
+    dataRestoration.run();
+
+    cluster.nodes.forEach(node -> cluster.await(Futures.awaitEnd(node.beginStart())));
+
+    assertRecoversAfter(journalRestoration);
+  }
+
+  @Test
+  void countsDiskAsCurrentWhenItsJournalReturns() {
+    cluster.nodes.forEach(Node::moveJournalToSeparateDisk);
+    writeSegmentWithoutLaggingServer(/* isSealed= */ false);
+    killServers();
+    SimulatedDisk.Snapshot journal = first.journalDisk.takeSnapshot();
+    for (int startCount = 0; startCount < 3; startCount++) {
+      first.restartAfter(first.journalDisk::wipe);
+      cluster.runForSeconds(5);
+    }
+    ReplicaLocation onEmptyJournal =
+        FileRecords.createLocation(cluster.getStatus(cluster.startClient(), first));
+
+    assertRecoversAfter(
+        () -> {
+          first.journalDisk.rollBack(journal);
+          second.disk.wipe();
+          second.journalDisk.wipe();
+        });
+
+    ServerStatus status = cluster.getStatus(cluster.startClient(), first);
+    assertThat(FileRecords.isCurrent(onEmptyJournal, status)).isFalse();
+  }
+
+  @Test
+  void doesNotCountOldDataDirectoryAsCurrentWhenJournalReturns() {
+    cluster.nodes.forEach(Node::moveJournalToSeparateDisk);
+    SimulatedDisk.Snapshot oldData = first.disk.takeSnapshot();
+    cluster.runForSeconds(10);
+    first.process.kill();
+    SimulatedDisk.Snapshot journal = first.journalDisk.takeSnapshot();
+    first.disk.rollBack(oldData);
+    first.restartAfter(first.journalDisk::wipe);
+
+    first.restartAfter(() -> first.journalDisk.rollBack(journal));
+
+    assertNeedsSecond();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsSealedSegmentAfterStartsOnWrongDataDirectories(boolean isDirectoryEmpty) {
+    cluster.nodes.forEach(Node::moveJournalToSeparateDisk);
+    Runnable oldDataRestoration = saveDisks(node -> node.disk);
+    writeSegmentWithoutLaggingServer(/* isSealed= */ true);
+    cluster.runForSeconds(10);
+    killServers();
+    Runnable restoration = saveDisks(node -> node.disk);
+    oldDataRestoration.run();
+    if (isDirectoryEmpty) {
+      cluster.nodes.forEach(node -> node.disk.wipe());
+    }
+
+    cluster.nodes.forEach(node -> cluster.await(Futures.awaitEnd(node.beginStart())));
+    // A journal file is relocated after 5 minutes at the latest.
+    cluster.runForSeconds(400);
+
+    assertRecoversAfter(restoration);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsOnEmptyDataDirectoryOnlyWhileOtherReplicasRespond(boolean isSealed) {
+    cluster.nodes.forEach(Node::moveJournalToSeparateDisk);
+    writeSegmentWithoutLaggingServer(isSealed);
+    first.process.kill();
+    second.process.kill();
+    first.disk.wipe();
+
+    assertThat(cluster.awaitFailure(first.beginStart()))
+        .hasMessageContaining("may have the only complete replica");
+
+    first.process.kill();
+    CompletableFuture<Void> start = first.beginStart();
+    cluster.runForSeconds(3);
+    second.start();
+    cluster.await(start);
+    assertRecoversWithin(PROMPT_RECOVERY);
+  }
+
+  /** Replaces the fixture's segment, which a restart relocates, with one in the journals. */
+  private void writeSegmentWithoutLaggingServer(boolean isSealed) {
+    Client client = cluster.startClient();
+    cluster.await(client.files().fenceAndSeal(fileId));
+    writer = cluster.createLogSegment(client);
+    fileId = writer.getFileId();
+    lagging.process.kill();
+    cluster.append(writer, CONTENT, 0, CONTENT.length);
+    if (isSealed) {
+      cluster.await(client.files().fenceAndSeal(fileId));
+    }
+    client.process().kill();
+    lagging.start();
   }
 
   private void assertMovedJournalLacks(String expectedPart) {
