@@ -156,7 +156,19 @@ final class DiskGuard {
     stepsInPhase++;
     stepCount++;
     isAwaitingPeers = false;
-    currentStep = Futures.invoke(this::advancePhase).handle((_, failure) -> finishStep(failure));
+    currentStep =
+        Futures.invoke(this::advancePhase)
+            .exceptionallyCompose(this::purgeAfterFailure)
+            .handle((_, failure) -> finishStep(failure));
+  }
+
+  /** Old snapshots may have filled the disk, and no step that writes reaches the periodic purge. */
+  private CompletableFuture<Void> purgeAfterFailure(Throwable failure) {
+    return attemptPurge().thenCompose(_ -> CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Void> attemptPurge() {
+    return Futures.awaitEnd(DiskTasks.runOnDisk(environment, zooKeeper::purgeSnapshots));
   }
 
   private @Nullable Void finishStep(@Nullable Throwable failure) {
@@ -200,7 +212,10 @@ final class DiskGuard {
     return switch (phase) {
       case CHECKING -> diskEpochs.getDiskEpoch() == 0 ? admitNewDisk() : admitUsedDisk();
       case AWAITING_QUORUM -> renewOldDisk();
-      case RECOVERING -> advanceDiskEpoch().thenRun(() -> enterPhase(Phase.PUBLISHING));
+      case RECOVERING ->
+          attemptPurge()
+              .thenCompose(_ -> advanceDiskEpoch())
+              .thenRun(() -> enterPhase(Phase.PUBLISHING));
       case PUBLISHING -> startZooKeeper();
       case JOINING -> approveLeaders();
       case RUNNING ->

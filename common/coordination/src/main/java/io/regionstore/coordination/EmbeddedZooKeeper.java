@@ -261,7 +261,10 @@ final class EmbeddedZooKeeper {
 
   /** Deletes old snapshots, and the transaction logs that only they need. */
   synchronized void purgeSnapshots() throws IOException {
-    PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
+    // A purge would create the directory, which retireData would then move over the retired data.
+    if (Files.exists(directory)) {
+      PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
+    }
   }
 
   private Optional<GuardedPeer> findWorkingPeer() {

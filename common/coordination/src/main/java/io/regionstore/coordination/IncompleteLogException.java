@@ -1,6 +1,7 @@
 package io.regionstore.coordination;
 
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** This member's snapshots and logs cannot produce the tree at a zxid that it must have. */
 @SuppressWarnings("serial") // It is never serialized.
@@ -9,5 +10,9 @@ final class IncompleteLogException extends IOException {
     super(
         "the snapshots and logs are readable up to zxid=0x%x, expected 0x%x"
             .formatted(lastZxid, expectedZxid));
+  }
+
+  IncompleteLogException(Path path, Exception cause) {
+    super("cannot read " + path + ": " + cause, cause);
   }
 }

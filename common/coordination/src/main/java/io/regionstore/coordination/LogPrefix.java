@@ -52,6 +52,8 @@ record LogPrefix(Path file, long byteCount, long lastZxid) {
           prefix = new LogPrefix(file, offset, body.getLong(ZXID_OFFSET));
         }
       }
+    } catch (IOException exception) {
+      throw new IncompleteLogException(file, exception);
     }
   }
 
@@ -64,6 +66,8 @@ record LogPrefix(Path file, long byteCount, long lastZxid) {
         block = input.readNBytes(ZERO_BLOCK.length);
       } while (Arrays.equals(block, ZERO_BLOCK));
       return Arrays.mismatch(block, ZERO_BLOCK) < block.length;
+    } catch (IOException exception) {
+      throw new IncompleteLogException(file, exception);
     }
   }
 

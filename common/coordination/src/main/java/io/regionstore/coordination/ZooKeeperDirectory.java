@@ -7,6 +7,7 @@ import static org.apache.zookeeper.server.persistence.FileTxnLog.LOG_FILE_PREFIX
 import io.regionstore.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -146,6 +147,8 @@ record ZooKeeperDirectory(Path path) {
           .filter(file -> file.zxid() >= 0)
           .sorted(Comparator.comparingLong(DataFile::zxid).reversed())
           .toList();
+    } catch (UncheckedIOException exception) {
+      throw new IncompleteLogException(path, exception);
     }
   }
 

@@ -85,6 +85,49 @@ class CoordinatorDiskFaultTest extends EnsembleFixture {
     assertRecovered("/record", 2);
   }
 
+  @Test
+  void replacesAnUnreadableLog() throws IOException {
+    formEnsembleWithRecord();
+    ensemble.stopMembers(2);
+    Path log = findNewestLog(2);
+    // A read of a directory fails with an IOException, as that of a bad sector does.
+    Files.delete(log);
+    Files.createDirectory(log);
+
+    ensemble.startMembers(2);
+
+    assertRecovered("/record", 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void purgesSnapshotsThatFillTheDisk(boolean isRestarted) throws IOException {
+    formEnsembleWithRecord();
+    if (isRestarted) {
+      ensemble.stopMembers(2);
+    }
+    Path directory = getZooKeeperDirectory(2);
+    Path oldestSnapshot = directory.resolve("snapshot.0");
+    for (int zxid = 1; zxid < 9; zxid++) {
+      Files.copy(oldestSnapshot, directory.resolve("snapshot." + zxid));
+    }
+    ensemble.setDiskHook(
+        2,
+        _ -> {
+          if (Files.exists(oldestSnapshot)) {
+            throw new IOException("No space left on device");
+          }
+        });
+    if (isRestarted) {
+      ensemble.startMembers(2);
+    }
+
+    createRecord("/later");
+
+    await().atMost(Duration.ofSeconds(60)).until(() -> Files.notExists(oldestSnapshot));
+    assertRecovered("/later");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void retiresOnlyTheDivergedMember(boolean isLeader) throws KeeperException {
@@ -159,11 +202,14 @@ class CoordinatorDiskFaultTest extends EnsembleFixture {
     assertRecovered("/record");
   }
 
+  private Path findNewestLog(int index) {
+    return List.of(FileTxnLog.getLogFiles(getZooKeeperDirectory(index).toFile().listFiles(), 0))
+        .getLast()
+        .toPath();
+  }
+
   private RandomAccessFile openAtEndOfLog(int index) throws IOException {
-    Path path =
-        List.of(FileTxnLog.getLogFiles(getZooKeeperDirectory(index).toFile().listFiles(), 0))
-            .getLast()
-            .toPath();
+    Path path = findNewestLog(index);
     var log = new RandomAccessFile(path.toFile(), "rw");
     log.seek(LogPrefix.scanFile(path, Long.MAX_VALUE).byteCount());
     return log;
