@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +61,7 @@ final class LogReplayer {
 
   private CompletableFuture<Void> recoverRegions(
       List<Region> regions, List<Long> logIds, CompletableFuture<?> claims) {
+    var hasSpillFailed = new AtomicBoolean();
     return Futures.retry(
         host.environment(),
         failure -> {
@@ -73,20 +75,28 @@ final class LogReplayer {
         },
         () ->
             attemptRecovery(
-                regions.stream().filter(LogReplayer::needsReplay).toList(), logIds, claims));
+                regions.stream().filter(LogReplayer::needsReplay).toList(),
+                logIds,
+                claims,
+                hasSpillFailed));
   }
 
   private CompletableFuture<Void> attemptRecovery(
-      List<Region> regions, List<Long> logIds, CompletableFuture<?> claims) {
+      List<Region> regions,
+      List<Long> logIds,
+      CompletableFuture<?> claims,
+      AtomicBoolean hasSpillFailed) {
     if (regions.isEmpty()) {
       return Futures.completedVoid();
     }
     var spilledFiles = new SpilledFiles(host, flusher, jobCommitter, regions);
-    var recovery = new Recovery(host, logService, budget, spilledFiles, regions);
+    var recovery =
+        new Recovery(host, logService, budget, spilledFiles, regions, hasSpillFailed.get());
     return CompletableFuture.allOf(budget.runReplay(() -> recovery.replayLogs(logIds)), claims)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
+                hasSpillFailed.compareAndSet(false, spilledFiles.hasSpilled());
                 recovery.discardRows();
               }
             })

@@ -32,6 +32,7 @@ final class Recovery {
   private final LogService logService;
   private final ReplayBudget budget;
   private final SpilledFiles spilledFiles;
+  private final boolean defersSpill;
   private final ReplayMemory memory = new ReplayMemory();
   private final List<RecoveryBuffer> buffers = new ArrayList<>();
   private final Map<Region, RecoveryBuffer> buffersByRegion = new LinkedHashMap<>();
@@ -42,7 +43,9 @@ final class Recovery {
       LogService logService,
       ReplayBudget budget,
       SpilledFiles spilledFiles,
-      List<Region> regions) {
+      List<Region> regions,
+      boolean defersSpill) {
+    this.defersSpill = defersSpill;
     this.host = host;
     this.logService = logService;
     this.budget = budget;
@@ -62,7 +65,7 @@ final class Recovery {
         .thenCompose(_ -> replay)
         .thenCompose(
             _ ->
-                spilledFiles.hasSpilled() || budget.isExceeded()
+                spilledFiles.hasSpilled() || budget.isExceeded(defersSpill)
                     ? spillMemtables()
                     : Futures.completedVoid());
   }
@@ -147,7 +150,7 @@ final class Recovery {
 
   /** Called by the decoder. Only a spill makes it wait for a turn of the event loop. */
   private CompletableFuture<Void> awaitCapacity() {
-    if (budget.isSpillDue(memory)) {
+    if (budget.isSpillDue(memory, defersSpill)) {
       return drainBuffers()
           .thenComposeAsync(_ -> spillMemtables(), host.environment().getEventLoop());
     }

@@ -31,11 +31,18 @@ final class ReplayBudget {
    */
   private final long reservedBytes;
 
+  /**
+   * The limit for a replay whose spill has failed, as on full disks. It exceeds the limit for
+   * writes, because the last write that an earlier owner admitted has exceeded that one too.
+   */
+  private final long maxDeferredBytes;
+
   ReplayBudget(HostContext host) {
     engine = host.engine();
     maxMemtableBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
     maxPendingBytes = Math.min(maxMemtableBytes / 64, BUFFER_BYTES_PER_REPLAY / 4);
     reservedBytes = maxMemtableBytes / 8;
+    maxDeferredBytes = maxMemtableBytes + reservedBytes;
   }
 
   /** Starts {@code replay} once fewer than the maximum are running. */
@@ -54,13 +61,14 @@ final class ReplayBudget {
   }
 
   /** Returns whether a running replay must spill its memtables before it decodes more. */
-  boolean isSpillDue(ReplayMemory memory) {
-    return engine.getMemtableBytes() > maxMemtableBytes - reservedBytes
+  boolean isSpillDue(ReplayMemory memory, boolean defersSpill) {
+    return engine.getMemtableBytes()
+            > (defersSpill ? maxDeferredBytes : maxMemtableBytes - reservedBytes)
         && memory.getMemtableBytes() * runningCount.get() > reservedBytes;
   }
 
   /** Returns whether a replay that has ended must spill its memtables, however small they are. */
-  boolean isExceeded() {
-    return engine.getMemtableBytes() > maxMemtableBytes;
+  boolean isExceeded(boolean defersSpill) {
+    return engine.getMemtableBytes() > (defersSpill ? maxDeferredBytes : maxMemtableBytes);
   }
 }

@@ -3,10 +3,12 @@ package io.regionstore.faulttest.simulation;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Scan;
 import io.regionstore.client.UndoMode;
+import io.regionstore.region.RegionSettings;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,6 +107,49 @@ class FullFileServersTest {
     assertThat(write).isNotDone();
     setFreeBytes(1 << 30);
     script.await(write);
+  }
+
+  @Test
+  void servesReadsAfterRestartWithFullMemtables() {
+    int rowCount = restartWithFullMemtables("4MiB");
+
+    assertThat(script.scanKeys(Scan.ALL)).hasSize(rowCount);
+    assertCheckAndPurgeSucceed();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void servesReadsAfterRestartWithTooLittleMemtableMemory() {
+    int rowCount = restartWithFullMemtables("2MiB");
+
+    CompletableFuture<?> read = script.table.get("first");
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThatThrownBy(() -> assertThat(read).isCompleted()).isInstanceOf(AssertionError.class);
+    setFreeBytes(1 << 30);
+    assertThat(script.scanKeys(Scan.ALL)).hasSize(rowCount);
+  }
+
+  /**
+   * Fills 4 MiB of memtables on the only region server, which cannot flush. Returns the row count.
+   */
+  private int restartWithFullMemtables(String memoryAfterRestart) {
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    servers.forEach(node -> node.getProcess().kill());
+    Node server = servers.getFirst();
+    server.overrideSetting(RegionSettings.MEMTABLE_MEMORY, "4MiB");
+    server.start();
+    assertThat(script.get("first")).contains("value");
+    setFreeBytes(15 << 20);
+    script.simulation.runFor(Duration.ofSeconds(2));
+    int rowCount = 1;
+    while (server.readGauge("memtable.bytes") <= 4 << 20) {
+      script.put("row-" + rowCount++, createValue());
+    }
+    server.getProcess().kill();
+    server.overrideSetting(RegionSettings.MEMTABLE_MEMORY, memoryAfterRestart);
+    server.start();
+    return rowCount;
   }
 
   private void assertCheckAndPurgeSucceed() {
