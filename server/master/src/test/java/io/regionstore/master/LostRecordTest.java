@@ -1,6 +1,7 @@
 package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A record that the coordination store loses or rolls back is reported, and deletes no data. */
@@ -94,6 +96,22 @@ class LostRecordTest {
     replaceRecord(path, fenced.toByteArray());
     restartServersAfter(() -> {});
     cluster.assertRows(ROW_COUNT);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void keepsSegmentsThatOldLogRecordLacks() {
+    String path = "/logs/" + getServerLogId();
+    byte[] oldRecord = readRecord(path).value();
+    for (int round = 1; round <= 10; round++) {
+      cluster.writeRows(round * ROW_COUNT);
+    }
+    cluster.assertRows(10 * ROW_COUNT);
+
+    restartServersAfter(() -> replaceRecord(path, oldRecord));
+
+    cluster.assertRows(ROW_COUNT);
+    assertThatThrownBy(() -> cluster.assertRows(10 * ROW_COUNT)).isInstanceOf(AssertionError.class);
   }
 
   @Test

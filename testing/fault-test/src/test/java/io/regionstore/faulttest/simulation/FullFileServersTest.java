@@ -130,6 +130,23 @@ class FullFileServersTest {
     assertThat(script.scanKeys(Scan.ALL)).hasSize(rowCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("expected-failure")
+  void servesReadOfWrittenRowAndPurgeWithoutAnyFreeSpace(boolean isPurge) {
+    setFreeBytes(0);
+    String value = Stream.generate(this::createValue).limit(10).collect(Collectors.joining());
+    CompletableFuture<?> write = script.table.put("first", FAMILY, "q", value);
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    CompletableFuture<?> call =
+        isPurge ? script.admin.dropTable(TABLE, UndoMode.PURGE) : script.table.get("first");
+    script.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(write).isNotDone();
+    assertThatThrownBy(() -> assertThat(call).isCompleted()).isInstanceOf(AssertionError.class);
+  }
+
   /**
    * Fills 4 MiB of memtables on the only region server, which cannot flush. Returns the row count.
    */

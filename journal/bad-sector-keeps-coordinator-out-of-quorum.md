@@ -1,0 +1,14 @@
+# One unreadable log page kept a coordinator out of the quorum
+
+An independent model tester made one page of a coordinator's newest log return `EIO`. The coordinator retried its start each second and never rejoined. Release 0.2.0 recovered from this fault.
+
+**Cause.** The new recovery of a torn log reads the log before ZooKeeper does. Only its `IncompleteLogException` counted as corruption, and any other `IOException` repeated the step.
+
+**Fix.** `LogPrefix` reports a read error as an `IncompleteLogException`, in a start and in a truncation. The member then waits for a quorum of the others and copies the leader's data.
+Without such a quorum, it keeps its data and repeats the load. A write error still repeats the step.
+
+**Cost.** A transient read error can cause a needless copy.
+
+**What remains.** By the code, an unreadable file `generations` fails the start, and needs an operator. That was not run.
+
+**Test.** `CoordinatorDiskFaultTest.replacesAnUnreadableLog` failed before the fix.
