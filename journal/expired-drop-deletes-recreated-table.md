@@ -14,7 +14,7 @@ started a drop that had expired behind another change.
 - All steps of an administrative call share one `CallerScope`, which ends with the returned future or the deadline. It is checked before each attempt,
   and limits the attempt's timeout. The gateway sets both.
 - An alteration, snapshot, flush, compaction or split first resolves the table's id, as a drop did, and the master checks it.
-- The master keeps the creation request ids of the last 256 dropped tables, and `KeyedSequencer` starts no expired request.
+- The master keeps the creation request ids of the last 512 dropped tables and [snapshots](retried-snapshot-returns-after-drop.md), and `KeyedSequencer` starts no expired request.
 
 At first the added lookup changed a denial from "lacks the admin right" to "has no right", which `SecureClusterTest` caught. After a denied lookup,
 the client now sends the change with an id that no table has, and reports that denial.
@@ -26,7 +26,6 @@ Those five calls take one more request to the master.
 ## What remains
 
 A change that started before its deadline, or was sent before its cancellation, can still finish. Released clients send a table id only with a drop.
-A retried `createSnapshot` takes the snapshot again if somebody has dropped it during the call.
 
 ## Tests
 

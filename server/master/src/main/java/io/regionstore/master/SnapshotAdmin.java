@@ -82,8 +82,18 @@ final class SnapshotAdmin {
   CompletableFuture<Empty> dropSnapshot(SnapshotHandle handle) {
     return store
         .update(
-            edit -> snapshots.findByHandle(handle).map(MetadataRows::of).ifPresent(edit::removeRow))
+            edit ->
+                snapshots
+                    .findByHandle(handle)
+                    .ifPresent(snapshot -> removeSnapshot(snapshot, edit)))
         .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private void removeSnapshot(SnapshotRecord snapshot, MetadataEdit edit) {
+    edit.removeRow(MetadataRows.of(snapshot));
+    if (snapshot.getSummary().getCause() == SnapshotSummary.Cause.REQUEST) {
+      DroppedCreations.recordDrop(state, snapshot.getCreateRequestId(), edit);
+    }
   }
 
   private CompletableFuture<SnapshotSummary> flushAndWrite(
@@ -139,9 +149,11 @@ final class SnapshotAdmin {
 
   /**
    * Returns the result of another attempt of {@code request}, or throws if another request has its
-   * name.
+   * name or the result has been dropped.
    */
   private Optional<SnapshotSummary> findEarlierAttempt(CreateSnapshotRequest request) {
+    DroppedCreations.checkNotDropped(
+        state, request.getRequestId(), "snapshot", request.getSnapshotName());
     Optional<SnapshotRecord> existing = snapshots.findByName(request.getSnapshotName());
     if (existing.isPresent()
         && (request.getRequestId() == 0

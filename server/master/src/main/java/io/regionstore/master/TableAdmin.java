@@ -193,7 +193,7 @@ final class TableAdmin {
   private TableRecord removeTable(long tableId, MetadataEdit edit) {
     TableRecord table = state.getTableById(tableId);
     edit.removeRow(MetadataRows.of(table));
-    creator.recordDrop(table, edit);
+    DroppedCreations.recordDrop(state, table.getCreateRequestId(), edit);
     removeSomeRegions(tableId, edit);
     return table;
   }

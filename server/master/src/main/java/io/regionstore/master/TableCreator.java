@@ -36,8 +36,6 @@ final class TableCreator {
       Iterator<RegionRecord> remainingRegions,
       Consumer<MetadataEdit> commitAction) {}
 
-  private static final int RETAINED_DROP_COUNT = 256;
-
   private final MetadataStore store;
   private final MetadataState state;
   private final ServerMonitor monitor;
@@ -88,26 +86,6 @@ final class TableCreator {
         request.getNewTableName(), request.getRequestId(), edit -> beginClone(request, edit));
   }
 
-  /**
-   * Keeps a retry of the creation of {@code table}, which {@code edit} drops, from repeating it.
-   */
-  void recordDrop(TableRecord table, MetadataEdit edit) {
-    if (table.getCreateRequestId() == 0) {
-      return;
-    }
-    IdCounters counters = state.getCounters();
-    edit.putRow(
-        MetadataRows.of(
-            counters.toBuilder()
-                .clearDroppedCreateRequestIds()
-                .addDroppedCreateRequestIds(table.getCreateRequestId())
-                .addAllDroppedCreateRequestIds(
-                    counters.getDroppedCreateRequestIdsList().stream()
-                        .limit(RETAINED_DROP_COUNT - 1)
-                        .toList())
-                .build()));
-  }
-
   static StoreException createExistingTableError(String name) {
     return new StoreException(ErrorCode.ALREADY_EXISTS, "table '" + name + "' already exists");
   }
@@ -126,11 +104,7 @@ final class TableCreator {
   }
 
   private Optional<Creation> findEarlierAttempt(String name, long requestId) {
-    if (state.getCounters().getDroppedCreateRequestIdsList().contains(requestId)) {
-      throw new StoreException(
-          ErrorCode.NOT_FOUND,
-          "an earlier attempt created table '" + name + "', which was then dropped");
-    }
+    DroppedCreations.checkNotDropped(state, requestId, "table", name);
     TableRecord existing = state.findTable(name);
     if (existing != null && (requestId == 0 || existing.getCreateRequestId() != requestId)) {
       throw createExistingTableError(name);

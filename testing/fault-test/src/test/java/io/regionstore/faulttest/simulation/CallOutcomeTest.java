@@ -107,6 +107,24 @@ class CallOutcomeTest {
         .containsExactly(TABLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriedSnapshotCreationDoesNotRestoreDroppedSnapshot(boolean killsMaster) {
+    dropFirstReply(AdminMethods.CREATE_SNAPSHOT);
+    var creation = admin.createSnapshot(TABLE, "snapshot");
+    simulation.runFor(Duration.ofSeconds(1));
+    script.await(admin.dropSnapshot("snapshot"));
+    if (killsMaster) {
+      script.cluster.getActiveMaster().getProcess().kill();
+    }
+
+    simulation.runUntil(creation::isDone, Duration.ofMinutes(3));
+
+    assertThat(script.await(admin.listSnapshots())).isEmpty();
+    assertUnknownOutcome(creation);
+    assertThat(script.await(admin.createSnapshot(TABLE, "snapshot")).name()).isEqualTo("snapshot");
+  }
+
   @Test
   void masterDoesNotStartDropThatExpiresBehindAlteration() {
     script.await(
