@@ -12,5 +12,6 @@ completes. Above 1/64 of the heap, further calls of that method get `UNAVAILABLE
 **Cost.** A check can wait for an earlier one. With a 1 GiB heap and 40,000 regions, two listings run at once, and other clients retry.
 
 **Remains.** `--timeout` does not end a check that the master is still running, so a timeout below those delays is exceeded.
+`CheckTimeoutTest#endsCheckAtOperationTimeoutWithoutWriteQuorum` shows that, as an expected failure. The request does not carry the operation timeout, and a deadline in the client would also end the long check of a healthy cluster.
 
 **Test.** Both cases of `LostWriteQuorumTest` failed without the fix. The testers' `check` now names both servers, and their master lasted for the 200 s of the run.

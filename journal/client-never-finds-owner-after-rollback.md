@@ -18,8 +18,9 @@ While its lookups are stale, a client sends the master up to one lookup per tabl
 ## What remains
 
 An alteration after the return reuses a schema version. A client that has cached the discarded schema of that version, and made no call in between,
-is not rejected and uses its old family ids. This is from reading the code. The manual says to restart clients before such an alteration.
+is not rejected and uses its old family ids. In a simulation, its write to a discarded family was stored in a family that was added after the return.
+A version has 32 bits in the binary write request, so it cannot hold the cluster time as a table id does. No fix was tried. The manual says to restart clients before such an alteration.
 
 ## Test
 
-`RollbackTest`.
+`RollbackTest`. `DirectoryRollbackTest#idleClientDoesNotWriteToFamilyAddedAfterRollback` shows what remains, as an expected failure.

@@ -15,5 +15,6 @@ now use G1, the JVM's default. The next run had no failover, and its longest log
 **Cost.** That cluster accepts one clone of the table. A table that has grown beyond the quota cannot be undropped or restored without a larger heap.
 
 **Remains.** Flushes and splits of existing tables can still outgrow the heap or the map's message, since rejecting them would stop all writes. The long split keys were not rerun on real processes.
+The two cases of `MetadataGrowthTest` are expected failures: flushes, or requested splits, take the master's own estimate above `master.max-heap-size`. They exhaust no real heap, and do not cover the map's message.
 
 **Tests.** `MasterMemoryTest.rejectsCreationCloneUndropAndRestoreUntilHeapIsFree`, its `countsUnwrittenRegionsOfConcurrentClones`, and `LongSplitKeysTest.boundsMapHistoryInBytes` failed without the fix.

@@ -19,5 +19,6 @@ The master applied a transaction before it knew whether the write would be accep
 **Cost.** Large records need more commits and physical files per flush. An oversized spill repeats its replay. The tester's 36th flush took 4.6 s on four shared CPUs.
 
 **Remains.** If one flush or replay of a single region adds over 17 MiB of references, which needs a `storage.max-file-size` far below the default, that job can fail repeatedly. No term ends.
+`LargeCommitTest#completesJobWhoseReferencesExceedOneRegionRecord` shows both as expected failures, with 5,500 files of 256 families. After a restart with the default setting, the region has all its rows.
 
 **Tests.** The three cases of `LargeCommitTest`, and `LargeClusterTest.rejectsOversizedRowAndKeepsTerm`, failed without the fix. The spill ended 165 terms in a simulated minute.

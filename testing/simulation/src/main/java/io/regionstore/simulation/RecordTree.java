@@ -3,6 +3,7 @@ package io.regionstore.simulation;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -44,6 +45,15 @@ final class RecordTree {
     }
     recordsByPath.remove(path);
     return true;
+  }
+
+  Map<String, VersionedRecord> takeSnapshot() {
+    return Map.copyOf(recordsByPath);
+  }
+
+  void restoreSnapshot(Map<String, VersionedRecord> snapshot) {
+    recordsByPath.clear();
+    recordsByPath.putAll(snapshot);
   }
 
   List<String> listChildren(String path) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +98,16 @@ public final class SimulatedCoordination {
   /** Returns the present names below {@code path}, regardless of faults. */
   public List<String> listChildren(String path) {
     return tree.listChildren(path);
+  }
+
+  /** Returns all records by path. */
+  public Map<String, VersionedRecord> takeSnapshot() {
+    return tree.takeSnapshot();
+  }
+
+  /** Replaces all records with a result of {@link #takeSnapshot}. */
+  public void restoreSnapshot(Map<String, VersionedRecord> snapshot) {
+    tree.restoreSnapshot(snapshot);
   }
 
   CoordinationStore createClient(SimulatedProcess process) {

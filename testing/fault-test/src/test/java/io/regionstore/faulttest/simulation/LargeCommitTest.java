@@ -5,6 +5,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RowMutation;
@@ -17,8 +18,12 @@ import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * With row keys of 4 KiB, each file reference has 8 KiB, and 8,192 of them fill a metadata write.
@@ -96,8 +101,51 @@ class LargeCommitTest {
 
   @Test
   void rejectsWritesBeforeRecordIsTooLargeToSplit() {
-    // Each row becomes a file whose reference has 6 KiB of time ranges.
     int rowCount = 2300;
+    createTableWithWideRows(rowCount);
+    script.simulation.await(script.admin.flushTable(TABLE), TIMEOUT);
+    assertOneFilePerRowInFirstTerm(rowCount);
+
+    assertThat(script.simulation.awaitFailure(script.table.put("key", "f0", "q", "value"), TIMEOUT))
+        .hasMessageContaining("OVERLOADED");
+
+    script.splitAt("1150");
+    assertOneFilePerRowInFirstTerm(rowCount);
+    script.await(script.table.put("key", "f0", "q", "value"));
+  }
+
+  /** See journal/large-commit-ends-master-terms.md. */
+  @ParameterizedTest
+  @ValueSource(strings = {"flush", "replay"})
+  @Tag("expected-failure")
+  void completesJobWhoseReferencesExceedOneRegionRecord(String jobName) {
+    int rowCount = 5_500;
+    createTableWithWideRows(rowCount);
+
+    CompletableFuture<?> call;
+    if (jobName.equals("flush")) {
+      call = script.admin.withDeadlineAfter(Duration.ofMinutes(1)).flushTable(TABLE);
+    } else {
+      owner.getProcess().kill();
+      owner.overrideSetting(RegionSettings.MEMTABLE_MEMORY, "2MiB");
+      owner.start();
+      call = script.table.get("0000");
+    }
+    LogCapture.callWithCapture(
+        script.simulation, () -> script.simulation.await(Futures.awaitEnd(call), TIMEOUT));
+
+    assertThatThrownBy(() -> assertThat(call).isCompleted()).isInstanceOf(AssertionError.class);
+
+    owner.getProcess().kill();
+    owner.overrideSetting(StorageSettings.MAX_FILE_SIZE, "1GiB");
+    owner.start();
+    script.await(script.admin.flushTable(TABLE));
+    assertThat(script.await(script.table.countRows(Scan.ALL))).isEqualTo(rowCount);
+    assertThat(getMasterRecordVersion()).isEqualTo(initialMasterVersion);
+  }
+
+  /** Each row becomes a file whose reference has 6 KiB of time ranges. */
+  private void createTableWithWideRows(int rowCount) {
     List<String> familyNames = IntStream.range(0, 256).mapToObj(index -> "f" + index).toList();
     TableDefinition definition = TableDefinition.create(TABLE);
     for (String familyName : familyNames) {
@@ -111,15 +159,6 @@ class LargeCommitTest {
       }
       script.await(script.table.mutateBatch(List.of(row))).throwIfFailed();
     }
-    script.simulation.await(script.admin.flushTable(TABLE), TIMEOUT);
-    assertOneFilePerRowInFirstTerm(rowCount);
-
-    assertThat(script.simulation.awaitFailure(script.table.put("key", "f0", "q", "value"), TIMEOUT))
-        .hasMessageContaining("OVERLOADED");
-
-    script.splitAt("1150");
-    assertOneFilePerRowInFirstTerm(rowCount);
-    script.await(script.table.put("key", "f0", "q", "value"));
   }
 
   private void createTable(int regionCount) {

@@ -1,0 +1,69 @@
+package io.regionstore.faulttest.simulation;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.client.AsyncTable;
+import io.regionstore.client.Cell;
+import io.regionstore.client.Retention;
+import io.regionstore.client.TableChange;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** See journal/client-never-finds-owner-after-rollback.md. */
+class DirectoryRollbackTest {
+  private final ScriptedCluster script =
+      new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of());
+  private final List<Node> nodes = script.cluster.getNodes();
+
+  @Test
+  @Tag("expected-failure")
+  void idleClientDoesNotWriteToFamilyAddedAfterRollback() {
+    killNodes();
+    var diskSnapshots = nodes.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    var coordinationSnapshot = script.simulation.getCoordination().takeSnapshot();
+    startNodes();
+    addFamily("discarded");
+    AsyncTable idleTable = script.openTableWithLocationOf("row");
+    Node cachedOwner = script.findOwner("row");
+
+    killNodes();
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getDisk().rollBack(diskSnapshots.get(index));
+    }
+    script.simulation.getCoordination().restoreSnapshot(coordinationSnapshot);
+    startNodes();
+    addFamily("added");
+    script.moveRegion("row", cachedOwner);
+    script.await(Futures.awaitEnd(idleTable.put("row", "discarded", "q", "value")));
+
+    List<String> familyNames =
+        script.await(script.openTableWithLocationOf("row").get("row")).stream()
+            .flatMap(row -> row.getCells().stream())
+            .map(Cell::family)
+            .toList();
+    assertThatThrownBy(() -> assertThat(familyNames).doesNotContain("added"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void addFamily(String familyName) {
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.AddFamily(familyName, Retention.DEFAULT))));
+  }
+
+  private void killNodes() {
+    nodes.forEach(node -> node.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private void startNodes() {
+    nodes.forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(10));
+  }
+}
