@@ -10,10 +10,13 @@ and merges. Region servers report them in heartbeats. If the server had a split 
 **Failed attempt.** Putting those regions at the head of a full batch did not help: its claims queued behind the commits of the later takeovers.
 
 **Measured,** once, on 4 CPUs of a busy machine. The first takeovers had 32 regions. The master became active after 27.4 s, and the first range served after 30.1 s. Another server's bulk takeover then
-saturated the master, it failed over, and the last range served after 79 s. Bulk takeovers now also wait for the priority regions of other servers. That was not measured at this size.
+saturated the master, it failed over, and the last range served after 79 s. Bulk takeovers now also wait for the priority regions of other servers.
+
+With that change, the tester's script passed its one run on 8 CPUs, which a build shared, with 750,122 references. The 32 ranges served after 14.2 to 26.5 s, without a failover, and `cluster start` returned after 40.1 s.
+With G1, the master became active 8.2 s after it had claimed its term. The tester had measured 7 to 9 s with the serial collector.
 
 **Cost.** With a split in transition, one more replay of the log, and a later start for the other regions.
 
-**Remains.** The master loads all metadata before any takeover, which took 13 to 18 s here, and a bulk takeover of this size can cause a failover on few CPUs. So the tester's script has not passed at its full size.
+**Remains.** The master loads all metadata before any takeover, which took 13 to 18 s on 4 CPUs, and a bulk takeover of this size can cause a failover on few CPUs. The tester's script has not passed on 4 CPUs, and no test in CI has its size.
 
 **Test.** Both cases of `TakeoverPrioritiesTest` failed without the fix.
