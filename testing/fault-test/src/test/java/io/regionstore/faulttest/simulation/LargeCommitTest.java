@@ -124,15 +124,14 @@ class LargeCommitTest {
 
     CompletableFuture<?> call;
     if (jobName.equals("flush")) {
-      call = script.admin.withDeadlineAfter(Duration.ofMinutes(1)).flushTable(TABLE);
+      call = script.admin.withDeadlineAfter(Duration.ofMinutes(3)).flushTable(TABLE);
     } else {
       owner.getProcess().kill();
       owner.overrideSetting(RegionSettings.MEMTABLE_MEMORY, "2MiB");
       owner.start();
       call = script.table.get("0000");
     }
-    LogCapture.callWithCapture(
-        script.simulation, () -> script.simulation.await(Futures.awaitEnd(call), TIMEOUT));
+    script.simulation.runUntil(call::isDone, TIMEOUT);
 
     assertThatThrownBy(() -> assertThat(call).isCompleted()).isInstanceOf(AssertionError.class);
 
