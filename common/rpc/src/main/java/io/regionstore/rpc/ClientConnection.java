@@ -73,8 +73,17 @@ final class ClientConnection extends Connection {
   private long callCount;
   private long sentClusterId = CallOptions.NO_CLUSTER_ID;
 
-  /** Holds a call with a strict timeout, and those after it, until the clock offset is known. */
+  /**
+   * Holds a call that needs the clock offset or the server's release, and those after it, until the
+   * server has responded to the clock probe.
+   */
   private @Nullable FrameWriter deferredWriter;
+
+  /** Whether {@link #deferredWriter} holds a request with a cluster id, even an expired one. */
+  private boolean hasDeferredClusterId;
+
+  /** Whether a server of release 0.2.0 or earlier could handle this connection's requests. */
+  private boolean mayIgnoreClusterId;
 
   /** At or before every deadline of this connection. */
   private long earliestDeadlineNanos;
@@ -108,6 +117,7 @@ final class ClientConnection extends Connection {
     writer.setVersion(route.version());
     this.client = client;
     this.route = route;
+    this.mayIgnoreClusterId = route.version() != ServerProtocol.VERSION;
     this.connectDeadlineNanos = nowNanos + CONNECT_TIMEOUT.toNanos();
     this.handshakeDeadlineNanos = nowNanos + HANDSHAKE_TIMEOUT.toNanos();
     this.earliestDeadlineNanos = connectDeadlineNanos;
@@ -349,7 +359,34 @@ final class ClientConnection extends Connection {
     return deferredWriter == null ? writer : deferredWriter;
   }
 
+  /** Only a server that checks cluster ids responds to a clock probe without an error. */
+  private void deferCallsUntilReleaseIsKnown() {
+    peerClock.invalidateOffset();
+    if (peerClock.tryStartProbe(System.nanoTime())) {
+      writeControlFrame(writer, WireFormat.READ_CLOCK, 0);
+    }
+    if (deferredWriter == null) {
+      deferredWriter = writer.createDeferredWriter();
+    }
+    hasDeferredClusterId = true;
+  }
+
+  /** Closes the connection, which has sent no request with a cluster id. */
+  private void rejectOldServer() {
+    String reason =
+        "the server runs release 0.2.0 or earlier, and cannot check the caller's cluster id";
+    List<PendingCall<?>> calls = removeAllCalls();
+    close(reason);
+    for (PendingCall<?> call : calls) {
+      boolean isUnsent = call.method().options().clusterId() != CallOptions.NO_CLUSTER_ID;
+      failCall(call, isUnsent ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN, reason);
+    }
+  }
+
   private void writeOptions(CallOptions options) {
+    if (mayIgnoreClusterId && options.clusterId() != CallOptions.NO_CLUSTER_ID) {
+      deferCallsUntilReleaseIsKnown();
+    }
     if (options.clusterId() != sentClusterId) {
       writeControlFrame(getCallWriter(), WireFormat.SET_CLUSTER_ID, options.clusterId());
       sentClusterId = options.clusterId();
@@ -383,10 +420,15 @@ final class ClientConnection extends Connection {
       long offsetNanos =
           peerClock.updateOffset(WireFormat.LONG_CODEC.decode(body), System.nanoTime());
       writeControlFrame(writer, WireFormat.SET_CLOCK_OFFSET, offsetNanos);
+      mayIgnoreClusterId = false;
+    } else if (hasDeferredClusterId) {
+      rejectOldServer();
+      return;
     }
     peerClock.finishProbe();
     if (deferredWriter != null) {
       writer.takeFrames(deferredWriter);
+      hasDeferredClusterId = false;
       deferredWriter = null;
     }
   }
@@ -487,6 +529,7 @@ final class ClientConnection extends Connection {
   private List<PendingCall<?>> removeAllCalls() {
     if (deferredWriter != null) {
       deferredWriter.release();
+      hasDeferredClusterId = false;
       deferredWriter = null;
     }
     List<PendingCall<?>> calls = List.copyOf(callsById.values());

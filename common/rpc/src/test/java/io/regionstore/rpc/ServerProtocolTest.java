@@ -14,6 +14,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,7 @@ class ServerProtocolTest {
     runtime.getTransport().serve(defineMethod(methodId), CompletableFuture::completedFuture);
     runtime.listen(address);
     try (var socket = new Socket(address.host(), address.port())) {
+      sendPreamble(socket);
       sendFrame(socket, WireFormat.REQUEST, methodId, /* callId= */ 1, "request");
       var input = new DataInputStream(socket.getInputStream());
       assertThat(readVersion(input)).isEqualTo(1);
@@ -55,15 +58,10 @@ class ServerProtocolTest {
   @Test
   void callsServerMethodWithPreambleThatOldReleaseRejects() throws IOException {
     try (var listener = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
-      CompletableFuture<String> call =
-          Futures.invokeOn(
-              runtime.getEnvironment().getEventLoop(),
-              () ->
-                  runtime
-                      .getTransport()
-                      .call(address, defineMethod(200), "request", Duration.ofSeconds(50)));
+      CompletableFuture<String> call = sendCall(defineMethod(200), "request");
       try (Socket socket = listener.accept()) {
         assertThat(readVersion(new DataInputStream(socket.getInputStream()))).isEqualTo(2);
+        sendPreamble(socket);
         sendFrame(
             socket,
             WireFormat.ERROR,
@@ -78,6 +76,60 @@ class ServerProtocolTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void sendsOnlyCallsWithoutClusterIdToOldRelease(boolean hasStrictTimeout, boolean isConnected)
+      throws IOException {
+    RpcMethod<String, String> method =
+        hasStrictTimeout ? defineMethod(1).withStrictTimeout() : defineMethod(1);
+    try (var listener = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<String> firstCall =
+          isConnected ? sendCall(method, "no cluster id") : CompletableFuture.completedFuture("");
+      CompletableFuture<String> call =
+          firstCall.thenCompose(unused -> sendCall(method.withClusterId(1), "cluster id"));
+      List<String> expectedRequests = isConnected ? List.of("no cluster id") : List.of();
+      try (Socket socket = listener.accept()) {
+        assertThat(serveAsOldRelease(socket, expectedRequests.size() + 1))
+            .isEqualTo(expectedRequests);
+      }
+      assertThat(firstCall).isCompleted();
+      assertThatThrownBy(call::join)
+          .hasMessageContaining("runs release 0.2.0 or earlier")
+          .extracting(StoreException::getCode)
+          .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  private CompletableFuture<String> sendCall(RpcMethod<String, String> method, String request) {
+    return Futures.invokeOn(
+        runtime.getEnvironment().getEventLoop(),
+        () -> runtime.getTransport().call(address, method, request, Duration.ofSeconds(50)));
+  }
+
+  /** Rejects control frames. Returns the requests up to {@code maxRequestCount} or end of input. */
+  private static List<String> serveAsOldRelease(Socket socket, int maxRequestCount)
+      throws IOException {
+    var input = new DataInputStream(socket.getInputStream());
+    assertThat(readVersion(input)).isEqualTo(1);
+    sendPreamble(socket);
+    var requests = new ArrayList<String>();
+    while (requests.size() < maxRequestCount) {
+      var header = ByteBuffer.wrap(input.readNBytes(WireFormat.HEADER_BYTES));
+      if (!header.hasRemaining()) {
+        break;
+      }
+      String body = new String(input.readNBytes(header.getInt()), UTF_8);
+      long callId = header.getLong(WireFormat.CALL_ID_OFFSET);
+      if (callId == WireFormat.CONTROL_CALL_ID) {
+        sendFrame(socket, WireFormat.ERROR, ErrorCode.UNAVAILABLE.getNumber(), callId, "unserved");
+      } else {
+        requests.add(body);
+        sendFrame(socket, WireFormat.RESPONSE, /* subject= */ 0, callId, body);
+      }
+    }
+    return requests;
+  }
+
   private static RpcMethod<String, String> defineMethod(int methodId) {
     return new RpcMethod<>(
         methodId, "Echo", TrafficClass.CONTROL, WireFormat.TEXT_CODEC, WireFormat.TEXT_CODEC);
@@ -88,12 +140,15 @@ class ServerProtocolTest {
     return input.readInt();
   }
 
+  private static void sendPreamble(Socket socket) throws IOException {
+    var buffer = ByteBuffer.allocate(WireFormat.PREAMBLE_BYTES);
+    socket.getOutputStream().write(buffer.putInt(WireFormat.MAGIC).putInt(1).array());
+  }
+
   private static void sendFrame(Socket socket, int type, int subject, long callId, String text)
       throws IOException {
     byte[] body = text.getBytes(UTF_8);
-    var buffer =
-        ByteBuffer.allocate(WireFormat.PREAMBLE_BYTES + WireFormat.HEADER_BYTES + body.length);
-    buffer.putInt(WireFormat.MAGIC).putInt(1);
+    var buffer = ByteBuffer.allocate(WireFormat.HEADER_BYTES + body.length);
     buffer.putInt(body.length).putShort((short) type).putShort((short) subject).putLong(callId);
     socket.getOutputStream().write(buffer.put(body).array());
   }
