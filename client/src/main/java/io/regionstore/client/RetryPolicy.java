@@ -45,7 +45,7 @@ final class RetryPolicy {
       }
       case OFFLINE, REASON_UNSPECIFIED, UNRECOGNIZED -> {
         operations.forEach(this::refreshLocationIfStalled);
-        backOff(operations, rejection, RetryTiming.MAX_BACKOFF_NANOS);
+        backOff(operations, rejection, getMaxOfflineBackoffNanos(operations, rejection));
       }
     }
   }
@@ -81,9 +81,22 @@ final class RetryPolicy {
     }
   }
 
+  /** A range lock rejects only its own keys, and usually lasts for one or two flushes. */
+  private long getMaxOfflineBackoffNanos(
+      List<? extends Operation> operations, Rejection rejection) {
+    return rejection.getIsRangeLocked() && operations.stream().noneMatch(this::isStalled)
+        ? RetryTiming.MAX_RANGE_LOCK_BACKOFF_NANOS
+        : RetryTiming.MAX_BACKOFF_NANOS;
+  }
+
+  private boolean isStalled(Operation operation) {
+    return context.timing.getElapsedNanos(operation.startNanos)
+        >= RetryTiming.STALL_THRESHOLD_NANOS;
+  }
+
   /** A server that is partitioned from the master may keep a region offline that it has lost. */
   private void refreshLocationIfStalled(Operation operation) {
-    if (context.timing.getElapsedNanos(operation.startNanos) >= RetryTiming.STALL_THRESHOLD_NANOS) {
+    if (isStalled(operation)) {
       router.locator.refreshLocation(operation);
     }
   }

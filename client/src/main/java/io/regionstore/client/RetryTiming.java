@@ -13,6 +13,9 @@ final class RetryTiming {
   /** The longest backoff while a region or server is unavailable. */
   static final long MAX_BACKOFF_NANOS = Duration.ofMillis(32).toNanos();
 
+  /** The longest backoff from a range lock, until {@link #STALL_THRESHOLD_NANOS}. */
+  static final long MAX_RANGE_LOCK_BACKOFF_NANOS = Duration.ofMillis(8).toNanos();
+
   /** The longest backoff from an overloaded server. */
   static final long MAX_OVERLOAD_BACKOFF_NANOS = Duration.ofMillis(250).toNanos();
 

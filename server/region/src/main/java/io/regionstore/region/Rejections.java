@@ -30,7 +30,10 @@ final class Rejections {
   static final Rejection OPENING = OFFLINE.toBuilder().setMessage("the region is opening").build();
 
   static final Rejection RANGE_LOCKED =
-      OFFLINE.toBuilder().setMessage("a range delete of the key is in progress").build();
+      OFFLINE.toBuilder()
+          .setMessage("a range delete of the key is in progress")
+          .setIsRangeLocked(true)
+          .build();
 
   private final Map<Rejection, List<Integer>> rowIndexesByRejection = new LinkedHashMap<>();
 
