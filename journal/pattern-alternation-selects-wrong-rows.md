@@ -34,3 +34,9 @@ The best of three compilations in a new JVM, on a shared machine:
 ## Test
 
 `BytePatternTest` has the examples, and compares 10,000 seeded patterns on 400 inputs each with the JDK's matcher. Without the fix, 9 of its 16 cases fail, that comparison among them.
+
+## A regression
+
+A second model tester hung every region server with `(?ui)[a-z\x{0100}-\x{ffff}]+`. The guard against RE2/J's endless case folding relied on RE2/J rejecting
+the unknown flag first, and the translator compiled the class before that. The guard now accepts any flags before the `i`.
+`rejectsWideCodePointUnderCaseFlagBesideUnknownFlag` failed without that.

@@ -22,7 +22,7 @@ final class PatternTokens {
   /** A class such as {@code \pL} has hundreds of ranges, which an alternation sorts repeatedly. */
   private static final int TERMS_PER_UNICODE_CLASS = 50;
 
-  private static final Pattern CASE_FOLDING_FLAG = Pattern.compile("\\(\\?[msU]*+i");
+  private static final Pattern CASE_FOLDING_FLAG = Pattern.compile("\\(\\?[a-hj-zA-Z]*+i");
 
   /** An escape, also inside a character class. {@code wide} is a code point above 0xff. */
   private static final Pattern ESCAPE =

@@ -2,6 +2,7 @@ package io.regionstore.storage.filter;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -55,6 +56,13 @@ class BytePatternTest {
           """)
   void matchesAsRe2InLatin1Mode(String source, String input, boolean expectedMatch) {
     assertThat(matchesInput(compilePattern(source), input)).isEqualTo(expectedMatch);
+  }
+
+  /** RE2/J's case folding does not terminate on such a range. */
+  @Test
+  void rejectsWideCodePointUnderCaseFlagBesideUnknownFlag() {
+    assertThatThrownBy(new PatternTokens("(?ui)[a-z\\x{0100}-\\x{ffff}]+")::countTerms)
+        .hasMessageContaining("above 0xff");
   }
 
   /** The JDK's backtracking matcher shares no code with RE2/J, and folds only ASCII letters. */
