@@ -10,3 +10,6 @@ A first version missed `van,"time", depot`, so a quoted name needs no space if a
 **Cost.** None.
 
 **Test.** `ImporterTest.trimsOnlyUnquotedFieldsUnderAPaddedHeader` failed without the fix.
+
+**A regression.** A second model tester found that ` "y"` was then stored with its space and quotes under `id,a, "b"`, and under a padded header with a trailing comma.
+Spaces around quotes are now ignored whenever the header has such a space, and trailing delimiters do not count. Three forms of `readsSameRowFromEachForm` failed without that.

@@ -15,8 +15,14 @@ import java.util.stream.IntStream;
  *
  * @param lineNumber the last line, if a quoted name has a line break
  * @param isPadded whether spaces surround the names. If so, they are no part of the fields either
+ * @param hasPaddedQuotes whether a space precedes the opening quote of a name
  */
-record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean isPadded) {
+record CsvHeader(
+    long lineNumber,
+    char delimiter,
+    List<String> names,
+    boolean isPadded,
+    boolean hasPaddedQuotes) {
   private static final String DELIMITERS = ",;\t|";
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*+\"");
 
@@ -109,7 +115,8 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
                 name ->
                     missingNames.stream().filter(name::equalsIgnoreCase).findFirst().orElse(name))
             .toList(),
-        isPadded);
+        isPadded,
+        hasPaddedQuotes);
   }
 
   private static Optional<CsvHeader> splitLine(long lineNumber, String line, char delimiter) {
@@ -124,8 +131,12 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names, boolean is
           .anyMatch(field -> field.startsWith(" ") && unquotedText.contains(delimiter + field))) {
         unpaddedText = unpaddedText.replace(delimiter + "\"", "");
       }
-      boolean isPadded = fields.size() > 1 && unpaddedText.indexOf(delimiter) < 0;
-      return Optional.of(new CsvHeader(lineNumber, delimiter, names, isPadded));
+      boolean isPadded =
+          unquotedText.contains(delimiter + " ")
+              && unpaddedText.split(Pattern.quote(String.valueOf(delimiter)), 0).length <= 1;
+      return Optional.of(
+          new CsvHeader(
+              lineNumber, delimiter, names, isPadded, unquotedText.contains(delimiter + " \"")));
     } catch (CsvParseException wrongDelimiter) {
       return Optional.empty();
     }

@@ -194,7 +194,7 @@ final class CsvInput {
         .fieldSeparator(header.delimiter())
         .allowUnclosedQuote(false)
         .skipEmptyLines(false)
-        .trimWhitespacesAroundQuotes(header.isPadded())
+        .trimWhitespacesAroundQuotes(header.isPadded() || header.hasPaddedQuotes())
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .maxBufferSize(MAX_RECORD_LENGTH)
