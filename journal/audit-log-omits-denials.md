@@ -11,3 +11,6 @@ keeps 2,048 list elements, and the line says how many more there were.
 **Cost.** A line can be longer.
 
 **Test.** `SecureClusterTest.auditLogHasDeniedRequests` and `AuditLogTest` failed without the fix.
+
+**A gap.** A second model tester found no line for a denied undrop, clone, snapshot drop or range delete, because those commands end at a denied lookup.
+Denied lookups are now logged too, also those of reads. The same test failed without that.

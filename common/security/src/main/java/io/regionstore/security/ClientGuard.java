@@ -119,9 +119,15 @@ final class ClientGuard implements CallGuard {
           AdminMethods.LIST_NODE_WAITS.id(),
           AdminMethods.DECLARE_NODE_LOST.id());
 
-  /** The methods whose handlers write the {@link AuditLog}. A denied call reaches no handler. */
+  /**
+   * The methods whose handlers write the {@link AuditLog}. A denied call reaches no handler. The
+   * lookups are here because a command ends at their denial.
+   */
   private static final Map<Integer, String> AUDITED_NAMES_BY_METHOD_ID =
       Stream.<RpcMethod<?, ?>>of(
+              DataMethods.LOCATE,
+              AdminMethods.DESCRIBE_TABLE,
+              AdminMethods.LIST_SNAPSHOTS,
               DataMethods.DELETE_RANGE,
               AdminMethods.CREATE_TABLE,
               AdminMethods.ALTER_TABLE,
@@ -172,7 +178,7 @@ final class ClientGuard implements CallGuard {
   @Override
   public void recordDenial(String callerDescription, int methodId, ErrorCode errorCode) {
     String methodName = AUDITED_NAMES_BY_METHOD_ID.get(methodId);
-    if (methodName != null) {
+    if (methodName != null && errorCode != ErrorCode.UNAVAILABLE) {
       AuditLog.logFailure(callerDescription, methodName, errorCode);
     }
   }
@@ -187,23 +193,33 @@ final class ClientGuard implements CallGuard {
           .checkRequest(this, rights, request);
     } catch (StoreException denial) {
       if (AUDITED_NAMES_BY_METHOD_ID.containsKey(method.id())) {
-        String caller = CurrentCaller.getCaller().description();
-        AuditLog.logRequest(caller, method.name(), (Message) request);
-        AuditLog.logFailure(caller, method.name(), denial.getCode());
+        logDenial(CurrentCaller.getCaller().description(), method, (Message) request, denial);
       }
       throw denial;
     }
     CompletableFuture<R> result = handler.apply(request);
     if (method.id() == AdminMethods.LIST_SNAPSHOTS.id()) {
+      String caller = CurrentCaller.getCaller().description();
       return result.thenApply(
-          snapshots ->
-              (R)
-                  filterSnapshots(
-                      (ListSnapshotsRequest) request, (SnapshotList) snapshots, rights));
+          snapshots -> {
+            try {
+              return (R)
+                  filterSnapshots((ListSnapshotsRequest) request, (SnapshotList) snapshots, rights);
+            } catch (StoreException denial) {
+              logDenial(caller, method, (Message) request, denial);
+              throw denial;
+            }
+          });
     }
     return method.id() == AdminMethods.LIST_TABLES.id()
         ? result.thenApply(tables -> (R) filterTables((TableList) tables, rights))
         : result;
+  }
+
+  private static void logDenial(
+      String caller, RpcMethod<?, ?> method, Message request, StoreException denial) {
+    AuditLog.logRequest(caller, method.name(), request);
+    AuditLog.logFailure(caller, method.name(), denial.getCode());
   }
 
   private ClientRights getRights(int methodId) {

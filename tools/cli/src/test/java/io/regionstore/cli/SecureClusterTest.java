@@ -250,6 +250,8 @@ class SecureClusterTest {
     DeleteTableRequest deletion =
         DeleteTableRequest.newBuilder().setName(INSTANCE + "/tables/shared").build();
 
+    cluster.executeAs("denied", "table undrop shared").expectError(1, "lacks the admin right");
+    cluster.executeAs("denied", "delete-range private --all").expectError(1, "has no right");
     cluster.executeAs("denied", "table flush shared").expectError(1, "lacks the admin right");
     cluster.callGateway(
         "denied",
@@ -279,6 +281,8 @@ class SecureClusterTest {
     assertThat(String.join("\n", auditLines))
         .contains(
             "requests FlushTable table_name: \"shared\"",
+            "failed in ListSnapshots with PERMISSION_DENIED",
+            "requests Locate table_name: \"private\"",
             "failed in FlushTable with PERMISSION_DENIED",
             "/DeleteTable name: ",
             "/DeleteTable with PERMISSION_DENIED",
