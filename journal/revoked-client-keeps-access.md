@@ -19,3 +19,7 @@ Grants that expire without the coordinators were rejected: reads and writes must
 
 **Test.** `SecureClusterTest.revocationFailsWhileAGatewayIsPaused` failed without the fix. That class had polled after each change of rights, which hid the bug, and now asserts at once.
 `NodePolicyEnforcersTest` has the cases with the default timeouts.
+
+**A gap.** A second model tester paused a gateway on another machine's loopback address. The server probed its own loopback, and took the refusal for a stopped process.
+A process now registers the boot and network namespace of a loopback address, and only a process that shares them probes it.
+`refusedConnectionProvesNothingAboutLoopbackAddressOfAnotherMachine` failed without that. By the code, processes with equal names still confirm for each other.

@@ -5,11 +5,15 @@ import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.UUID;
 
 /** The rules for a valid {@code server.address}. Checking them resolves host names, and blocks. */
 final class AddressRules {
@@ -37,6 +41,19 @@ final class AddressRules {
     // The process binds the first address. A gateway advertises none, and may serve only its host.
     if (hostAddresses[0].isLoopbackAddress() && role != Role.GATEWAY) {
       checkCoordinatorsAreLocal(address, hostAddresses[0], settings);
+    }
+  }
+
+  /** Identifies the processes that reach {@code address}. Empty unless it is a loopback address. */
+  static String readLoopbackScope(Address address) {
+    try {
+      return InetAddress.getAllByName(address.host())[0].isLoopbackAddress()
+          ? Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip()
+              + " "
+              + Files.readSymbolicLink(Path.of("/proc/self/ns/net"))
+          : "";
+    } catch (IOException unknownScope) {
+      return UUID.randomUUID().toString(); // No other process has this scope.
     }
   }
 

@@ -98,8 +98,11 @@ public final class ServerProcess {
                     () -> ProcessSecurity.startAccessControl(configuration, runtime, control),
                     loop),
                 "starting the access control"));
+    NodeIdentity identity = createIdentity(configuration);
     loop.execute(
-        () -> startNodeHeartbeats(configuration, loop, target.transport(), service, accessControl));
+        () ->
+            startNodeHeartbeats(
+                identity, configuration, loop, target.transport(), service, accessControl));
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> stopService(service, loop, runtime, stopTimeout), "shutdown"));
@@ -129,6 +132,7 @@ public final class ServerProcess {
   }
 
   private static void startNodeHeartbeats(
+      NodeIdentity identity,
       ServerConfiguration configuration,
       EventLoop loop,
       Transport transport,
@@ -146,7 +150,7 @@ public final class ServerProcess {
     NodeServices.startHeartbeats(
         loop,
         transport,
-        createIdentity(configuration),
+        identity,
         CertificateCheckedService.wrapService(service, accessControl.orElse(null)),
         () -> accessControl.map(AccessControl::getEnforcedVersion).orElse(OptionalLong.empty()),
         receivers);
@@ -157,6 +161,10 @@ public final class ServerProcess {
         .setName(configuration.name())
         .setRole(configuration.role().getNodeRole())
         .setAddress(configuration.address().toString())
+        .setLoopbackScope(
+            configuration.credential() == null
+                ? ""
+                : AddressRules.readLoopbackScope(configuration.address()))
         .build();
   }
 

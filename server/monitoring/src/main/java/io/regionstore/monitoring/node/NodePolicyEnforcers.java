@@ -121,7 +121,12 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
     if (record.getIsDeclaredLost() || node.getAddress().isEmpty()) {
       return completedFuture(true);
     }
-    return liveness.isComplete() ? probeIsStopped(node) : completedFuture(false);
+    boolean isAddressValidHere =
+        node.getLoopbackScope().isEmpty()
+            || node.getLoopbackScope().equals(identity.getLoopbackScope());
+    return liveness.isComplete() && isAddressValidHere
+        ? probeIsStopped(node)
+        : completedFuture(false);
   }
 
   private CompletableFuture<Boolean> probeIsStopped(NodeIdentity node) {

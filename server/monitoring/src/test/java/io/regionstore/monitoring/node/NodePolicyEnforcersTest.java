@@ -48,6 +48,23 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
     assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
   }
 
+  @Test
+  void refusedConnectionProvesNothingAboutLoopbackAddressOfAnotherMachine() {
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+    NodeIdentity identity =
+        NodeIdentity.newBuilder()
+            .setName("gateway-1")
+            .setRole(NodeRole.GATEWAY)
+            .setAddress("127.0.0.1:7440")
+            .setLoopbackScope("other machine")
+            .build();
+    await(
+        new NodePolicyEnforcers(simulation.startProcess("gateway-1").getContext(), identity)
+            .registerProcess());
+
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
+  }
+
   private void awaitVersion(long policyVersion) {
     ProcessContext context = processesByName.get("master-1").getContext();
     var enforcers = new NodePolicyEnforcers(context, NodeIdentity.getDefaultInstance());
