@@ -96,3 +96,134 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [merge-and-snapshot-check](merge-and-snapshot-check.md) | An independent check of merges, snapshots and range deletes, and why long fault tests can miss the p99 of 2 s |
 | [benchmark-design](benchmark-design.md) | Checking every answer at full load, and driving HBase with the same code |
 | [baseline](baseline.md) | The first complete run, with which later measurements are compared |
+
+## Bugs
+
+One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measured together.
+
+- [After a power loss, one absent process stops service until an operator acts](absent-process-stops-service-after-power-loss.md)
+- [The audit log omitted denied requests](audit-log-omits-denials.md)
+- [A write's backoff outlasts a range delete's lock](backoff-outlasts-range-lock.md)
+- [Backup and restore fail on a healthy link of 8 Mbit/s](backup-fails-on-slow-link.md)
+- [A verified backup with a boundary of 4,097 bytes did not restore](backup-with-long-boundary-does-not-restore.md)
+- [One unreadable log page kept a coordinator out of the quorum](bad-sector-keeps-coordinator-out-of-quorum.md)
+- [A bulk writer's timed-out mutation overwrites a later acknowledged one](bulk-writer-reorders-row-after-unknown-outcome.md)
+- [Without a write quorum, `check` hung and the master ran out of heap](check-hangs-without-write-quorum.md)
+- [`check` is ok while an upgraded cluster waits for absent hosts](check-is-ok-while-cluster-waits-for-clocks.md)
+- [`check` passed while a log segment had no copy, or a referenced file was not sealed](check-misses-lost-segments-and-unsealed-files.md)
+- [`check` reports 0 under-replicated files without counting](check-reports-zero-without-counting.md)
+- [An open client never finds the owner after a cluster returns to a copy of its directories](client-never-finds-owner-after-rollback.md)
+- [A client of an upgraded copy overwrites rows of the original](client-of-upgraded-copy-writes-to-original.md)
+- [A clock jump of 20 s erases every cell with an age limit](clock-jump-erases-cells.md)
+- [After a clock steps back, a millisecond table merges versions](clock-step-back-merges-versions.md)
+- [Clones of a large table made the masters fail over repeatedly](clones-fill-master-heap.md)
+- [A start replaced the authorities of an existing cluster](cluster-start-replaces-authorities.md)
+- [After a restart and a rule change, a compaction returns an expired version](compaction-after-restart-returns-expired-version.md)
+- [`table compact` succeeds without compacting a region that moves and returns](compaction-is-skipped-when-a-region-moves-and-returns.md)
+- [The console omits events, and shows wrong rates, counts and latencies](console-states-untrue-things.md)
+- [After a briefly full disk, coordinators lose all later transactions at their next restart](coordinator-appends-behind-a-partial-record.md)
+- [A coordinator keeps a transaction that was never committed, and a flushed table becomes unreadable](coordinator-keeps-truncated-transactions.md)
+- [A restarted coordinator counts an unsynced record as logged, and a power loss removes it](coordinator-never-syncs-its-previous-log.md)
+- [After one failed fsync, a coordinator lacks records, and all replicas of their files are deleted](coordinator-rejoins-with-unlogged-transactions.md)
+- [After one corrupt page or bit, a coordinator serves a tree that lacks records](coordinator-serves-a-diverged-tree.md)
+- [The correction of a clock jump backdates an earlier rule change](corrected-clock-jump-reverts-earlier-expiry.md)
+- [A corrupt last commit of the journal passed as a torn write](corrupt-last-commit-passes-as-torn.md)
+- [After a restart, deleting the newest version returns an expired one](delete-after-restart-returns-expired-version.md)
+- [A denied undrop, clone or snapshot drop said that the snapshot did not exist](denial-reported-as-missing-snapshot.md)
+- [A deposed server's lookup makes valid writes fail as invalid](deposed-server-lookup-reports-existing-family-as-unknown.md)
+- [One start of the coordinators on empty directories deleted all replicas](empty-coordinators-delete-replicas.md)
+- [The gateway retries an expired drop, and drops the recreated table](expired-drop-deletes-recreated-table.md)
+- [A failed start kept its raised process counts](failed-start-keeps-process-counts.md)
+- [A file server whose name had a slash ended repair and `check` permanently](file-server-name-with-slash-stops-repair.md)
+- [The first start after 0.1.0 adopts a minority's clock](first-start-adopts-minority-clock.md)
+- [One flipped bit in `acceptedEpoch` keeps a coordinator out of the quorum](flipped-epoch-bit-keeps-coordinator-out.md)
+- [One coordinator on another cluster's directory stops the healthy ones for good](foreign-directory-stops-healthy-coordinators.md)
+- [One completely full file server kept every master from becoming active](full-file-server-cannot-be-fenced.md)
+- [With full file servers, reads, `check` and `table drop --purge` hung](full-file-servers-stop-reads-and-purge.md)
+- [One request with millions of entries killed the gateway, also from a client with no right](gateway-exits-on-request-with-many-fields.md)
+- [One read of many large rows killed the gateway](gateway-read-of-large-rows-exhausts-heap.md)
+- [Without masters, the gateway's shards that had no call yet failed all reads](gateway-shard-fails-without-masters.md)
+- [Concurrent batches, or a backlog during an outage, killed or hung the gateway](gateway-write-backlog-exhausts-memory.md)
+- [Latency from the master reveals expired cells](heartbeat-latency-reveals-expired-cells.md)
+- [A leading coordinator whose disk hangs stays ready, and a restart of another stops the quorum](hung-coordinator-stays-leader.md)
+- [Import and export failed without an active master](import-and-export-need-a-master.md)
+- [Import dropped one of two columns that name the same cell](import-drops-column-with-same-qualifier.md)
+- [An import into a millisecond table lost versions](import-merges-versions.md)
+- [Import misread a CSV header with a quoted line break](import-misreads-header-with-line-break.md)
+- [A comma and a quote in a column's name made import trim every field](import-trims-values.md)
+- [Import stored part of a row that it reported as not written](import-writes-part-of-rejected-row.md)
+- [An incomplete journal move, or one start without its setting, lost the logs](incomplete-journal-move-loses-logs.md)
+- [An incremental backup reused a corrupt file](incremental-backup-reuses-corrupt-file.md)
+- [After an interrupted flush, a bulk writer reports success for rows that failed](interrupted-flush-hides-failed-rows.md)
+- [A standby with an invalid block size was ready](invalid-block-size-passes-start.md)
+- [A put whose key started with `-h` exited with 0 and wrote nothing](key-is-taken-for-help-option.md)
+- [A flush commit over 64 MiB ended the term of every master](large-commit-ends-master-terms.md)
+- [A legal large row cannot be read again, or updated](large-row-cannot-be-read-again.md)
+- [An Error from a failure listener hangs a bulk writer's close](listener-error-hangs-bulk-writer.md)
+- [With long keys, a compaction exhausts the heap of every region server](long-keys-exhaust-heap-in-compaction.md)
+- [A long error message turned NOT_FOUND or INVALID_ARGUMENT into INTERNAL](long-status-message-becomes-internal.md)
+- [A transfer that takes 8 s never completes within a timeout of 30 s](long-transfer-never-completes.md)
+- [One lost client machine blocked all reads of a gateway shard](lost-client-machine-blocks-gateway-reads.md)
+- [A table of 256 families stalls its region server](many-families-stall-compaction-planning.md)
+- [Without automatic compaction, the master stopped committing](metadata-region-is-never-compacted.md)
+- [Mounting the data and journal devices in two steps made intact disks count as lost](mounting-in-two-steps-loses-disks.md)
+- [A coordinator that was declared lost and moved was listed as down](moved-coordinator-is-listed-as-down.md)
+- [No critical alert fires with two of three file servers down](no-critical-alert-without-file-server-quorum.md)
+- [Google's Node client read corrupt text from values above 1 MiB](node-client-reads-corrupt-text.md)
+- [A read of Google's Node client that reached its deadline succeeded with rows missing](node-read-at-deadline-succeeds-without-rows.md)
+- [A server of an old release joins an upgraded cluster and loses writes](old-server-joins-upgraded-cluster.md)
+- [One absent ZooKeeper record deleted replicas, logs and files](one-absent-record-deletes-data.md)
+- [Oversized regions of one row stop all splits by size on their shard](one-row-regions-starve-splits.md)
+- [A split stalls for over 2 s although every role has its quorum](overlapping-faults-prolong-failure-detection.md)
+- [One oversized administrative request killed both masters](oversized-request-kills-masters.md)
+- [A pattern with alternation selected the wrong rows](pattern-alternation-selects-wrong-rows.md)
+- [A range compaction keeps a deleted value](range-compaction-keeps-deleted-value.md)
+- [A range delete of one large row starts no compaction](range-delete-of-a-large-row-is-not-compacted.md)
+- [Range deletes starve a table's flush, so a snapshot hangs and an undo snapshot lacks rows](range-deletes-starve-flush.md)
+- [Without a coordinator quorum, reads of files that were not open yet failed](reads-fail-without-coordinator-quorum.md)
+- [A recovering server regains more load than it can carry evenly](recovering-server-regains-too-much-load.md)
+- [A recycled store file kept the end of a deleted one](recycled-file-keeps-deleted-bytes.md)
+- [A refused clone or undrop has taken effect](refused-clone-takes-effect.md)
+- [Raising an age limit returned rows that reads had omitted](relaxed-age-limit-returns-expired-rows.md)
+- [Removing a line from the host list made intact disks count as lost](renamed-file-servers-lose-intact-disks.md)
+- [When a corrected clock error recurs, an increment overwrites a live counter](repeated-clock-error-overwrites-counter.md)
+- [A client reads and overwrites a table of another cluster](request-reaches-another-cluster.md)
+- [A requested split at an existing boundary was merged away](requested-split-at-existing-boundary-is-merged.md)
+- [On nearly full disks, a region server's restart stopped the reads of all its tables](restart-on-full-disks-stops-reads.md)
+- [A restore failed in an outage that was shorter than its timeout](restore-fails-within-its-timeout.md)
+- [A restore moves or overflows the timestamps of other tables](restore-moves-timestamps-of-other-tables.md)
+- [After many retention changes, one scan gets servers declared dead](retention-changes-make-a-scan-stall-servers.md)
+- [A retried `createSnapshot` recreated a snapshot that was dropped during the call](retried-snapshot-returns-after-drop.md)
+- [An old coordinator that returns during its move stops the quorum](returning-coordinator-stops-its-move.md)
+- [A revoked client kept its access through a paused or cut-off process](revoked-client-keeps-access.md)
+- [A lowered row size limit rejects a time-range delete](row-limit-rejects-time-range-delete.md)
+- [After a restart and a rule change, absent rows reject increments](rule-change-after-restart-blocks-increments.md)
+- [A scanner skips a page after its caller's timeout](scanner-skips-page-after-timeout.md)
+- [A schema change returns before a dead server is fenced, and later writes are lost](schema-change-returns-before-dead-server-is-fenced.md)
+- [The scrubber verified the page cache instead of the disk](scrubber-reads-the-page-cache.md)
+- [A server whose certificate has expired stays ready, and fails the calls that choose it as a seed](server-with-expired-certificate-stays-ready.md)
+- [A server that reaches no coordinator keeps regions whose writes it rejects](server-without-coordinators-keeps-regions.md)
+- [Large values on a saturated link exhaust direct memory, and servers are declared dead in turn](slow-clients-exhaust-direct-memory.md)
+- [A restarted server confirms a flush that it never made, and a snapshot lacks its rows](snapshot-misses-rows-of-restarted-server.md)
+- [A coordinator never purged the snapshots that had filled its disk](snapshots-keep-coordinator-disk-full.md)
+- [After a restart with 40,000 regions, splitting ranges served late](splits-settle-late-after-restart.md)
+- [A standby is ready while no master is active](standby-is-ready-without-active-master.md)
+- [One start without the data device emptied the journal into the mount point](start-without-data-device-empties-journal.md)
+- [A started copy of the directories destroys rows of the original](started-copy-destroys-rows-of-original.md)
+- [A copy of the data directories, started at other addresses, destroyed rows of the original](started-copy-of-cluster-destroys-original-rows.md)
+- [After a downtime, puts during a step back expire at the correction](step-back-after-restart-loses-new-puts.md)
+- [A scan of stored keys ignored its filter, columns and time range](stored-keys-ignore-their-filter.md)
+- [A server compacts under an old schema, and deletes rows that a relaxed age limit keeps](takeover-under-stale-schema-deletes-rows.md)
+- [With TLS, a client gives up on a paused seed after 2 s instead of `connectTimeout`](tls-client-ignores-connect-timeout.md)
+- [An undo snapshot is dropped while a file server restarts](undo-snapshot-is-evicted-while-a-file-server-restarts.md)
+- [Undo snapshots filled the quota, and backups, restores and snapshots were rejected](undo-snapshots-block-backups.md)
+- [A drop goes ahead while regions are unavailable, and undrop loses their writes](undrop-loses-writes-of-unavailable-regions.md)
+- [After a purge, `table undrop` restores an older table](undrop-restores-an-older-table.md)
+- [One small batch with an unknown family killed the gateway](unknown-family-in-batch-kills-gateway.md)
+- [After a corrected clock jump, failovers give unknown outcomes](unknown-outcomes-after-corrected-clock-jump.md)
+- [One batch of small mutations exhausts the heap of every region server](write-batch-exhausts-heap.md)
+- [The write right sufficed to delete all rows](write-right-deletes-all-rows.md)
+- [After a server's pause, a put starts past its deadline](write-starts-after-its-deadline.md)
+- [Writers never leave a partitioned, deposed server, because it reports an overload](writer-never-leaves-partitioned-server.md)
+- [Writes reached another file server at the same address, which deleted them](writes-reach-another-file-server.md)
+- [A cluster wrote to removed file servers that had joined another cluster](writes-reach-file-server-of-another-cluster.md)
