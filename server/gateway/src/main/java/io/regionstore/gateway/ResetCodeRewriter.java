@@ -10,6 +10,7 @@ import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 
 /**
@@ -76,14 +77,18 @@ final class ResetCodeRewriter extends ChannelOutboundHandlerAdapter {
     }
   }
 
-  /** Inserts the rewriter between TLS and HTTP/2, once gRPC has negotiated the protocol. */
+  /**
+   * Inserts the rewriter between TLS and HTTP/2, and adds a {@link HalfClosedStreamResetter}, once
+   * gRPC has negotiated the protocol.
+   */
   private static final class Installer extends ChannelInboundHandlerAdapter {
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
+    public void channelRead(ChannelHandlerContext context, Object message) throws Http2Exception {
       context.fireChannelRead(message);
       ChannelHandlerContext http2 = context.pipeline().context(Http2ConnectionHandler.class);
       if (http2 != null && !context.isRemoved()) {
         context.pipeline().addBefore(http2.name(), null, new ResetCodeRewriter()).remove(this);
+        HalfClosedStreamResetter.addToConnection(http2);
       }
     }
   }

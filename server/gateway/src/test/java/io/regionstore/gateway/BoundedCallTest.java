@@ -20,6 +20,8 @@ import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.ServerChannel;
 import io.regionstore.rpc.NettyRuntime;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -72,9 +74,11 @@ class BoundedCallTest {
   void startServer() throws IOException {
     var interceptor =
         new RejectionInterceptor(memory, runtime.getNettyEventLoop(), pendingBytes::get);
+    var channelFactory =
+        new ReflectiveChannelFactory<ServerChannel>(runtime.getServerChannelClass());
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .channelType(runtime.getServerChannelClass())
+            .channelFactory(() -> ResetCodeRewriter.addToConnections(channelFactory.newChannel()))
             .bossEventLoopGroup(runtime.getNettyEventLoop())
             .workerEventLoopGroup(runtime.getNettyEventLoop())
             .directExecutor()
@@ -144,6 +148,20 @@ class BoundedCallTest {
     assertThatThrownBy(() -> sendPing("x".repeat(3 << 20)))
         .hasMessageStartingWith("INVALID_ARGUMENT")
         .hasMessageEndingWith("the limit is 2097152");
+    awaitEmptyPools();
+  }
+
+  @Test
+  void releasesClientStreamOfCallRejectedDuringUpload() {
+    String name = "x".repeat(30 << 20);
+    for (int callIndex = 0; callIndex < 3; callIndex++) {
+      assertThatThrownBy(() -> sendPing(name)).hasMessageStartingWith("INVALID_ARGUMENT");
+    }
+    assertThat(sendPing("")).isEqualTo(PingAndWarmResponse.getDefaultInstance());
+
+    // A graceful shutdown completes only when the connection has no open stream.
+    channel.shutdown();
+    await().until(channel::isTerminated);
     awaitEmptyPools();
   }
 
