@@ -144,6 +144,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [One read of many large rows killed the gateway](gateway-read-of-large-rows-exhausts-heap.md)
 - [Without masters, the gateway's shards that had no call yet failed all reads](gateway-shard-fails-without-masters.md)
 - [Concurrent batches, or a backlog during an outage, killed or hung the gateway](gateway-write-backlog-exhausts-memory.md)
+- [After many retention changes, one get stops all region servers](get-after-retention-changes-stops-region-servers.md)
 - [Latency from the master reveals expired cells](heartbeat-latency-reveals-expired-cells.md)
 - [A leading coordinator whose disk hangs stays ready, and a restart of another stops the quorum](hung-coordinator-stays-leader.md)
 - [Import and export failed without an active master](import-and-export-need-a-master.md)
@@ -184,6 +185,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A recovering server regains more load than it can carry evenly](recovering-server-regains-too-much-load.md)
 - [A recycled store file kept the end of a deleted one](recycled-file-keeps-deleted-bytes.md)
 - [A refused clone or undrop has taken effect](refused-clone-takes-effect.md)
+- [Batches that the gateway rejects keep their streams and exhaust the Java client's memory](rejected-batches-retain-client-memory.md)
 - [Raising an age limit returned rows that reads had omitted](relaxed-age-limit-returns-expired-rows.md)
 - [Removing a line from the host list made intact disks count as lost](renamed-file-servers-lose-intact-disks.md)
 - [When a corrected clock error recurs, an increment overwrites a live counter](repeated-clock-error-overwrites-counter.md)
@@ -221,6 +223,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [After a purge, `table undrop` restores an older table](undrop-restores-an-older-table.md)
 - [One small batch with an unknown family killed the gateway](unknown-family-in-batch-kills-gateway.md)
 - [After a corrected clock jump, failovers give unknown outcomes](unknown-outcomes-after-corrected-clock-jump.md)
+- [One client's unread streams make other clients' scans fail](unread-streams-block-other-scans.md)
 - [One batch of small mutations exhausts the heap of every region server](write-batch-exhausts-heap.md)
 - [The write right sufficed to delete all rows](write-right-deletes-all-rows.md)
 - [After a server's pause, a put starts past its deadline](write-starts-after-its-deadline.md)
