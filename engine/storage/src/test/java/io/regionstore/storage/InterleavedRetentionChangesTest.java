@@ -1,17 +1,19 @@
 package io.regionstore.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.storage.TestData.Cell;
+import io.regionstore.storage.TestData.DeleteColumn;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Tag;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of a row that was written after each of many changes of its retention rule. */
 class InterleavedRetentionChangesTest {
@@ -23,7 +25,6 @@ class InterleavedRetentionChangesTest {
   private final TestRegion region = new TestRegion(fixture, KeyRange.ALL);
 
   @Test
-  @Tag("expected-failure")
   void readsRowWithoutOneCopyPerRetentionVersion() {
     region.writeRow("row", new Cell(1, "q", fixture.nowMicros, "v".repeat(VALUE_BYTES)));
     for (int ageDays = 1; ageDays <= CHANGE_COUNT; ageDays++) {
@@ -37,7 +38,35 @@ class InterleavedRetentionChangesTest {
     long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
 
     assertThat(cells).hasSize(CHANGE_COUNT + 1);
-    assertThatThrownBy(() -> assertThat(allocatedBytes).isLessThan(100L * VALUE_BYTES))
-        .isInstanceOf(AssertionError.class);
+    assertThat(allocatedBytes).isLessThan(100L * VALUE_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsFlushesAndCompactsLargeRowWithDeleteInEachRetentionVersion(boolean isOneColumn) {
+    int changeCount = 5_000;
+    int cellCount = 200_000;
+    List<Cell> cells =
+        IntStream.range(0, cellCount)
+            .mapToObj(
+                index ->
+                    new Cell(
+                        1, isOneColumn ? "q" : "q" + (cellCount + index), cellCount - index, "v"))
+            .toList();
+    region.writeRow("row", cells.toArray(Cell[]::new));
+    for (Cell cell : cells.subList(0, changeCount)) {
+      fixture.changeRule(1, TestData.limitVersions(cellCount + (int) cell.timestampMicros()));
+      region.writeRow(
+          "row",
+          new DeleteColumn(
+              1, cell.qualifier(), cell.timestampMicros(), cell.timestampMicros() + 1));
+    }
+
+    List<Cell> expectedCells = cells.subList(changeCount, cellCount);
+    assertThat(region.readRow("row")).isEqualTo(expectedCells);
+    region.flushMemtables();
+    assertThat(region.readRow("row")).isEqualTo(expectedCells);
+    region.compactFiles(0, region.files.size());
+    assertThat(region.readRow("row")).isEqualTo(expectedCells);
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RetentionRule;
-import io.regionstore.protocol.RetentionRules;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.storage.TestData.Cell;
 import java.lang.management.ManagementFactory;
@@ -64,7 +63,7 @@ class RetiredRulesTest {
 
       region.writeRow("row-" + trial, expectedCells.toArray(Cell[]::new));
       for (int count = random.nextInt(1, 6); count > 0; count--) {
-        RetentionRule rule = createRandomRule(3);
+        RetentionRule rule = TestData.createRandomRule(random, 3, 25);
         fixture.changeRule(1, rule);
         fixture.nowMicros += random.nextInt(5);
         List<Cell> previousCells = List.copyOf(expectedCells);
@@ -74,21 +73,6 @@ class RetiredRulesTest {
       fixture.changeRule(1, TestData.KEEP_ALL);
       assertThat(region.readRow("row-" + trial)).isEqualTo(expectedCells);
     }
-  }
-
-  private RetentionRule createRandomRule(int depth) {
-    if (depth == 0) {
-      return random.nextBoolean()
-          ? TestData.limitVersions(random.nextInt(1, 25))
-          : TestData.limitAge(random.nextInt(1, 80));
-    }
-
-    RetentionRules.Builder operands =
-        RetentionRules.newBuilder()
-            .addRules(createRandomRule(depth - 1))
-            .addRules(createRandomRule(random.nextInt(depth)));
-    RetentionRule.Builder rule = RetentionRule.newBuilder();
-    return (random.nextInt(3) == 0 ? rule.setAnyOf(operands) : rule.setAllOf(operands)).build();
   }
 
   private boolean isExpired(RetentionRule rule, int versionIndex, Cell cell) {

@@ -12,6 +12,7 @@ import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.RetentionRules;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
@@ -19,6 +20,7 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 
 /** Builds keys, schemas and mutations. Each character of a string represents one byte. */
 public final class TestData {
@@ -70,6 +72,22 @@ public final class TestData {
 
   public static RetentionRule limitAge(long maxAgeMicros) {
     return RetentionRule.newBuilder().setMaxAgeMicros(maxAgeMicros).build();
+  }
+
+  /** Returns a rule whose version limits are below {@code versionBound}, and ages below 80. */
+  static RetentionRule createRandomRule(Random random, int depth, int versionBound) {
+    if (depth == 0) {
+      return random.nextBoolean()
+          ? limitVersions(random.nextInt(1, versionBound))
+          : limitAge(random.nextInt(1, 80));
+    }
+
+    RetentionRules.Builder operands =
+        RetentionRules.newBuilder()
+            .addRules(createRandomRule(random, depth - 1, versionBound))
+            .addRules(createRandomRule(random, random.nextInt(depth), versionBound));
+    RetentionRule.Builder rule = RetentionRule.newBuilder();
+    return (random.nextInt(3) == 0 ? rule.setAnyOf(operands) : rule.setAllOf(operands)).build();
   }
 
   /** Returns a schema whose families have the ids 1, 2 and so on. */

@@ -273,7 +273,7 @@ public final class RowReader {
     return Slice.wrap(cellBuffer);
   }
 
-  /** Counts the merges, beyond one, that the retention versions of the merger's row need. */
+  /** Counts the work, beyond one merge, that the retention versions of the merger's row need. */
   private void chargeRetiredRules(CellFilter filter, RequestContext context) {
     long copiedBytes = merger.estimateRetirementBytes(filter);
     if (copiedBytes > ReadContext.LONG_STEP_BYTES) {

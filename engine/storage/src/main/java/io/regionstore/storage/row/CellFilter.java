@@ -42,6 +42,10 @@ public record CellFilter(
 
   /** The columns from {@code firstColumn} to the end of its row or family, or that column alone. */
   record Span(Column firstColumn, Extent extent) {
+    boolean startsAfter(MutationCursor cell) {
+      return extent != Extent.ROW && firstColumn.compareTo(cell) > 0;
+    }
+
     boolean contains(MutationCursor cell) {
       return switch (extent) {
         case ROW -> true;

@@ -2,12 +2,11 @@ package io.regionstore.storage.row;
 
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.MutationCursor;
-import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
+import io.regionstore.storage.row.ColumnCursor.ColumnDelta;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the values that a later retention version deletes from one row whose retention versions
@@ -17,56 +16,78 @@ import org.jspecify.annotations.Nullable;
  * also covers all older versions, and otherwise remains with an empty value.
  */
 final class DeletedValueEraser {
-  private final List<DeltaReader> newerDeletes = new ArrayList<>();
+  private final TimestampSet undeletedVersions = new TimestampSet();
+  private final MutationCursor mutation = new MutationCursor();
 
-  /**
-   * Rewrites the delta from {@code offset} to the end of {@code output}, which is older than the
-   * deltas of earlier calls.
-   */
-  void eraseDeletedValues(ByteWriter output, int offset) {
-    if (!newerDeletes.isEmpty()) {
-      var original = Slice.wrap(Arrays.copyOfRange(output.getArray(), offset, output.getLength()));
-      output.truncate(offset);
-      writeWithoutDeletedValues(original, output);
+  /** The rewritten deltas, newest first. */
+  private final List<ByteWriter> deltaOutputs = new ArrayList<>();
+
+  private DeletedValueEraser() {}
+
+  /** Rewrites the stored row from {@code offset} to the end of {@code output}. */
+  static void eraseDeletedValues(ByteWriter output, int offset) {
+    var storedRow = new Slice();
+    storedRow.set(output.getArray(), offset, output.getLength() - offset);
+    var row = new DeltaMerger();
+    row.addOlderValue(storedRow, null);
+    List<DeltaReader> readers = row.listReaders(0);
+    if (readers.stream().limit(readers.size() - 1).noneMatch(DeltaReader::hasDelete)) {
+      return;
     }
 
-    var delta = new Slice();
-    delta.set(output.getArray(), offset, output.getLength() - offset);
-    var reader = new DeltaReader();
-    reader.reset(delta, 0, null);
-    if (reader.hasDelete()) {
-      newerDeletes.add(reader);
+    Iterator<ByteWriter> deltas = new DeletedValueEraser().rewriteDeltas(readers).iterator();
+    output.truncate(offset);
+    for (DeltaReader reader : readers) {
+      ByteWriter delta = deltas.next();
+      RetentionVersions.writeRetentionVersion(
+          output,
+          reader.getRetentionVersion(),
+          () -> output.writeBytes(delta.getArray(), 0, delta.getLength()));
     }
   }
 
-  private void writeWithoutDeletedValues(Slice delta, ByteWriter output) {
-    newerDeletes.forEach(DeltaReader::rewindDeletes);
-    var mutation = new MutationCursor();
-    mutation.reset(delta.getArray(), delta.getOffset(), delta.getLength());
-    while (mutation.advance()) {
-      MutationCursor delete =
-          mutation.getType() == MutationType.SET_CELL ? findDelete(mutation) : null;
-      if (delete == null) {
-        output.writeBytes(mutation.getArray(), mutation.getOffset(), mutation.getLength());
-      } else if (delete.getType() == MutationType.DELETE_COLUMN
-          && delete.getTimestampMicros() > 0) {
-        PackedMutations.writeSetCell(
-            output,
-            mutation.getFamilyId(),
-            mutation.copyQualifier(),
-            mutation.getTimestampMicros(),
-            Bytes.EMPTY);
+  private List<ByteWriter> rewriteDeltas(List<DeltaReader> readers) {
+    for (DeltaReader reader : readers) {
+      deltaOutputs.add(reader.copyDeletes());
+    }
+
+    for (var columns = new ColumnCursor(readers, CellFilter.KEEP_ALL.spans());
+        columns.advance(); ) {
+      rewriteColumn(columns.getDeltas());
+    }
+
+    return deltaOutputs;
+  }
+
+  private void rewriteColumn(List<ColumnDelta> deltas) {
+    undeletedVersions.reset(deltas);
+    for (int slot = 0; slot < undeletedVersions.getSlotCount(); slot++) {
+      undeletedVersions.addSlot(slot);
+    }
+
+    long minRetainedMicros = 0;
+    for (ColumnDelta delta : deltas) {
+      delta.cells.resetCursor(mutation);
+      while (mutation.advance() && mutation.getTimestampMicros() >= minRetainedMicros) {
+        writeCell(deltaOutputs.get(delta.deltaIndex));
+      }
+
+      undeletedVersions.applyDeletes(delta.deletes);
+      for (delta.deletes.resetCursor(mutation); mutation.advance(); ) {
+        if (mutation.getTimestampMicros() <= 0) {
+          minRetainedMicros = Math.max(minRetainedMicros, mutation.getEndTimestampMicros());
+        }
       }
     }
   }
 
-  private @Nullable MutationCursor findDelete(MutationCursor cell) {
-    for (DeltaReader reader : newerDeletes) {
-      if (reader.masksCell(cell)) {
-        return reader.delete;
-      }
+  private void writeCell(ByteWriter output) {
+    long timestampMicros = mutation.getTimestampMicros();
+    if (undeletedVersions.containsSlot(undeletedVersions.findSlot(timestampMicros))) {
+      output.writeBytes(mutation.getArray(), mutation.getOffset(), mutation.getLength());
+    } else {
+      PackedMutations.writeSetCell(
+          output, mutation.getFamilyId(), mutation.copyQualifier(), timestampMicros, Bytes.EMPTY);
     }
-
-    return null;
   }
 }

@@ -5,10 +5,12 @@ import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.read.StoredValues;
 import io.regionstore.storage.read.ValueSink;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeltaMerger implements ValueSink {
   private static final int NO_READER = -1;
+  private static final int REPLAYED_DELTA_COST_BYTES = 128;
 
   /** Newest first. Those from {@code readerCount} on are spare. */
   private DeltaReader[] readers = new DeltaReader[0];
@@ -69,8 +72,10 @@ public final class DeltaMerger implements ValueSink {
       return;
     }
     if (readerCount == readers.length) {
-      readers = Arrays.copyOf(readers, readerCount + 1);
-      readers[readerCount] = new DeltaReader();
+      readers = Arrays.copyOf(readers, readerCount + 1 + readerCount / 2);
+      for (int index = readerCount; index < readers.length; index++) {
+        readers[index] = new DeltaReader();
+      }
     }
     readers[readerCount++].reset(delta, retentionVersion, cellIndex);
     maxRetentionVersion = Math.max(maxRetentionVersion, retentionVersion);
@@ -112,23 +117,19 @@ public final class DeltaMerger implements ValueSink {
   }
 
   /**
-   * Returns an upper bound on the bytes that applying the retired rules of {@code filter} copies.
-   * Each retention version of the row is merged together with all older ones.
+   * Returns the cost of applying the retired rules of {@code filter}, in bytes that take as long to
+   * merge. The cost of a mutation is logarithmic in the number of deltas.
    */
   public long estimateRetirementBytes(CellFilter filter) {
-    int currentVersion = RetentionVersions.getCurrent(filter.retention().schema());
-    long olderBytes = 0;
-    long copiedBytes = 0;
-    for (int index = readerCount - 1;
-        index >= 0 && getRetentionVersion(index) < currentVersion;
-        index--) {
-      olderBytes += readers[index].getCells().getLength();
-      if (index == 0 || getRetentionVersion(index - 1) != getRetentionVersion(index)) {
-        copiedBytes += olderBytes;
-      }
+    int startIndex = RetentionVersions.findFirstReplayedDelta(this, filter);
+    long sizeBytes = 0;
+    for (int index = startIndex; index < readerCount; index++) {
+      sizeBytes += readers[index].getCells().getLength();
     }
 
-    return copiedBytes;
+    int deltaCount = readerCount - startIndex;
+    return (sizeBytes + (long) REPLAYED_DELTA_COST_BYTES * deltaCount)
+        * (Integer.SIZE - Integer.numberOfLeadingZeros(deltaCount));
   }
 
   /** Returns the encoded size of the retired rules that were combined since the last call. */
@@ -136,12 +137,24 @@ public final class DeltaMerger implements ValueSink {
     return ruleCombiner == null ? 0 : ruleCombiner.takeCombinedBytes();
   }
 
-  RetiredRuleCombiner getRuleCombiner() {
-    if (ruleCombiner == null) {
-      ruleCombiner = new RetiredRuleCombiner();
+  /** Returns the combiner for {@code schema}, which is kept until a row has another schema. */
+  @SuppressWarnings("ReferenceEquality") // A comparison of contents would read every retired rule.
+  RetiredRuleCombiner getRuleCombiner(TableSchema schema) {
+    if (ruleCombiner == null || ruleCombiner.getSchema() != schema) {
+      ruleCombiner = new RetiredRuleCombiner(schema);
     }
 
     return ruleCombiner;
+  }
+
+  /** Replaces the combiner, so that a merger of one row uses the cache of earlier rows. */
+  void setRuleCombiner(RetiredRuleCombiner newRuleCombiner) {
+    ruleCombiner = newRuleCombiner;
+  }
+
+  /** Returns the readers of the deltas from {@code startIndex} on, newest first. */
+  List<DeltaReader> listReaders(int startIndex) {
+    return Arrays.asList(readers).subList(startIndex, readerCount);
   }
 
   int getRetentionVersion(int deltaIndex) {
@@ -336,7 +349,7 @@ public final class DeltaMerger implements ValueSink {
     for (int spanIndex = 0; spanIndex < filter.spans().size(); spanIndex++) {
       CellFilter.Span span = filter.spans().get(spanIndex);
       if (span.extent() != CellFilter.Extent.ROW) {
-        skipCells(cell -> span.firstColumn().compareTo(cell) > 0);
+        skipCells(span::startsAfter);
       }
       int index = findFirstCell();
       while (index != NO_READER && span.contains(readers[index].cell)) {

@@ -1,7 +1,9 @@
 package io.regionstore.storage.row;
 
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
+import io.regionstore.protocol.PackedMutations;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,17 @@ public final class DeltaReader {
   /** Returns all cells of the delta, wherever the cursor is. */
   Slice getCells() {
     return cells;
+  }
+
+  /** Returns a copy of all deletes of the delta, with capacity for its cells. */
+  ByteWriter copyDeletes() {
+    var output = new ByteWriter(1 + cells.getEndOffset() - deletesOffset);
+    if (hasRowDelete) {
+      PackedMutations.writeDeleteRow(output);
+    }
+
+    output.writeBytes(cells.getArray(), deletesOffset, cells.getOffset() - deletesOffset);
+    return output;
   }
 
   int getRetentionVersion() {

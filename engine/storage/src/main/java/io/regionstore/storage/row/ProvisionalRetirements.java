@@ -23,13 +23,13 @@ public final class ProvisionalRetirements {
   }
 
   private final CellFilter filter;
-  private final CellFilter earliestFilter;
+  private final RetiredRuleCombiner rules;
+  private final RetiredRuleCombiner earliestRules;
 
   private ProvisionalRetirements(CellFilter filter, TableSchema earliestSchema) {
     this.filter = filter.forRewriteOfSameColumns(filter.retention());
-    earliestFilter =
-        filter.forRewriteOfSameColumns(
-            new Retention(earliestSchema, filter.retention().nowMicros()));
+    rules = new RetiredRuleCombiner(filter.retention().schema());
+    earliestRules = new RetiredRuleCombiner(earliestSchema);
   }
 
   /**
@@ -104,37 +104,32 @@ public final class ProvisionalRetirements {
   }
 
   /**
-   * Returns the columns whose survivors differ after any retirement. Equal final cells would not
-   * suffice: a time between the minimum and the provisional one can give a third result.
+   * Returns the columns whose survivors differ before any of their deltas, or at the end. Equal
+   * final cells would not suffice: a time between the minimum and the provisional one can give a
+   * third result.
    */
   private Set<ColumnKey> findAffectedColumns(Slice storedRow) {
     var columns = new HashSet<ColumnKey>();
-    DeltaMerger row = createMerger(storedRow);
-    DeltaMerger earliestRow = createMerger(storedRow);
-    while (RetentionVersions.hasRetiredVersion(row, filter)) {
-      collectDifferingColumns(
-          openMutations(RetentionVersions.applyOldestRetiredRules(row, filter)),
-          openMutations(RetentionVersions.applyOldestRetiredRules(earliestRow, earliestFilter)),
-          columns);
-    }
-    return columns;
-  }
+    var replayer =
+        new ColumnReplayer(
+            createMerger(storedRow).listReaders(0),
+            filter,
+            (column, startVersion, endVersion, versions) -> {
+              int familyId = column.getFamilyId();
+              int count = rules.countExpiredVersions(familyId, startVersion, endVersion, versions);
+              if (count
+                  != earliestRules.countExpiredVersions(
+                      familyId, startVersion, endVersion, versions)) {
+                columns.add(new ColumnKey(familyId, ByteBuffer.wrap(column.copyQualifier())));
+              }
 
-  private static void collectDifferingColumns(
-      MutationCursor left, MutationCursor right, Set<ColumnKey> columns) {
-    boolean hasLeft = left.advance();
-    boolean hasRight = right.advance();
-    while (hasLeft || hasRight) {
-      int order =
-          hasLeft && hasRight
-              ? Canonicalizer.compareMutations(left, right)
-              : Boolean.compare(hasRight, hasLeft);
-      if (order != 0) {
-        columns.add(new ColumnKey(order < 0 ? left : right));
-      }
-      hasLeft = order <= 0 ? left.advance() : hasLeft;
-      hasRight = order >= 0 ? right.advance() : hasRight;
+              return count;
+            });
+    while (replayer.replayNextColumn()) {
+      // The counter collects the columns.
     }
+
+    return columns;
   }
 
   /** Applies and removes the deletes of the whole row, of families and of whole columns. */
@@ -181,8 +176,9 @@ public final class ProvisionalRetirements {
   }
 
   /** Returns a merger of the non-empty {@code storedRows}, which are ordered newest first. */
-  private static DeltaMerger createMerger(Slice... storedRows) {
+  private DeltaMerger createMerger(Slice... storedRows) {
     var merger = new DeltaMerger();
+    merger.setRuleCombiner(rules);
     for (Slice storedRow : storedRows) {
       if (storedRow.getLength() > 0) {
         merger.addOlderValue(storedRow, null);
@@ -193,7 +189,7 @@ public final class ProvisionalRetirements {
 
   private static MutationCursor openMutations(Slice delta) {
     var cursor = new MutationCursor();
-    cursor.reset(delta.getArray(), delta.getOffset(), delta.getLength());
+    delta.resetCursor(cursor);
     return cursor;
   }
 }

@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 public final class RetentionVersions {
   private static final int LENGTH_OFFSET = PackedMutations.RETENTION_VERSION_BYTES - Integer.BYTES;
 
+  /** {@link DeltaMerger} compares all of its deltas for each cell. */
+  private static final int MAX_MERGE_WIDTH = 16;
+
   private RetentionVersions() {}
 
   /** Returns the retention version of a write under {@code schema}. */
@@ -99,8 +102,7 @@ public final class RetentionVersions {
   }
 
   /** Appends a header and the delta that {@code deltaWriter} appends, unless that is empty. */
-  private static void writeRetentionVersion(
-      ByteWriter output, int retentionVersion, Runnable deltaWriter) {
+  static void writeRetentionVersion(ByteWriter output, int retentionVersion, Runnable deltaWriter) {
     int offset = output.getLength();
     PackedMutations.writeRetentionVersion(output, retentionVersion, 0);
     deltaWriter.run();
@@ -117,37 +119,50 @@ public final class RetentionVersions {
    * survived.
    */
   static void applyRetiredRules(DeltaMerger row, CellFilter filter) {
-    while (hasRetiredVersion(row, filter)) {
-      applyOldestRetiredRules(row, filter);
+    int startIndex = findFirstReplayedDelta(row, filter);
+    if (startIndex == row.getDeltaCount()) {
+      return;
     }
+
+    TableSchema schema = filter.retention().schema();
+    RetiredRuleCombiner rules = row.getRuleCombiner(schema);
+    var replayer =
+        new ColumnReplayer(
+            row.listReaders(startIndex),
+            filter,
+            (column, startVersion, endVersion, versions) ->
+                rules.countExpiredVersions(
+                    column.getFamilyId(), startVersion, endVersion, versions));
+    var survivors = new ByteWriter(0);
+    while (replayer.replayNextColumn()) {
+      replayer.writeSurvivors(survivors);
+    }
+
+    row.replaceOldestDeltas(startIndex, Slice.wrap(survivors), getCurrent(schema));
+  }
+
+  /**
+   * Returns the index of the newest delta that {@link #applyRetiredRules} replaces, or the number
+   * of deltas. A filter that lacks the retired rules can also meet one delta per retention version.
+   */
+  static int findFirstReplayedDelta(DeltaMerger row, CellFilter filter) {
+    if (row.getDeltaCount() > MAX_MERGE_WIDTH && row.isNewerThanSchema(filter)) {
+      return 0;
+    }
+
+    int currentVersion = getCurrent(filter.retention().schema());
+    int index = row.getDeltaCount();
+    while (index > 0 && row.getRetentionVersion(index - 1) < currentVersion) {
+      index--;
+    }
+
+    return index;
   }
 
   static boolean hasRetiredVersion(DeltaMerger row, CellFilter filter) {
     return row.getDeltaCount() > 0
         && row.getRetentionVersion(row.getDeltaCount() - 1)
             < getCurrent(filter.retention().schema());
-  }
-
-  /** Replaces the oldest retention version of {@code row} by its survivors, and returns them. */
-  static Slice applyOldestRetiredRules(DeltaMerger row, CellFilter filter) {
-    TableSchema schema = filter.retention().schema();
-    int startIndex = row.getDeltaCount() - 1;
-    int retentionVersion = row.getRetentionVersion(startIndex);
-    while (startIndex > 0 && row.getRetentionVersion(startIndex - 1) <= retentionVersion) {
-      startIndex--;
-    }
-    int endVersion =
-        startIndex == 0
-            ? getCurrent(schema)
-            : Math.min(getCurrent(schema), row.getRetentionVersion(startIndex - 1));
-    var survivors = new ByteWriter(0);
-    row.selectDeltas(startIndex, row.getDeltaCount())
-        .writeCells(
-            survivors,
-            filter.forRewriteOfSameColumns(
-                row.getRuleCombiner().combineRules(schema, retentionVersion, endVersion)));
-    row.replaceOldestDeltas(startIndex, Slice.wrap(survivors), endVersion);
-    return Slice.wrap(survivors);
   }
 
   /**
@@ -157,7 +172,8 @@ public final class RetentionVersions {
    * that they would count.
    */
   static void writeEachRetentionVersion(DeltaMerger row, ByteWriter output, CellFilter filter) {
-    var eraser = new DeletedValueEraser();
+    int offset = output.getLength();
+    int versionCount = 0;
     int endIndex = 0;
     for (int startIndex = 0; startIndex < row.getDeltaCount(); startIndex = endIndex) {
       int retentionVersion = row.getRetentionVersion(startIndex);
@@ -170,11 +186,12 @@ public final class RetentionVersions {
       writeRetentionVersion(
           output,
           retentionVersion,
-          () -> {
-            int offset = output.getLength();
-            deltas.writeSingleRetentionVersion(output, retentionVersionFilter);
-            eraser.eraseDeletedValues(output, offset);
-          });
+          () -> deltas.writeSingleRetentionVersion(output, retentionVersionFilter));
+      versionCount++;
+    }
+
+    if (versionCount > 1) {
+      DeletedValueEraser.eraseDeletedValues(output, offset);
     }
   }
 

@@ -5,44 +5,60 @@ import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Combines consecutive retired rules, so that a row without a write between them is merged once.
+ * Evaluates any range of consecutive retired rules of one schema in logarithmic time.
  *
  * <p>A rule removes only the oldest versions of a column, which changes the version number of no
- * remaining cell. Applying rules in sequence therefore equals applying their union.
+ * remaining cell. Applying rules in sequence therefore equals applying their union. A range is
+ * divided into aligned blocks whose lengths are powers of two, and each block's union is cached.
  *
- * <p>It caches the results for one schema, and is used by one thread at a time.
+ * <p>It is used by one thread at a time.
  */
 final class RetiredRuleCombiner {
-  /** Bounds the encoded size of the cached rules. */
-  private static final int MAX_CACHED_BYTES = 256 << 10;
+  private record Block(Map<Integer, ExpiryBoundary> boundariesByFamilyId) {}
 
-  private record VersionRange(int startVersion, int endVersion) {}
+  private record Query(int familyId, int startVersion, int endVersion, int newerVersionCount) {}
 
-  private final Map<VersionRange, Retention> retentionsByRange = new HashMap<>();
-  private @Nullable TableSchema cachedSchema;
-  private long cachedBytes;
+  private final TableSchema schema;
+
+  /** The midpoint of a block identifies it, so the index is its start plus its end version. */
+  private final @Nullable Block[] blocks;
+
+  /** Most columns of a wide row repeat the query of the preceding one. */
+  private @Nullable Query lastQuery;
+
+  private long lastCutoffMicros;
   private long combinedBytes;
 
-  /** Returns the union of the rules of the retention versions in [startVersion, endVersion). */
-  @SuppressWarnings("ReferenceEquality") // A comparison of contents would read every retired rule.
-  Retention combineRules(TableSchema schema, int startVersion, int endVersion) {
-    if (schema != cachedSchema || cachedBytes > MAX_CACHED_BYTES) {
-      cachedSchema = schema;
-      cachedBytes = 0;
-      retentionsByRange.clear();
+  RetiredRuleCombiner(TableSchema schema) {
+    this.schema = schema;
+    blocks = new Block[2 * schema.getRetiredRulesCount()];
+  }
+
+  TableSchema getSchema() {
+    return schema;
+  }
+
+  /**
+   * Returns how many of a column's oldest {@code versions} the rules of the retention versions in
+   * [startVersion, endVersion) expire.
+   */
+  int countExpiredVersions(int familyId, int startVersion, int endVersion, TimestampSet versions) {
+    int low = 0;
+    int high = versions.getSize();
+    // The first probe is the oldest version, because usually none has expired.
+    for (int rank = 0; low < high; rank = (low + high) >>> 1) {
+      var query = new Query(familyId, startVersion, endVersion, versions.getSize() - 1 - rank);
+      if (versions.getTimestampMicros(rank) < getCutoffMicros(query)) {
+        low = rank + 1;
+      } else {
+        high = rank;
+      }
     }
 
-    return retentionsByRange.computeIfAbsent(
-        new VersionRange(startVersion, endVersion),
-        range -> {
-          TableSchema rules = buildUnion(schema, range);
-          cachedBytes += rules.getSerializedSize();
-          return new Retention(rules, ExpiryBoundary.EVALUATION_TIME_MICROS);
-        });
+    return low;
   }
 
   /** Returns the encoded size of the rules that cache misses have read since the last call. */
@@ -52,10 +68,42 @@ final class RetiredRuleCombiner {
     return sizeBytes;
   }
 
-  private TableSchema buildUnion(TableSchema schema, VersionRange range) {
-    var boundariesByFamilyId = new TreeMap<Integer, ExpiryBoundary>();
-    for (RetiredRules retired :
-        schema.getRetiredRulesList().subList(range.startVersion(), range.endVersion())) {
+  private long getCutoffMicros(Query query) {
+    if (query.equals(lastQuery)) {
+      return lastCutoffMicros;
+    }
+
+    long cutoffMicros = 0;
+    for (int version = query.startVersion(); version < query.endVersion(); ) {
+      int length =
+          Integer.lowestOneBit(version | Integer.highestOneBit(query.endVersion() - version));
+      ExpiryBoundary boundary =
+          getBlock(version, version + length).boundariesByFamilyId().get(query.familyId());
+      if (boundary != null) {
+        cutoffMicros = Math.max(cutoffMicros, boundary.getCutoffMicros(query.newerVersionCount()));
+      }
+
+      version += length;
+    }
+
+    lastQuery = query;
+    lastCutoffMicros = cutoffMicros;
+    return cutoffMicros;
+  }
+
+  private Block getBlock(int startVersion, int endVersion) {
+    Block block = blocks[startVersion + endVersion];
+    if (block == null) {
+      block = buildBlock(startVersion, endVersion);
+      blocks[startVersion + endVersion] = block;
+    }
+
+    return block;
+  }
+
+  private Block buildBlock(int startVersion, int endVersion) {
+    var boundariesByFamilyId = new HashMap<Integer, ExpiryBoundary>();
+    for (RetiredRules retired : schema.getRetiredRulesList().subList(startVersion, endVersion)) {
       combinedBytes += retired.getSerializedSize();
       for (FamilySchema family : retired.getRules().getFamiliesList()) {
         boundariesByFamilyId
@@ -64,10 +112,6 @@ final class RetiredRuleCombiner {
       }
     }
 
-    TableSchema.Builder union = TableSchema.newBuilder();
-    boundariesByFamilyId.forEach(
-        (familyId, boundary) ->
-            union.addFamiliesBuilder().setFamilyId(familyId).setRetention(boundary.buildRule()));
-    return union.build();
+    return new Block(boundariesByFamilyId);
   }
 }

@@ -2,6 +2,7 @@ package io.regionstore.storage.row;
 
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.MutationCursor;
 import java.util.Arrays;
 
 /** A reusable view of part of a byte array, compared in unsigned order. It copies nothing. */
@@ -106,5 +107,10 @@ public final class Slice implements Comparable<Slice> {
   /** Returns the lowest key above this one. */
   public byte[] createSuccessor() {
     return Bytes.createSuccessor(array, offset, length);
+  }
+
+  /** Positions {@code cursor} before the first of the packed mutations in this slice. */
+  void resetCursor(MutationCursor cursor) {
+    cursor.reset(array, offset, length);
   }
 }
