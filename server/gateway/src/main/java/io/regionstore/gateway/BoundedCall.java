@@ -13,26 +13,40 @@ import io.grpc.Status;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces the deadline and the memory limits of one call, whose messages are still encoded. The
  * handler receives the request once its parsed form fits in memory.
+ *
+ * <p>A status follows the responses, so a call that has ended holds them until its caller reads.
+ * When their pool fills, its stream is reset instead.
  */
 final class BoundedCall extends SimpleForwardingServerCall<InputStream, InputStream> {
   private static final int DECOMPRESSION_STEP_BYTES = 64 << 10;
 
+  /** The responses of running reads may need the rest of the pool. */
+  private static final double MAX_POOL_USAGE_AFTER_FAILURE = 0.125;
+
+  /** One call takes at most half of the pool, so it never causes its own reset. */
+  private static final double MAX_POOL_USAGE_AFTER_TIMEOUT = 0.75;
+
   private final RequestLimits limits;
   private final CallMemory memory;
-  private final Executor loop;
+  private final ScheduledExecutorService loop;
+  private final Duration clientTimeout;
+  private final RequestTracer tracer = RequestTracer.getCurrentTracer();
   private final Runnable admissionCheck;
   private final Context.CancellableContext context;
   private Listener<InputStream> handler = new Listener<>() {};
   private @Nullable ByteString request;
+  private @Nullable Future<?> unreadResponseCheck;
   private long receivedBytes;
   private long unsentBytes;
   private boolean isClosed;
@@ -43,18 +57,20 @@ final class BoundedCall extends SimpleForwardingServerCall<InputStream, InputStr
       RequestLimits limits,
       GatewayMemory gatewayMemory,
       ScheduledExecutorService loop,
+      Duration clientTimeout,
       Runnable admissionCheck) {
     super(call);
     this.limits = limits;
-    this.memory = new CallMemory(gatewayMemory, limits);
+    this.memory = new CallMemory(gatewayMemory, limits, tracer.getConnectionUsage());
+    this.clientTimeout = clientTimeout;
     this.loop = loop;
     this.admissionCheck = admissionCheck;
-    this.context = RequestTracer.getCurrentTracer().createCallContext(loop);
+    this.context = tracer.createCallContext(loop);
   }
 
   Listener<InputStream> startCall(
       ServerCallHandler<InputStream, InputStream> next, Metadata headers) {
-    RequestTracer.getCurrentTracer().setDataListener(this::recordReceivedBytes);
+    tracer.setDataListener(this::recordReceivedBytes);
     // It precedes the listeners of the handler, which would report CANCELLED.
     context.addListener(_ -> handleCancellation(), Runnable::run);
     runStep(
@@ -88,7 +104,33 @@ final class BoundedCall extends SimpleForwardingServerCall<InputStream, InputStr
       isClosed = true;
       request = null;
       memory.releaseRequest();
+      if (unsentBytes > CallMemory.CALL_OVERHEAD_BYTES) {
+        long timeoutNanos = clientTimeout.toNanos();
+        unreadResponseCheck =
+            loop.scheduleWithFixedDelay(
+                () -> resetStreamIfPoolExceeds(MAX_POOL_USAGE_AFTER_TIMEOUT),
+                timeoutNanos,
+                timeoutNanos,
+                TimeUnit.NANOSECONDS);
+      }
+      boolean isBlocked = unsentBytes > 0 && !isReady();
       super.close(status, trailers);
+      if (isBlocked && !status.isOk()) {
+        resetStreamIfPoolExceeds(MAX_POOL_USAGE_AFTER_FAILURE);
+      }
+    }
+  }
+
+  private void resetStreamIfPoolExceeds(double maxPoolUsage) {
+    if (memory.getResponsePoolUsage() > maxPoolUsage) {
+      tracer.resetStream();
+    }
+  }
+
+  private void releaseResources() {
+    memory.releaseAll();
+    if (unreadResponseCheck != null) {
+      unreadResponseCheck.cancel(/* mayInterruptIfRunning= */ false);
     }
   }
 
@@ -207,13 +249,13 @@ final class BoundedCall extends SimpleForwardingServerCall<InputStream, InputStr
     @Override
     public void onCancel() {
       isClosed = true;
-      memory.releaseAll();
+      releaseResources();
       cancelHandler();
     }
 
     @Override
     public void onComplete() {
-      memory.releaseAll();
+      releaseResources();
       context.close();
       handler.onComplete();
     }

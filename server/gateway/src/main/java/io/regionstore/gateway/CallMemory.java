@@ -8,7 +8,7 @@ import java.util.concurrent.Executor;
 /** The reservations of one call for its request and its unsent responses. */
 final class CallMemory {
   /** The objects of gRPC and the gateway for one call. */
-  private static final int CALL_OVERHEAD_BYTES = 4 << 10;
+  static final int CALL_OVERHEAD_BYTES = 4 << 10;
 
   private static final int MAX_SMALL_MESSAGE_BYTES = 128 << 10;
 
@@ -22,20 +22,24 @@ final class CallMemory {
 
   private final RequestLimits limits;
   private final long largeRequestCapacityBytes;
+  private final MemoryPool responsePool;
   private final MemoryPool.Reservation baseReservation;
   private final MemoryPool.Reservation largeRequestReservation;
   private final MemoryPool.Reservation parsedReservation;
   private final MemoryPool.Reservation responseReservation;
 
-  CallMemory(GatewayMemory memory, RequestLimits limits) {
+  CallMemory(GatewayMemory memory, RequestLimits limits, ConnectionUsage usage) {
     this.limits = limits;
     largeRequestCapacityBytes = memory.largeRequests.getCapacityBytes();
     baseReservation =
         (limits.isRowWrite() ? memory.writeCalls : memory.readCalls).createReservation();
     largeRequestReservation = memory.largeRequests.createReservation();
     parsedReservation =
-        (limits.isRowWrite() ? memory.parsedWrites : memory.parsedReads).createReservation();
-    responseReservation = memory.unsentResponses.createReservation();
+        limits.isRowWrite()
+            ? memory.parsedWrites.createReservation()
+            : memory.parsedReads.createReservation(usage);
+    responsePool = memory.unsentResponses;
+    responseReservation = responsePool.createReservation();
   }
 
   /**
@@ -83,6 +87,11 @@ final class CallMemory {
       // UNAVAILABLE would state that the call had no effect.
       throw new StoreException(ErrorCode.OUTCOME_UNKNOWN, responseReservation.describeExhaustion());
     }
+  }
+
+  /** Returns the fraction of the pool of unsent responses that all calls use. */
+  double getResponsePoolUsage() {
+    return (double) responsePool.getUsedBytes() / responsePool.getCapacityBytes();
   }
 
   void releaseRequest() {

@@ -80,6 +80,7 @@ public final class Gateway implements Service {
                 new CallTracerFactory(
                     runtime.getEnvironment().getEventLoop(), () -> getCurrentShard().getMetrics()))
             .addStreamTracerFactory(RequestTracer.FACTORY)
+            .addTransportFilter(ConnectionUsage.FILTER)
             .maxInboundMessageSize(RequestLimits.MAX_DATA_REQUEST_BYTES)
             .keepAliveTime(clientTimeoutNanos, TimeUnit.NANOSECONDS)
             .keepAliveTimeout(clientTimeoutNanos, TimeUnit.NANOSECONDS)
@@ -112,7 +113,11 @@ public final class Gateway implements Service {
               transports.get(index),
               readPermitCount,
               memory,
-              new RejectionInterceptor(memory, shardLoops.next(), this::sumPendingBytes),
+              new RejectionInterceptor(
+                  memory,
+                  shardLoops.next(),
+                  settings.get(GatewaySettings.CLIENT_TIMEOUT),
+                  this::sumPendingBytes),
               interceptors));
     }
     this.server = builder.fallbackHandlerRegistry(new ShardMethodRegistry()).build();

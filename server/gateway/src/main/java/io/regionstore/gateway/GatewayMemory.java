@@ -23,6 +23,9 @@ final class GatewayMemory {
   final MemoryPool smallPages;
   final MemoryPool largePages;
 
+  /** The pages of connections that hold few others, while the pool for their size is full. */
+  final MemoryPool sparePages;
+
   final MemoryPool unsentResponses;
 
   /** Bounds the operations in the shards' clients, which may outlive their cancelled calls. */
@@ -36,6 +39,7 @@ final class GatewayMemory {
     parsedReads = new MemoryPool("parsed reads", heapBytes / 16, heapBytes / 24);
     smallPages = new MemoryPool("small pages", heapBytes / 32, heapBytes / 64);
     largePages = new MemoryPool("large pages", heapBytes / 5, heapBytes / 10);
+    sparePages = new MemoryPool("spare pages", heapBytes / 32, Long.MAX_VALUE);
     unsentResponses = new MemoryPool("unsent responses", heapBytes / 3, heapBytes / 6);
     maxPendingBytes = heapBytes / 5;
   }

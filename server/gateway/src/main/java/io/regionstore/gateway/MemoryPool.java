@@ -1,18 +1,17 @@
 package io.regionstore.gateway;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 
 /**
- * A limit in bytes that all shards of a gateway share. Waiters are served in FIFO order.
- * Thread-safe.
+ * A limit in bytes that all shards of a gateway share. Waiters are served round-robin by owner, and
+ * in FIFO order within one. Thread-safe.
  */
 final class MemoryPool {
   private final String name;
   private final long capacityBytes;
   private final long maxReservationBytes;
-  private final SequencedSet<Reservation> waiters = new LinkedHashSet<>();
+  private final WaiterQueue<Object, Reservation> waiters = new WaiterQueue<>();
   private long usedBytes;
 
   /** A reservation counts as at most {@code maxReservationBytes}, so that one of any size fits. */
@@ -31,16 +30,25 @@ final class MemoryPool {
   }
 
   synchronized boolean hasWaiters() {
-    return !waiters.isEmpty();
+    return waiters.getElementCount() > 0;
   }
 
+  /** All reservations without an owner wait in one queue. */
   Reservation createReservation() {
-    return new Reservation();
+    return createReservation(this);
+  }
+
+  Reservation createReservation(Object owner) {
+    return new Reservation(owner);
   }
 
   private void grantWaiters() {
-    while (!waiters.isEmpty() && usedBytes + waiters.getFirst().requestedBytes <= capacityBytes) {
-      Reservation waiter = waiters.removeFirst();
+    while (hasWaiters()) {
+      Object owner = Objects.requireNonNull(waiters.findOwner(_ -> true));
+      if (usedBytes + waiters.getFirstElement(owner).requestedBytes > capacityBytes) {
+        return;
+      }
+      Reservation waiter = waiters.takeFirstElement(owner);
       waiter.reservedBytes = waiter.requestedBytes;
       usedBytes += waiter.reservedBytes;
       waiter.grantListener.run();
@@ -49,6 +57,8 @@ final class MemoryPool {
 
   /** A resizable share of the pool, initially empty. It is used on one event loop. */
   final class Reservation {
+    private final Object owner;
+
     // Guarded by the pool.
     private long reservedBytes;
     private long requestedBytes;
@@ -56,6 +66,10 @@ final class MemoryPool {
 
     /** Incremented by each release, which cancels the callback of an earlier grant. */
     private int generation;
+
+    private Reservation(Object owner) {
+      this.owner = owner;
+    }
 
     boolean tryResize(long sizeBytes) {
       return tryResize(sizeBytes, capacityBytes);
@@ -85,7 +99,7 @@ final class MemoryPool {
           int expectedGeneration = generation;
           requestedBytes = Math.min(sizeBytes, maxReservationBytes);
           grantListener = () -> loop.execute(() -> runUnlessReleased(expectedGeneration, callback));
-          waiters.add(this);
+          waiters.addElement(owner, this);
           return;
         }
       }
@@ -96,9 +110,7 @@ final class MemoryPool {
     void releaseBytes() {
       generation++;
       synchronized (MemoryPool.this) {
-        if (!waiters.isEmpty()) {
-          waiters.remove(this);
-        }
+        waiters.removeElement(owner, this);
         tryResize(0);
       }
     }

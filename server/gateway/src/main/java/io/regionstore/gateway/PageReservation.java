@@ -12,14 +12,16 @@ final class PageReservation {
   private static final int MAX_ORDINARY_PAGE_BYTES = 1 << 20;
 
   private final GatewayMemory memory;
+  private final ConnectionUsage usage;
   private MemoryPool pool;
   private MemoryPool.Reservation reservation;
   private long reservedBytes;
 
-  PageReservation(GatewayMemory memory) {
+  PageReservation(GatewayMemory memory, ConnectionUsage usage) {
     this.memory = memory;
+    this.usage = usage;
     pool = memory.smallPages;
-    reservation = pool.createReservation();
+    reservation = pool.createReservation(usage);
   }
 
   static long estimatePageBytes(ScanPage page) {
@@ -34,37 +36,62 @@ final class PageReservation {
    * because their call may have to wait for the memory of an earlier page before it can send them.
    */
   boolean tryResize(long sizeBytes, boolean isPrefetch) {
+    if (!tryResizeInRegularPool(sizeBytes, isPrefetch)
+        && (isPrefetch || !tryResizeInSparePool(sizeBytes))) {
+      return false;
+    }
+    setReservedBytes(sizeBytes);
+    return true;
+  }
+
+  /** As {@link MemoryPool.Reservation#acquireBytes}. */
+  void acquireBytes(long sizeBytes, Executor loop, Runnable callback) {
+    if (tryResize(sizeBytes, /* isPrefetch= */ false)) {
+      callback.run();
+    } else {
+      selectPool(sizeBytes);
+      setReservedBytes(sizeBytes);
+      reservation.acquireBytes(sizeBytes, loop, callback);
+    }
+  }
+
+  void releaseBytes() {
+    reservation.releaseBytes();
+    setReservedBytes(0);
+  }
+
+  private boolean tryResizeInRegularPool(long sizeBytes, boolean isPrefetch) {
     if (sizeBytes > reservedBytes) {
       selectPool(sizeBytes);
       if (reservedBytes == 0 && pool.hasWaiters()) {
         return false;
       }
     }
-    if (!reservation.tryResize(sizeBytes, pool.getCapacityBytes() / (isPrefetch ? 2 : 1))) {
+    return reservation.tryResize(sizeBytes, pool.getCapacityBytes() / (isPrefetch ? 2 : 1));
+  }
+
+  private boolean tryResizeInSparePool(long sizeBytes) {
+    if (usage.pageBytes - reservedBytes > memory.sparePages.getCapacityBytes() / 8) {
       return false;
     }
-    reservedBytes = sizeBytes;
-    return true;
+    setPool(memory.sparePages);
+    return reservation.tryResize(sizeBytes);
   }
 
-  /** As {@link MemoryPool.Reservation#acquireBytes}. */
-  void acquireBytes(long sizeBytes, Executor loop, Runnable callback) {
-    selectPool(sizeBytes);
+  private void setReservedBytes(long sizeBytes) {
+    usage.pageBytes += sizeBytes - reservedBytes;
     reservedBytes = sizeBytes;
-    reservation.acquireBytes(sizeBytes, loop, callback);
-  }
-
-  void releaseBytes() {
-    reservation.releaseBytes();
-    reservedBytes = 0;
   }
 
   private void selectPool(long sizeBytes) {
-    MemoryPool newPool = sizeBytes <= MAX_SMALL_PAGE_BYTES ? memory.smallPages : memory.largePages;
+    setPool(sizeBytes <= MAX_SMALL_PAGE_BYTES ? memory.smallPages : memory.largePages);
+  }
+
+  private void setPool(MemoryPool newPool) {
     if (!newPool.equals(pool)) {
       releaseBytes();
       pool = newPool;
-      reservation = newPool.createReservation();
+      reservation = newPool.createReservation(usage);
     }
   }
 }

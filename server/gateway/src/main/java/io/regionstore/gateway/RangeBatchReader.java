@@ -24,7 +24,7 @@ final class RangeBatchReader {
   /** The read of the first page of a range. */
   private final class RangeRead {
     final KeyRange range;
-    final PageReservation reservation = new PageReservation(memory);
+    final PageReservation reservation = new PageReservation(memory, usage);
 
     /** The size of this page or of the preceding one in its range, or 0 if it is unknown. */
     long pageBytes;
@@ -50,6 +50,7 @@ final class RangeBatchReader {
 
   private final ReadPlan plan;
   private final GatewayMemory memory;
+  private final ConnectionUsage usage;
   private final Executor loop;
   private final long maxRowCount;
   private final Runnable progressListener;
@@ -67,11 +68,13 @@ final class RangeBatchReader {
   RangeBatchReader(
       ReadPlan plan,
       GatewayMemory memory,
+      ConnectionUsage usage,
       Executor loop,
       long maxRowCount,
       Runnable progressListener) {
     this.plan = plan;
     this.memory = memory;
+    this.usage = usage;
     this.loop = loop;
     this.maxRowCount = maxRowCount;
     this.progressListener = progressListener;

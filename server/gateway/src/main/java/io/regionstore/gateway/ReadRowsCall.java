@@ -35,6 +35,7 @@ final class ReadRowsCall {
   private final boolean isReverse;
   private final ServerCallStreamObserver<ReadRowsResponse> observer;
   private final Context context = Context.current();
+  private final ConnectionUsage usage = RequestTracer.getCurrentTracer().getConnectionUsage();
   private final Deque<RangeBatchReader> readers = new ArrayDeque<>();
 
   /** Encodes only when the transport is ready, so that the many objects of a response die young. */
@@ -67,7 +68,7 @@ final class ReadRowsCall {
   void start() {
     observer.setOnCancelHandler(this::closeCall);
     observer.setOnReadyHandler(this::continueCall);
-    permits.acquirePermit(permitWaiter);
+    permits.acquirePermit(usage, permitWaiter);
   }
 
   private void handleFirstPermit() {
@@ -88,8 +89,8 @@ final class ReadRowsCall {
     if (stallCheck != null) {
       stallCheck.cancel();
     }
-    permits.removeWaiter(permitWaiter);
-    permits.releasePermits(permitCount + prefetchPermitCount);
+    permits.removeWaiter(usage, permitWaiter);
+    permits.releasePermits(usage, permitCount + prefetchPermitCount);
     permitCount = 0;
     prefetchPermitCount = 0;
   }
@@ -143,7 +144,8 @@ final class ReadRowsCall {
       return;
     }
     long stallNanos = resources.loop().getMonotonicNanos() - latestResponseNanos;
-    if (stallNanos < resources.stallTimeout().toNanos() || !resources.memory().hasWaitingReads()) {
+    boolean hasWaitingReads = resources.memory().hasWaitingReads() || permits.hasWaiters();
+    if (stallNanos < resources.stallTimeout().toNanos() || !hasWaitingReads) {
       scheduleStallCheck();
       return;
     }
@@ -162,7 +164,12 @@ final class ReadRowsCall {
     while (remainingRowCount > 0 && plan.hasNextReader() && tryReserveReader()) {
       readers.addLast(
           new RangeBatchReader(
-              plan, resources.memory(), resources.loop(), remainingRowCount, this::resumeCall));
+              plan,
+              resources.memory(),
+              usage,
+              resources.loop(),
+              remainingRowCount,
+              this::resumeCall));
       readers.getLast().startBatch();
     }
     if (remainingRowCount == 0 || readers.isEmpty()) {
@@ -180,7 +187,7 @@ final class ReadRowsCall {
   private boolean tryReserveReader() {
     if (readers.size() == permitCount
         && permitCount < MAX_OPEN_READER_COUNT
-        && permits.tryAcquireExtraPermit()) {
+        && permits.tryAcquireExtraPermit(usage)) {
       permitCount++;
     }
     return readers.size() < permitCount;
@@ -188,7 +195,7 @@ final class ReadRowsCall {
 
   /** Returns how many further pages the first reader may hold. No other reader calls it. */
   private int reservePrefetchPermits() {
-    while (prefetchPermitCount < MAX_OPEN_READER_COUNT && permits.tryAcquireExtraPermit()) {
+    while (prefetchPermitCount < MAX_OPEN_READER_COUNT && permits.tryAcquireExtraPermit(usage)) {
       prefetchPermitCount++;
     }
     return prefetchPermitCount;

@@ -11,6 +11,7 @@ import io.grpc.ServerServiceDefinition;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class RejectionInterceptor implements ServerInterceptor {
 
   private final GatewayMemory memory;
   private final ScheduledExecutorService loop;
+  private final Duration clientTimeout;
   private final LongSupplier pendingBytesSupplier;
   private final Map<String, RequestLimits> limitsByMethodName = new HashMap<>();
 
@@ -47,9 +49,13 @@ final class RejectionInterceptor implements ServerInterceptor {
    * {@code pendingBytesSupplier} returns the heap of the operations in the clients of all shards.
    */
   RejectionInterceptor(
-      GatewayMemory memory, ScheduledExecutorService loop, LongSupplier pendingBytesSupplier) {
+      GatewayMemory memory,
+      ScheduledExecutorService loop,
+      Duration clientTimeout,
+      LongSupplier pendingBytesSupplier) {
     this.memory = memory;
     this.loop = loop;
+    this.clientTimeout = clientTimeout;
     this.pendingBytesSupplier = pendingBytesSupplier;
   }
 
@@ -75,7 +81,12 @@ final class RejectionInterceptor implements ServerInterceptor {
     Runnable admissionCheck = limits.isRowWrite() ? this::checkPendingBytes : () -> {};
     return (ServerCall.Listener<Q>)
         new BoundedCall(
-                (ServerCall<InputStream, InputStream>) call, limits, memory, loop, admissionCheck)
+                (ServerCall<InputStream, InputStream>) call,
+                limits,
+                memory,
+                loop,
+                clientTimeout,
+                admissionCheck)
             .startCall((ServerCallHandler<InputStream, InputStream>) next, headers);
   }
 

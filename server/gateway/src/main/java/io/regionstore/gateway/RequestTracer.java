@@ -9,6 +9,7 @@ import io.grpc.ServerStreamTracer;
 import java.util.Objects;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,6 +37,8 @@ final class RequestTracer extends ServerStreamTracer {
 
   private final @Nullable Deadline deadline;
   private LongConsumer dataListener = _ -> {};
+  private Context.@Nullable CancellableContext streamContext;
+  private @Nullable ConnectionUsage connectionUsage;
 
   private RequestTracer(@Nullable Deadline deadline) {
     this.deadline = deadline;
@@ -52,13 +55,31 @@ final class RequestTracer extends ServerStreamTracer {
         : Context.current().withDeadline(deadline, scheduler);
   }
 
+  ConnectionUsage getConnectionUsage() {
+    return requireNonNull(connectionUsage);
+  }
+
+  /**
+   * Sends RST_STREAM, and discards the unsent responses and status. gRPC does that only for a
+   * context that is cancelled by a timeout.
+   */
+  void resetStream() {
+    requireNonNull(streamContext).cancel(new TimeoutException("the caller reads no response"));
+  }
+
   void setDataListener(LongConsumer dataListener) {
     this.dataListener = dataListener;
   }
 
   @Override
   public Context filterContext(Context context) {
-    return context.withValue(CURRENT_TRACER, this);
+    streamContext = context.withValue(CURRENT_TRACER, this).withCancellation();
+    return streamContext;
+  }
+
+  @Override
+  public void serverCallStarted(ServerCallInfo<?, ?> call) {
+    connectionUsage = call.getAttributes().get(ConnectionUsage.ATTRIBUTE);
   }
 
   @Override

@@ -9,12 +9,15 @@ import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowResponse;
 import com.google.bigtable.v2.PingAndWarmRequest;
 import com.google.bigtable.v2.PingAndWarmResponse;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
@@ -26,6 +29,7 @@ import io.regionstore.rpc.NettyRuntime;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,12 +49,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class BoundedCallTest {
   private static final int HEAP_BYTES = 16 << 20;
+  private static final int UNREAD_RESPONSE_BYTES = 1_500_000;
 
   private final GatewayMemory memory = new GatewayMemory(HEAP_BYTES);
   private final NettyRuntime runtime = NettyRuntime.create("gateway", 1, 1);
   private final CompletableFuture<MutateRowResponse> writeResult = new CompletableFuture<>();
   private final BlockingQueue<Status.Code> statusCodes = new LinkedBlockingQueue<>();
   private final AtomicLong deliveredBytes = new AtomicLong();
+  private final AtomicLong completedReadCount = new AtomicLong();
   private final AtomicLong pendingBytes = new AtomicLong();
   private Server server;
   private ManagedChannel channel;
@@ -60,6 +66,14 @@ class BoundedCallTest {
     public void mutateRow(MutateRowRequest request, StreamObserver<MutateRowResponse> observer) {
       deliveredBytes.addAndGet(request.getRowKey().size());
       Calls.sendResponse(observer, () -> writeResult);
+    }
+
+    @Override
+    public void readRows(ReadRowsRequest request, StreamObserver<ReadRowsResponse> observer) {
+      ByteString key = ByteString.copyFrom(new byte[UNREAD_RESPONSE_BYTES]);
+      observer.onNext(ReadRowsResponse.newBuilder().setLastScannedRowKey(key).build());
+      observer.onCompleted();
+      completedReadCount.incrementAndGet();
     }
 
     @Override
@@ -73,7 +87,8 @@ class BoundedCallTest {
   @BeforeEach
   void startServer() throws IOException {
     var interceptor =
-        new RejectionInterceptor(memory, runtime.getNettyEventLoop(), pendingBytes::get);
+        new RejectionInterceptor(
+            memory, runtime.getNettyEventLoop(), Duration.ofMillis(100), pendingBytes::get);
     var channelFactory =
         new ReflectiveChannelFactory<ServerChannel>(runtime.getServerChannelClass());
     server =
@@ -84,11 +99,15 @@ class BoundedCallTest {
             .directExecutor()
             .maxInboundMessageSize(RequestLimits.MAX_DATA_REQUEST_BYTES)
             .addStreamTracerFactory(RequestTracer.FACTORY)
+            .addTransportFilter(ConnectionUsage.FILTER)
             .addService(interceptor.wrapService(new HoldingService().bindService(), List.of()))
             .build()
             .start();
     channel =
-        NettyChannelBuilder.forAddress(server.getListenSockets().getFirst()).usePlaintext().build();
+        NettyChannelBuilder.forAddress(server.getListenSockets().getFirst())
+            .usePlaintext()
+            .flowControlWindow(1 << 20)
+            .build();
   }
 
   @AfterEach
@@ -165,13 +184,39 @@ class BoundedCallTest {
     awaitEmptyPools();
   }
 
+  /** The third response takes the pool above three quarters. */
+  @Test
+  void resetsCompletedCallWhoseUnreadResponseFillsPool() throws InterruptedException {
+    var calls = new ArrayList<ClientCall<?, ?>>();
+    while (calls.size() < 3) {
+      calls.add(startCall(BigtableGrpc.getReadRowsMethod(), ReadRowsRequest.getDefaultInstance()));
+    }
+    await().until(() -> completedReadCount.get() == calls.size());
+
+    await().until(() -> memory.unsentResponses.getUsedBytes() <= 2 * UNREAD_RESPONSE_BYTES);
+
+    calls.forEach(call -> call.request(1));
+    assertThat(takeStatusCodes(calls.size()))
+        .contains(Status.Code.INTERNAL)
+        .isSubsetOf(Status.Code.INTERNAL, Status.Code.OK);
+  }
+
   private PingAndWarmResponse sendPing(String name) {
     return BigtableGrpc.newBlockingStub(channel)
         .pingAndWarm(PingAndWarmRequest.newBuilder().setName(name).build());
   }
 
   private void startWrite(int keyBytes) {
-    var call = channel.newCall(BigtableGrpc.getMutateRowMethod(), CallOptions.DEFAULT);
+    startCall(
+            BigtableGrpc.getMutateRowMethod(),
+            MutateRowRequest.newBuilder()
+                .setRowKey(ByteString.copyFrom(new byte[keyBytes]))
+                .build())
+        .request(1);
+  }
+
+  private <Q, R> ClientCall<Q, R> startCall(MethodDescriptor<Q, R> method, Q request) {
+    var call = channel.newCall(method, CallOptions.DEFAULT);
     call.start(
         new ClientCall.Listener<>() {
           @Override
@@ -180,10 +225,9 @@ class BoundedCallTest {
           }
         },
         new Metadata());
-    call.request(1);
-    call.sendMessage(
-        MutateRowRequest.newBuilder().setRowKey(ByteString.copyFrom(new byte[keyBytes])).build());
+    call.sendMessage(request);
     call.halfClose();
+    return call;
   }
 
   private List<Status.Code> takeStatusCodes(int count) throws InterruptedException {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class ReadPermitsTest {
   private final ReadPermits permits = new ReadPermits(Runnable::run, 4);
+  private final ConnectionUsage usage = new ConnectionUsage();
   private final List<Integer> admittedIndexes = new ArrayList<>();
 
   @Test
@@ -17,8 +18,8 @@ class ReadPermitsTest {
     List<Runnable> waiters = addWaiters(8);
     assertThat(admittedIndexes).containsExactly(0, 1, 2, 3);
 
-    permits.removeWaiter(waiters.get(5));
-    permits.releasePermits(2);
+    permits.removeWaiter(usage, waiters.get(5));
+    permits.releasePermits(usage, 2);
 
     assertThat(admittedIndexes).containsExactly(0, 1, 2, 3, 4, 6);
   }
@@ -26,8 +27,8 @@ class ReadPermitsTest {
   @Test
   void grantsExtraPermitsOnlyFromFirstHalf() {
     addWaiters(1);
-    assertThat(permits.tryAcquireExtraPermit()).isTrue();
-    assertThat(permits.tryAcquireExtraPermit()).isFalse();
+    assertThat(permits.tryAcquireExtraPermit(usage)).isTrue();
+    assertThat(permits.tryAcquireExtraPermit(usage)).isFalse();
   }
 
   @Test
@@ -38,12 +39,32 @@ class ReadPermitsTest {
             "10000 reads are waiting, and this shard's share of gateway.max-read-pages is 4");
   }
 
+  @Test
+  void alternatesBetweenConnections() {
+    addWaiters(8);
+    permits.acquirePermit(new ConnectionUsage(), () -> admittedIndexes.add(-1));
+
+    permits.releasePermits(usage, 3);
+
+    assertThat(admittedIndexes).containsExactly(0, 1, 2, 3, 4, -1, 5);
+  }
+
+  @Test
+  void keepsPermitsForConnectionThatHoldsFew() {
+    var shardPermits = new ReadPermits(Runnable::run, 128);
+    IntStream.range(0, 1_000).forEach(_ -> shardPermits.acquirePermit(usage, () -> {}));
+
+    shardPermits.acquirePermit(new ConnectionUsage(), () -> admittedIndexes.add(-1));
+
+    assertThat(admittedIndexes).containsExactly(-1);
+  }
+
   private List<Runnable> addWaiters(int waiterCount) {
     List<Runnable> waiters =
         IntStream.range(0, waiterCount)
             .<Runnable>mapToObj(index -> () -> admittedIndexes.add(index))
             .toList();
-    waiters.forEach(permits::acquirePermit);
+    waiters.forEach(waiter -> permits.acquirePermit(usage, waiter));
     return waiters;
   }
 }

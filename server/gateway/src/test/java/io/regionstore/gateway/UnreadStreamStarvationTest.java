@@ -1,56 +1,52 @@
 package io.regionstore.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.bigtable.v2.BigtableGrpc;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** The reservations of a small scan while unread streams hold the gateway's memory. */
+/** The reservations of a scan while the unread streams of another connection hold the memory. */
 class UnreadStreamStarvationTest {
-  private static final int SMALL_SCAN_BYTES = 100_000;
+  private static final int LARGE_PAGE_BYTES = 8_000_000;
 
   private final GatewayMemory memory = new GatewayMemory(120_000_000);
+  private final ConnectionUsage stalledUsage = new ConnectionUsage();
+  private final ConnectionUsage scanUsage = new ConnectionUsage();
+  private final AtomicInteger grantCount = new AtomicInteger();
+  private final List<PageReservation> unreadPages =
+      Stream.generate(() -> acquirePage(stalledUsage, LARGE_PAGE_BYTES, () -> {}))
+          .limit(40)
+          .toList();
 
   @Test
-  @Tag("expected-failure")
-  void grantsFreeMemoryToSmallScanWhileLargePagesWait() {
-    List<PageReservation> unreadPages =
-        Stream.generate(() -> new PageReservation(memory)).limit(40).toList();
-    unreadPages.forEach(page -> page.acquireBytes(10_000_000, Runnable::run, () -> {}));
-    assertThat(memory.largePages.getUsedBytes() + SMALL_SCAN_BYTES)
-        .isLessThan(memory.largePages.getCapacityBytes());
+  void grantsSparePagesOnlyToConnectionThatHoldsFew() {
+    assertThat(memory.largePages.getUsedBytes()).isEqualTo(memory.largePages.getCapacityBytes());
 
-    var isGranted = new AtomicBoolean();
-    new PageReservation(memory)
-        .acquireBytes(SMALL_SCAN_BYTES, Runnable::run, () -> isGranted.set(true));
+    acquirePage(stalledUsage, 100_000, grantCount::incrementAndGet);
+    assertThat(grantCount).hasValue(0);
 
-    assertThatThrownBy(() -> assertThat(isGranted).isTrue()).isInstanceOf(AssertionError.class);
-    unreadPages.forEach(PageReservation::releaseBytes);
-    assertThat(isGranted).isTrue();
-  }
-
-  @Test
-  @Tag("expected-failure")
-  void reportsExhaustedResponsePoolToStallCheck() {
-    MemoryPool pool = memory.unsentResponses;
-    while (pool.getUsedBytes() + SMALL_SCAN_BYTES / 2 <= pool.getCapacityBytes()) {
-      createScanMemory().reserveUnsentBytes(SMALL_SCAN_BYTES / 2);
+    for (int pageIndex = 0; pageIndex < 100; pageIndex++) {
+      acquirePage(scanUsage, 100_000, grantCount::incrementAndGet).releaseBytes();
     }
-
-    assertThatThrownBy(() -> createScanMemory().reserveUnsentBytes(SMALL_SCAN_BYTES))
-        .hasMessageContaining("unsent responses is exhausted");
-
-    // ReadRowsCall.checkStall ends an unread stream only if hasWaitingReads returns true.
-    assertThatThrownBy(() -> assertThat(memory.hasWaitingReads()).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(grantCount).hasValue(100);
+    assertThat(memory.sparePages.getUsedBytes()).isZero();
   }
 
-  private CallMemory createScanMemory() {
-    return new CallMemory(memory, RequestLimits.selectLimits(BigtableGrpc.getReadRowsMethod()));
+  @Test
+  void grantsLargePageBeforeBacklogOfOtherConnection() {
+    acquirePage(scanUsage, LARGE_PAGE_BYTES, grantCount::incrementAndGet);
+    assertThat(grantCount).hasValue(0);
+
+    unreadPages.subList(0, 2).forEach(PageReservation::releaseBytes);
+
+    assertThat(grantCount).hasValue(1);
+  }
+
+  private PageReservation acquirePage(ConnectionUsage usage, int sizeBytes, Runnable callback) {
+    var page = new PageReservation(memory, usage);
+    page.acquireBytes(sizeBytes, Runnable::run, callback);
+    return page;
   }
 }

@@ -21,11 +21,15 @@ final class GatewayClusters {
   }
 
   static ManagedChannel openChannel(LocalCluster cluster) {
+    return openChannel(cluster, 1 << 20);
+  }
+
+  static ManagedChannel openChannel(LocalCluster cluster, int windowBytes) {
     Address gateway = cluster.findGateway().orElseThrow();
     return NettyChannelBuilder.forAddress(gateway.host(), gateway.port())
         .proxyDetector(_ -> null)
         .usePlaintext()
-        .flowControlWindow(1 << 20)
+        .flowControlWindow(windowBytes)
         .build();
   }
 }

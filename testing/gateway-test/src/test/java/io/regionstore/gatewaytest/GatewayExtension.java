@@ -60,6 +60,11 @@ final class GatewayExtension implements BeforeAllCallback, AfterAllCallback {
     return requireNonNull(client);
   }
 
+  /** Returns a further connection, whose streams have a window of {@code windowBytes}. */
+  ManagedChannel openChannel(int windowBytes) {
+    return GatewayClusters.openChannel(requireNonNull(cluster), windowBytes);
+  }
+
   BigtableBlockingStub createStub() {
     return BigtableGrpc.newBlockingStub(requireNonNull(channel))
         .withDeadlineAfter(5, TimeUnit.MINUTES);

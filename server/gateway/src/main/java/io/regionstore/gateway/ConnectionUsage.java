@@ -1,0 +1,25 @@
+package io.regionstore.gateway;
+
+import io.grpc.Attributes;
+import io.grpc.ServerTransportFilter;
+
+/**
+ * What the reads of one connection use. The gateway keeps memory and permits for connections that
+ * use little, so that the unread streams of others do not block them.
+ */
+final class ConnectionUsage {
+  static final Attributes.Key<ConnectionUsage> ATTRIBUTE = Attributes.Key.create("usage");
+
+  static final ServerTransportFilter FILTER =
+      new ServerTransportFilter() {
+        @Override
+        public Attributes transportReady(Attributes attributes) {
+          return attributes.toBuilder().set(ATTRIBUTE, new ConnectionUsage()).build();
+        }
+      };
+
+  /** The pages that its reads hold or wait for. */
+  long pageBytes;
+
+  int permitCount;
+}
