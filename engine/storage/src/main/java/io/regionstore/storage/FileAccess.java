@@ -10,6 +10,11 @@ public interface FileAccess {
   /** {@code expectedLength} is an estimate, and no limit. */
   CompletableFuture<FileOutput> createFile(long expectedLength);
 
+  /** Returns a view whose new files may use the disk space that is kept for recovery. */
+  default FileAccess getSpillView() {
+    return this;
+  }
+
   /** A file that is being written. */
   interface FileOutput {
     long getFileId();

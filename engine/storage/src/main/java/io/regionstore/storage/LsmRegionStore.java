@@ -55,6 +55,10 @@ final class LsmRegionStore implements RegionStore {
             .orElse(Long.MIN_VALUE);
   }
 
+  List<FileReference> listFiles() {
+    return sources.files().stream().map(file -> file.reference()).toList();
+  }
+
   @Override
   public byte @Nullable [] findDeduplicationRecord(
       byte[] key, long clientId, long operationTimeNanos, ReadContext context) {

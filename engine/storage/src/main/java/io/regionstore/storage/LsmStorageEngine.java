@@ -29,6 +29,7 @@ import io.regionstore.storage.job.MergeJob;
 import io.regionstore.storage.memtable.ArenaMemtable;
 import io.regionstore.storage.memtable.ChunkPool;
 import io.regionstore.storage.policy.CompactionPolicy;
+import io.regionstore.storage.policy.FileSizePolicy;
 import io.regionstore.storage.policy.ReclaimPolicy;
 import io.regionstore.storage.policy.SplitGuards;
 import io.regionstore.storage.policy.SplitKeyFinder;
@@ -74,11 +75,19 @@ public final class LsmStorageEngine implements StorageEngine {
   private final RowSizeLimit rowSizeLimit;
   private final Duration deduplicationRetention;
   private final long maxCachedOutputBytes;
+  private final FileSizePolicy fileSizePolicy;
 
   /** File bytes per memtable row byte in each table's last flush, by table id. */
   private final Map<Long, Double> storedBytesRatios = new HashMap<>();
 
+  /** Creates an engine for regions without a limit on their files. */
   public LsmStorageEngine(Environment environment, FileAccess fileAccess, Settings settings) {
+    this(environment, fileAccess, settings, /* maxFileCount= */ Integer.MAX_VALUE);
+  }
+
+  public LsmStorageEngine(
+      Environment environment, FileAccess fileAccess, Settings settings, int maxFileCount) {
+    fileSizePolicy = new FileSizePolicy(settings.get(StorageSettings.MAX_FILE_SIZE), maxFileCount);
     long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
 
     var cache =
@@ -162,24 +171,43 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public CompletableFuture<List<JobOutput>> flush(
       List<FlushInput> inputs, ClusterTimes times, Throttle throttle) {
+    return runFlushJob(inputs, times, throttle, /* isSpill= */ false);
+  }
+
+  @Override
+  public CompletableFuture<List<JobOutput>> spill(List<FlushInput> inputs, ClusterTimes times) {
+    return runFlushJob(
+        inputs,
+        times,
+        Throttle.createUnlimited(jobResources.environment().getEventLoop()),
+        /* isSpill= */ true);
+  }
+
+  private CompletableFuture<List<JobOutput>> runFlushJob(
+      List<FlushInput> inputs, ClusterTimes times, Throttle throttle, boolean isSpill) {
     var rowBytesByTableId = new HashMap<Long, Long>();
     double expectedFileBytes = 0;
+    long regionBytes = 0;
     for (FlushInput input : inputs) {
+      regionBytes += input.storedBytes();
       long tableId = input.schema().getTableId();
       for (Memtable memtable : input.memtables()) {
         long rowBytes = estimateRowBytes(memtable, input.range());
         rowBytesByTableId.merge(tableId, rowBytes, Long::sum);
+        regionBytes += rowBytes;
         expectedFileBytes += rowBytes * getStoredBytesRatio(tableId);
       }
     }
     var job =
         new FlushJob(
             jobResources.withOutput(
+                isSpill ? jobResources.fileAccess().getSpillView() : jobResources.fileAccess(),
                 throttle,
                 Futures::completedVoid,
                 /* cachesOutput= */ true,
                 jobResources.blockBytes(),
-                (long) expectedFileBytes),
+                (long) expectedFileBytes,
+                isSpill ? Long.MAX_VALUE : fileSizePolicy.selectMaxFileBytes(regionBytes)),
             inputs,
             times.nowMicros(),
             getMinOperationTimeNanos(times.getEarlierTimeMicros()));
@@ -242,7 +270,7 @@ public final class LsmStorageEngine implements StorageEngine {
             new Retention(schema, times.nowMicros()),
             times.erasureMicros(),
             getMinOperationTimeNanos(times.getEarlierTimeMicros()),
-            jobResources.maxFileBytes())
+            selectMaxFileBytes(files))
         .planCompaction(files, isMostlyLive, isBusy());
   }
 
@@ -252,13 +280,13 @@ public final class LsmStorageEngine implements StorageEngine {
       List<FileReference> overdueFiles,
       TableSchema schema,
       long nowMicros) {
-    return createPolicy(schema, nowMicros).planOverdueRewrite(files, overdueFiles);
+    return createPolicy(files, schema, nowMicros).planOverdueRewrite(files, overdueFiles);
   }
 
   @Override
   public Optional<CompactionPlan> planRequestedRewrite(
       List<FileReference> files, Set<Long> pendingFileIds, TableSchema schema, long nowMicros) {
-    CompactionPolicy policy = createPolicy(schema, nowMicros);
+    CompactionPolicy policy = createPolicy(files, schema, nowMicros);
     return new ReclaimPolicy(policy.retention(), policy.minOperationTimeNanos())
         .planRequestedRewrite(files, pendingFileIds);
   }
@@ -322,7 +350,11 @@ public final class LsmStorageEngine implements StorageEngine {
                   keepsDeletes,
                   minOperationTimeNanos,
                   FileHistory.ofMerge(files, times.nowMicros()));
-          var job = new MergeJob(selectResources(plan, schema), input, discardedOperationTimeNanos);
+          var job =
+              new MergeJob(
+                  selectResources((LsmRegionStore) store, plan, schema),
+                  input,
+                  discardedOperationTimeNanos);
           return ((LsmRegionStore) store)
               .findGuards(SplitGuards.selectFileCount(sumSizes(files), schema))
               .thenCompose(job::runJob);
@@ -386,22 +418,30 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   /** A small output replaces its inputs in the cache. A large one would evict everything else. */
-  private MergeJob.Resources selectResources(CompactionPlan plan, TableSchema schema) {
+  private MergeJob.Resources selectResources(
+      LsmRegionStore store, CompactionPlan plan, TableSchema schema) {
     long inputBytes = plan.getInputBytes();
     return jobResources.withOutput(
+        jobResources.fileAccess(),
         compactionPacer.getThrottle(),
         compactionPacer::awaitStepPermit,
         inputBytes <= maxCachedOutputBytes,
         jobResources.blockBytes()
             * (schema.getSeriesPrefixLength() > 0 ? MERGED_SERIES_BLOCK_FACTOR : 1),
-        inputBytes);
+        inputBytes,
+        selectMaxFileBytes(store.listFiles()));
   }
 
-  private CompactionPolicy createPolicy(TableSchema schema, long nowMicros) {
+  private CompactionPolicy createPolicy(
+      List<FileReference> files, TableSchema schema, long nowMicros) {
     return new CompactionPolicy(
         new Retention(schema, nowMicros),
         getMinOperationTimeNanos(nowMicros),
-        jobResources.maxFileBytes());
+        selectMaxFileBytes(files));
+  }
+
+  private long selectMaxFileBytes(List<FileReference> regionFiles) {
+    return fileSizePolicy.selectMaxFileBytes(sumSizes(regionFiles));
   }
 
   /**

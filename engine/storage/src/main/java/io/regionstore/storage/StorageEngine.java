@@ -60,6 +60,13 @@ public interface StorageEngine {
       List<FlushInput> inputs, ClusterTimes times, Throttle throttle);
 
   /**
+   * As {@link #flush}, for a replay. It runs at full speed, may use the disk space that is kept for
+   * recovery, and ignores {@code storage.max-file-size}, because one commit holds the references of
+   * all spills.
+   */
+  CompletableFuture<List<JobOutput>> spill(List<FlushInput> inputs, ClusterTimes times);
+
+  /**
    * Returns the most useful compaction of {@code files}, if any is due. It does no I/O.
    *
    * @param isMostlyLive false if much of the physical file of a packed file or a partial reference

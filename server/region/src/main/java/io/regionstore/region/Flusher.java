@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
@@ -125,11 +126,16 @@ final class Flusher {
   }
 
   FlushInput createInput(Region region, List<Memtable> memtables) {
-    return new FlushInput(host.getSchema(region.getTableId()), region.getRange(), memtables);
+    return new FlushInput(
+        host.getSchema(region.getTableId()),
+        region.getRange(),
+        memtables,
+        FileReferences.sumSizes(region.getRecord().getFilesList()));
   }
 
   /** Writes {@code inputs} to files, and leaves their commit to the caller. */
-  CompletableFuture<List<JobOutput>> writeFiles(List<FlushInput> inputs, Throttle throttle) {
+  private CompletableFuture<List<JobOutput>> writeFiles(
+      List<FlushInput> inputs, Throttle throttle) {
     return host.engine().flush(inputs, host.cluster().getClusterTimes(), throttle);
   }
 

@@ -85,7 +85,12 @@ public final class RegionHost {
       MetadataCommitter committer,
       ClusterView cluster) {
     var fileAccess = new StoreFileAccess(fileService, log.getLogId());
-    var engine = new LsmStorageEngine(process.environment(), fileAccess, process.settings());
+    var engine =
+        new LsmStorageEngine(
+            process.environment(),
+            fileAccess,
+            process.settings(),
+            process.settings().get(RegionSettings.MAX_FILE_COUNT));
     host =
         new HostContext(
             process.environment(),

@@ -5,7 +5,6 @@ import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.FlushInput;
 import io.regionstore.storage.Memtable;
 import java.util.ArrayList;
@@ -81,8 +80,8 @@ final class SpilledFiles {
             .map(RegionOutput::origin)
             .map(region -> flusher.createInput(region, List.of(getMemtable.apply(region))))
             .toList();
-    return flusher
-        .writeFiles(inputs, Throttle.createUnlimited(host.environment().getEventLoop()))
+    return host.engine()
+        .spill(inputs, host.cluster().getClusterTimes())
         .thenAccept(
             outputs -> {
               for (int index = 0; index < batch.size(); index++) {

@@ -47,7 +47,11 @@ public final class FlushJob {
         inputs.stream()
             .map(
                 input ->
-                    new FlushInput(input.schema(), input.range(), List.copyOf(input.memtables())))
+                    new FlushInput(
+                        input.schema(),
+                        input.range(),
+                        List.copyOf(input.memtables()),
+                        input.storedBytes()))
             .toList();
     this.bounds = inputs.stream().map(input -> KeyBounds.of(input.range())).toList();
     this.nowMicros = nowMicros;

@@ -63,17 +63,19 @@ public final class MergeJob {
       boolean cachesDataBlocks,
       long expectedOutputBytes) {
     public Resources withOutput(
+        FileAccess outputFileAccess,
         Throttle outputThrottle,
         Supplier<CompletableFuture<Void>> outputStepPermits,
         boolean cachesOutput,
         int outputBlockBytes,
-        long outputBytes) {
+        long outputBytes,
+        long outputMaxFileBytes) {
       return new Resources(
           environment,
-          fileAccess,
+          outputFileAccess,
           cache,
           outputBlockBytes,
-          maxFileBytes,
+          outputMaxFileBytes,
           outputThrottle,
           outputStepPermits,
           cachesOutput,

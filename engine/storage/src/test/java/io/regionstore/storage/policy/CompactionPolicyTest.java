@@ -56,6 +56,17 @@ final class CompactionPolicyTest {
   }
 
   @Test
+  void mergesManySmallFilesOfOneJob() {
+    for (FileReference file : createFiles(250 * MAX_FILE_BYTES)) {
+      files.add(file.toBuilder().setFileSizeBytes(4096).setSizeEstimateBytes(4096).build());
+    }
+
+    drainCompactions(createPolicy(0));
+
+    assertThat(files).hasSizeLessThanOrEqualTo(100);
+  }
+
+  @Test
   void defersAReferenceWhileTheRestOfItsFileIsLive() {
     List<FileReference> half =
         List.of(

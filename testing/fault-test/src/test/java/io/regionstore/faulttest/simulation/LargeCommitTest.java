@@ -5,22 +5,20 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
-import io.regionstore.client.TableDefinition;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Setting;
 import io.regionstore.simulation.Simulation;
 import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,7 +52,7 @@ class LargeCommitTest {
   private final Node owner = servers.getFirst();
   private final int initialMasterVersion = getMasterRecordVersion();
 
-  /** Leaves one region server, which writes a large flush as one file for each block. */
+  /** Leaves one region server, with the smallest file size. */
   LargeCommitTest() {
     servers.forEach(server -> server.getProcess().kill());
     owner.overrideSetting(StorageSettings.MAX_FILE_SIZE, "1B");
@@ -101,63 +99,82 @@ class LargeCommitTest {
 
   @Test
   void rejectsWritesBeforeRecordIsTooLargeToSplit() {
-    int rowCount = 2300;
-    createTableWithWideRows(rowCount);
-    script.simulation.await(script.admin.flushTable(TABLE), TIMEOUT);
-    assertOneFilePerRowInFirstTerm(rowCount);
+    int regionCount = 128;
+    int flushCount = 14;
+    createTable(regionCount);
+    for (int rowIndex = 0; rowIndex < flushCount; rowIndex++) {
+      writeRowToEachRegion(regionCount, rowIndex);
+      script.await(script.admin.flushTable(TABLE));
+    }
+    for (int pairCount = regionCount / 2; pairCount > 0; pairCount /= 2) {
+      List<RegionInfo> regions = script.listRegions();
+      for (int index = 0; index < pairCount; index++) {
+        script.await(
+            script.admin.mergeRegions(
+                regions.get(2 * index).id(), regions.get(2 * index + 1).id()));
+      }
+    }
+    assertOneFilePerRowInFirstTerm(regionCount * flushCount);
 
-    assertThat(script.simulation.awaitFailure(script.table.put("key", "f0", "q", "value"), TIMEOUT))
+    assertThat(
+            script.simulation.awaitFailure(script.table.put("key", FAMILY, "q", "value"), TIMEOUT))
         .hasMessageContaining("OVERLOADED");
 
-    script.splitAt("1150");
-    assertOneFilePerRowInFirstTerm(rowCount);
-    script.await(script.table.put("key", "f0", "q", "value"));
+    script.await(script.admin.splitRegion(TABLE, createKey(regionCount / 2, 0)));
+    assertOneFilePerRowInFirstTerm(regionCount * flushCount);
+    script.put("key", "value");
   }
 
-  /** See journal/large-commit-ends-master-terms.md. */
+  /** One file per row would take 33 MiB of references, which exceeds a commit. */
   @ParameterizedTest
-  @ValueSource(strings = {"flush", "replay"})
-  @Tag("expected-failure")
+  @ValueSource(strings = {"flush", "replay", "compaction"})
   void completesJobWhoseReferencesExceedOneRegionRecord(String jobName) {
-    int rowCount = 5_500;
-    createTableWithWideRows(rowCount);
-
-    CompletableFuture<?> call;
-    if (jobName.equals("flush")) {
-      call = script.admin.withDeadlineAfter(Duration.ofMinutes(3)).flushTable(TABLE);
-    } else {
-      owner.getProcess().kill();
-      owner.overrideSetting(RegionSettings.MEMTABLE_MEMORY, "2MiB");
-      owner.start();
-      call = script.table.get("0000");
+    int rowCount = 4_200;
+    createTable(1);
+    if (jobName.equals("compaction")) {
+      restartOwner(StorageSettings.MAX_FILE_SIZE, "1GiB");
     }
-    script.simulation.runUntil(call::isDone, TIMEOUT);
+    writeLongKeys(0, rowCount);
 
-    assertThatThrownBy(() -> assertThat(call).isCompleted()).isInstanceOf(AssertionError.class);
+    switch (jobName) {
+      case "flush" -> script.await(script.admin.flushTable(TABLE));
+      case "replay" -> restartOwner(RegionSettings.MEMTABLE_MEMORY, "2MiB");
+      default -> {
+        script.await(script.admin.flushTable(TABLE));
+        restartOwner(StorageSettings.MAX_FILE_SIZE, "1B");
+        writeLongKeys(rowCount - 1, rowCount);
+        script.await(script.admin.compactTable(TABLE));
+      }
+    }
 
-    owner.getProcess().kill();
-    owner.overrideSetting(StorageSettings.MAX_FILE_SIZE, "1GiB");
-    owner.start();
-    script.await(script.admin.flushTable(TABLE));
     assertThat(script.await(script.table.countRows(Scan.ALL))).isEqualTo(rowCount);
     assertThat(getMasterRecordVersion()).isEqualTo(initialMasterVersion);
+    script.put("key", "value");
   }
 
-  /** Each row becomes a file whose reference has 6 KiB of time ranges. */
-  private void createTableWithWideRows(int rowCount) {
-    List<String> familyNames = IntStream.range(0, 256).mapToObj(index -> "f" + index).toList();
-    TableDefinition definition = TableDefinition.create(TABLE);
-    for (String familyName : familyNames) {
-      definition = definition.withFamily(familyName);
-    }
-    script.await(script.admin.createTable(definition));
-    for (int index = 0; index < rowCount; index++) {
-      RowMutation row = RowMutation.create("%04d".formatted(index));
-      for (String familyName : familyNames) {
-        row = row.setCell(familyName, "q", "v");
-      }
-      script.await(script.table.mutateBatch(List.of(row))).throwIfFailed();
-    }
+  @Test
+  void acceptsWritesAfterFlushOfMoreBlocksThanFileLimit() {
+    restartOwner(RegionSettings.MAX_FILE_COUNT, "200");
+    createTable(1);
+    writeLongKeys(0, 300);
+    script.await(script.admin.flushTable(TABLE));
+
+    script.put("key", "value");
+
+    assertThat(script.listRegions().getFirst().fileCount()).isLessThan(50);
+  }
+
+  private void restartOwner(Setting<?> setting, String value) {
+    owner.getProcess().kill();
+    owner.overrideSetting(setting, value);
+    owner.start();
+  }
+
+  private void writeLongKeys(int startIndex, int endIndex) {
+    IntStream.range(startIndex, endIndex)
+        .mapToObj(index -> RowMutation.create(createKey(0, index)).setCell(FAMILY, "q", "v"))
+        .gather(Gatherers.windowFixed(100))
+        .forEach(rows -> script.await(script.table.mutateBatch(rows)).throwIfFailed());
   }
 
   private void createTable(int regionCount) {
