@@ -42,10 +42,14 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
   /** A scan skips fewer within a few milliseconds. */
   private static final int MIN_TOMBSTONE_COUNT = 10_000;
 
+  /** Fewer bytes of expired results are left to the next merge. */
+  private static final long MIN_RESULT_BYTES = 1 << 20;
+
   Optional<CompactionPlan> planReclaim(List<FileReference> files) {
     return planDrop(files)
         .or(() -> planExpiredCellRemoval(files))
         .or(() -> planTombstoneRemoval(files))
+        .or(() -> planResultRemoval(files))
         .or(() -> planFamilyRemoval(files));
   }
 
@@ -150,6 +154,25 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
     return endIndex == 0
         ? Optional.empty()
         : Optional.of(createPlan(files, 0, endIndex, TOMBSTONE_PRIORITY));
+  }
+
+  /** Rewrites a file that consists mostly of the expired results of appends and increments. */
+  private Optional<CompactionPlan> planResultRemoval(List<FileReference> files) {
+    return IntStream.range(0, files.size())
+        .filter(index -> hasMostlyExpiredResults(files.get(index)))
+        .mapToObj(index -> createPlan(files, index, index + 1, TOMBSTONE_PRIORITY))
+        .findFirst();
+  }
+
+  private boolean hasMostlyExpiredResults(FileReference file) {
+    return file.getHasResultCells()
+        && !hasLiveDeduplicationRecords(file)
+        && file.getFileSizeBytes()
+            > MIN_RESULT_BYTES
+                + 2
+                    * file.getFamilyTimeRangesList().stream()
+                        .mapToLong(FamilyTimeRange::getCellBytes)
+                        .sum();
   }
 
   private Optional<CompactionPlan> planFamilyRemoval(List<FileReference> files) {
