@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
+import io.regionstore.client.TableDefinition;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Setting;
@@ -17,7 +18,6 @@ import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,16 +125,15 @@ class LargeCommitTest {
     script.put("key", "value");
   }
 
-  /** One file per row would take 33 MiB of references, which exceeds a commit. */
+  /** One file per row would take over 30 MiB of references, which exceeds a commit. */
   @ParameterizedTest
   @ValueSource(strings = {"flush", "replay", "compaction"})
   void completesJobWhoseReferencesExceedOneRegionRecord(String jobName) {
-    int rowCount = 4_200;
-    createTable(1);
+    int rowCount = 5_500;
     if (jobName.equals("compaction")) {
       restartOwner(StorageSettings.MAX_FILE_SIZE, "1GiB");
     }
-    writeLongKeys(0, rowCount);
+    createTableWithWideRows(rowCount);
 
     switch (jobName) {
       case "flush" -> script.await(script.admin.flushTable(TABLE));
@@ -142,24 +141,23 @@ class LargeCommitTest {
       default -> {
         script.await(script.admin.flushTable(TABLE));
         restartOwner(StorageSettings.MAX_FILE_SIZE, "1B");
-        writeLongKeys(rowCount - 1, rowCount);
+
         script.await(script.admin.compactTable(TABLE));
       }
     }
 
     assertThat(script.await(script.table.countRows(Scan.ALL))).isEqualTo(rowCount);
     assertThat(getMasterRecordVersion()).isEqualTo(initialMasterVersion);
-    script.put("key", "value");
+    script.await(script.table.put("key", "f0", "q", "value"));
   }
 
   @Test
   void acceptsWritesAfterFlushOfMoreBlocksThanFileLimit() {
     restartOwner(RegionSettings.MAX_FILE_COUNT, "200");
-    createTable(1);
-    writeLongKeys(0, 300);
+    createTableWithWideRows(300);
     script.await(script.admin.flushTable(TABLE));
 
-    script.put("key", "value");
+    script.await(script.table.put("key", "f0", "q", "value"));
 
     assertThat(script.listRegions().getFirst().fileCount()).isLessThan(50);
   }
@@ -170,11 +168,21 @@ class LargeCommitTest {
     owner.start();
   }
 
-  private void writeLongKeys(int startIndex, int endIndex) {
-    IntStream.range(startIndex, endIndex)
-        .mapToObj(index -> RowMutation.create(createKey(0, index)).setCell(FAMILY, "q", "v"))
-        .gather(Gatherers.windowFixed(100))
-        .forEach(rows -> script.await(script.table.mutateBatch(rows)).throwIfFailed());
+  /** Each row fills a block, and the reference to a file with it has 6 KiB of time ranges. */
+  private void createTableWithWideRows(int rowCount) {
+    List<String> familyNames = IntStream.range(0, 256).mapToObj(index -> "f" + index).toList();
+    TableDefinition definition = TableDefinition.create(TABLE);
+    for (String familyName : familyNames) {
+      definition = definition.withFamily(familyName);
+    }
+    script.await(script.admin.createTable(definition));
+    for (int index = 0; index < rowCount; index++) {
+      RowMutation row = RowMutation.create("%04d".formatted(index));
+      for (String familyName : familyNames) {
+        row = row.setCell(familyName, "q", "v");
+      }
+      script.await(script.table.mutateBatch(List.of(row))).throwIfFailed();
+    }
   }
 
   private void createTable(int regionCount) {
