@@ -77,7 +77,7 @@ final class FailureDetector {
       }
       peer.isJoined = true;
       peer.lastResponseNanos = clockNanos;
-      peer.replayExtension.recordResponse();
+      peer.replayExtension.recordResponse(clockNanos, maxStepNanos);
       peer.isLogStalled = logStall.toNanos() > timeoutNanos / 2;
     }
   }

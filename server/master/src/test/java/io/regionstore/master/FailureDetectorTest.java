@@ -50,7 +50,8 @@ class FailureDetectorTest {
     detector.extendTimeoutForReplay(0, replay, Duration.ofSeconds(2));
     runRounds(6, _ -> false, _ -> false);
     replay.complete(null);
-    assertThat(runRounds(16, peerId -> peerId == 0, _ -> false)).isEmpty();
+    runRounds(3, _ -> false, _ -> false);
+    assertThat(runRounds(13, peerId -> peerId == 0, _ -> false)).isEmpty();
     assertThat(runRounds(1, peerId -> peerId == 0, _ -> false)).containsExactly(0L);
   }
 

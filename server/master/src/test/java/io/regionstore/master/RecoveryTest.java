@@ -69,6 +69,17 @@ class RecoveryTest {
 
   @Test
   void keepsServerThatIsUnresponsiveJustAfterItWasGivenALog() {
+    cluster.getProcess("server-0").kill();
+    measureRecovery();
+    cluster.getProcess("server-1").pause();
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.getProcess("server-1").resume();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.countRegionsPerServer()).containsExactly(3, 3);
+  }
+
+  @Test
+  void keepsServerThatIsUnresponsiveAtTheEndOfItsReplay() {
     var paused = new CompletableFuture<Void>();
     simulation.setFailpointListener(
         (process, failpoint) -> {
