@@ -10,6 +10,9 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestData.DeleteColumn;
 import java.nio.charset.StandardCharsets;
@@ -46,6 +49,19 @@ class LargeRowTest {
     assertThat(region.readRow("row"))
         .extracting(Cell::qualifier)
         .containsExactly("q1", "q2", "q3", "q4");
+  }
+
+  @Test
+  void rewritesNoRowWhileAnAgeLimitIsBeingRelaxed() {
+    fillRow("row");
+    TableSchema.Builder schema = fixture.schema.toBuilder();
+    schema.getPendingDropBuilder().setSuspendsReads(true);
+    fixture.schema = schema.build();
+
+    assertThatThrownBy(() -> writeValue("row", "q0"))
+        .hasMessageContaining("is being relaxed")
+        .extracting(StoreException::getCode)
+        .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
@@ -141,24 +157,30 @@ class LargeRowTest {
 
   @Test
   void oneRequestLoadsABoundedNumberOfLargeRows() {
-    for (int index = 0; index < 12; index++) {
-      writeValue("row-" + index, "q");
-    }
-    region.flushMemtables();
-    restartEngine();
+    writeUncachedRows(12);
+
+    assertThatThrownBy(
+            () ->
+                fixture.runRead(
+                    context -> {
+                      for (int index = 0; index < 12; index++) {
+                        readRow(index, context);
+                      }
+                      return true;
+                    }))
+        .extracting(StoreException::getCode)
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void reportsTheLoadLimitBeforeItRejectsARow() {
+    writeUncachedRows(12);
 
     ReadContext context = fixture.engine.createReadContext();
     int rowCount = 0;
     while (rowCount < 12 && !context.isAtLoadLimit()) {
       try {
-        region
-            .openStore()
-            .readRow(
-                TestData.toBytes("row-" + rowCount),
-                CellSelection.getDefaultInstance(),
-                fixture.schema,
-                fixture.nowMicros,
-                context);
+        readRow(rowCount, context);
         rowCount++;
       } catch (WouldBlockException blocked) {
         fixture.await(blocked.awaitReady());
@@ -166,6 +188,26 @@ class LargeRowTest {
     }
 
     assertThat(rowCount).isEqualTo(8);
+    assertThat(readRow(rowCount, context)).hasSizeGreaterThan(VALUE_BYTES);
+  }
+
+  private void writeUncachedRows(int rowCount) {
+    for (int index = 0; index < rowCount; index++) {
+      writeValue("row-" + index, "q");
+    }
+    region.flushMemtables();
+    restartEngine();
+  }
+
+  private byte[] readRow(int index, ReadContext context) {
+    return region
+        .openStore()
+        .readRow(
+            TestData.toBytes("row-" + index),
+            CellSelection.getDefaultInstance(),
+            fixture.schema,
+            fixture.nowMicros,
+            context);
   }
 
   @Test

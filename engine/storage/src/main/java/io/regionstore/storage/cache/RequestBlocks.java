@@ -1,8 +1,13 @@
 package io.regionstore.storage.cache;
 
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +29,7 @@ public final class RequestBlocks {
   private final Map<Load, CompletableFuture<Void>> completionsByLoad = new HashMap<>();
   private final Map<BlockId, LoadedBlock> loadedBlocks = new HashMap<>();
   private final Map<BlockId, Cacheable> decodedBlocks = new HashMap<>();
+  private final Set<ByteBuffer> largeRowKeys = new HashSet<>();
 
   /** The size of {@link #loadedBlocks} and of the running loads. */
   private long loadedBytes;
@@ -45,6 +51,21 @@ public final class RequestBlocks {
     return hasExternalValues;
   }
 
+  /**
+   * Lets the request use the external values of the row {@code key}. Throws {@code UNAVAILABLE} if
+   * it already holds the maximum for other rows.
+   */
+  public void admitLargeRow(byte[] key) {
+    if (hasExternalValues
+        && loadedBytes >= MAX_LOADED_BYTES
+        && !largeRowKeys.contains(ByteBuffer.wrap(key))) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE, "the request has loaded too many large rows to load another");
+    }
+
+    largeRowKeys.add(ByteBuffer.wrap(key));
+  }
+
   /** Drops all blocks, and ignores the results of running loads. */
   public void releaseBlocks() {
     loadedBlocks.values().forEach(block -> block.releaseReference(budget));
@@ -52,6 +73,7 @@ public final class RequestBlocks {
     completionsByLoad.clear();
     loadedBytes = 0;
     hasExternalValues = false;
+    largeRowKeys.clear();
     releaseDecodedBlocks();
     if (hasRequestedAdmission) {
       hasRequestedAdmission = false;

@@ -119,6 +119,10 @@ public final class RowReader {
   private void loadRow(SourceSet sources, byte[] key, CellFilter filter, RequestContext context) {
     merger.clear();
     sources.emitRow(key, merger, context);
+    if (merger.lacksExternalValue()) {
+      context.getBlocks().admitLargeRow(key);
+    }
+
     if (isLargeRow()) {
       StoredValues values = StoredValues.forRow();
       sources.emitRow(key, values, context);

@@ -3,6 +3,8 @@ package io.regionstore.storage.row;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RetentionRules;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,18 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
     return rule.hasMaxAgeMicros()
         || (rule.hasAnyOf() ? rule.getAnyOf() : rule.getAllOf())
             .getRulesList().stream().anyMatch(Retention::hasAgeLimit);
+  }
+
+  /**
+   * Throws {@code UNAVAILABLE} if a write must not erase by age, because the master may already
+   * have relaxed an age limit of {@code schema}.
+   */
+  public static void checkNoPendingRelaxation(TableSchema schema) {
+    if (schema.getPendingDrop().getSuspendsReads()) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "an age limit of table '" + schema.getName() + "' is being relaxed");
+    }
   }
 
   Retention withoutVersionLimits() {

@@ -62,6 +62,7 @@ public final class RowSizeLimit {
     if (storedBytes <= maxRowBytes + (setsCell ? 0 : slackBytes)) {
       return null;
     }
+    Retention.checkNoPendingRelaxation(schema);
     ByteWriter replacement =
         mergeRow(row, sources, CellFilter.forRewrite(schema, times.erasureMicros()), context);
     if (replacement != null && !isExceededBy(replacement.getLength())) {
