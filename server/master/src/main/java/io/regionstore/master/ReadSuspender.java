@@ -3,7 +3,6 @@ package io.regionstore.master;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.row.Retention;
 import java.time.Duration;
@@ -15,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
  * schema would otherwise omit cells that expire after the commit, and return them later.
  */
 final class ReadSuspender {
-  /** A longer wait would let cells expire that the change is meant to keep. */
-  private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(2);
+  /** Bounds how long an unreachable server keeps the reads of the other servers suspended. */
+  private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(5);
 
   private final MetadataStore store;
   private final ServerMonitor monitor;
@@ -42,29 +41,36 @@ final class ReadSuspender {
     return Retention.hasAgeLimit(TableSchema.newBuilder().addAllFamilies(relaxedFamilies).build());
   }
 
-  /** Marks the schema. The caller's commit or rollback removes the mark. */
+  /**
+   * Marks the schema, and completes once each server has the mark or is fenced. Otherwise it fails
+   * with {@code UNAVAILABLE}. The caller's commit or rollback removes the mark.
+   */
   CompletableFuture<Void> suspendReads(long tableId) {
+    // While a server is unreachable, a retry fails before it suspends any read.
+    return awaitServers(tableId)
+        .thenCompose(_ -> store.update(edit -> markSchema(tableId, edit)))
+        .thenCompose(_ -> awaitServers(tableId));
+  }
+
+  private void markSchema(long tableId, MetadataEdit edit) {
+    TableRecord.Builder table = store.getState().getTableById(tableId).toBuilder();
+    TableSchema.Builder schema = table.getSchemaBuilder();
+    schema.setVersion(schema.getVersion() + 1).getPendingDropBuilder().setSuspendsReads(true);
+    edit.putRow(MetadataRows.of(table.build()));
+  }
+
+  private CompletableFuture<Void> awaitServers(long tableId) {
+    String tableName = store.getState().getTableById(tableId).getSchema().getName();
     return store
-        .update(
-            edit -> {
-              TableRecord.Builder table = store.getState().getTableById(tableId).toBuilder();
-              TableSchema.Builder schema = table.getSchemaBuilder();
-              schema
-                  .setVersion(schema.getVersion() + 1)
-                  .getPendingDropBuilder()
-                  .setSuspendsReads(true);
-              edit.putRow(MetadataRows.of(table.build()));
-            })
-        .thenCompose(
-            _ ->
-                Futures.awaitEnd(
-                    store
-                        .getTerm()
-                        .applyTimeout(
-                            monitor.awaitMapPropagated(),
-                            PROPAGATION_TIMEOUT,
-                            () ->
-                                new StoreException(
-                                    ErrorCode.UNAVAILABLE, "a server lacks the schema"))));
+        .getTerm()
+        .applyTimeout(
+            monitor.awaitMapPropagated(),
+            PROPAGATION_TIMEOUT,
+            () ->
+                new StoreException(
+                    ErrorCode.UNAVAILABLE,
+                    ("table '%s' is unchanged, because a region server that could still apply its"
+                            + " age limit has neither responded nor been fenced within %d s")
+                        .formatted(tableName, PROPAGATION_TIMEOUT.toSeconds())));
   }
 }

@@ -75,7 +75,8 @@ final class MultiScanHandler {
           response.getRejectionsList().stream().mapToInt(Rejection::getRowIndexesCount).sum();
       return rejectedCount == response.getPagesCount()
           ? router.rejectRequest(response, response.getRejectionsList())
-          : readHandler.holdResponse(response, barrier, context);
+          : readHandler.holdResponse(
+              response, readHandler.extendBarrier(barrier, request.getTableId()), context);
     }
 
     private MultiScanResponse readPages(ReadContext context) {

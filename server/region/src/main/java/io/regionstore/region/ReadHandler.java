@@ -10,11 +10,13 @@ import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SlowRequest;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.WouldBlockException;
+import io.regionstore.storage.row.Retention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +63,7 @@ final class ReadHandler {
           GetResponse response = readRows(request, keyCount, context);
           return isOnlyOpening(response)
               ? router.rejectRequest(response, response.getRejectionsList())
-              : holdResponse(response, barrier, context);
+              : holdResponse(response, extendBarrier(barrier, request.getTableId()), context);
         });
   }
 
@@ -77,7 +79,7 @@ final class ReadHandler {
           ScanResponse page = readPage(request, context);
           return page.hasRejection()
               ? router.rejectRequest(page, List.of(page.getRejection()))
-              : holdResponse(page, barrier, context);
+              : holdResponse(page, extendBarrier(barrier, request.getTableId()), context);
         });
   }
 
@@ -187,6 +189,17 @@ final class ReadHandler {
 
   static ByteString getFirstBound(ScanRequest request) {
     return request.getIsReverse() ? request.getEndKey() : request.getStartKey();
+  }
+
+  /**
+   * Returns the barrier for a read that has just run. Under an age limit, that of its arrival does
+   * not suffice: the server may have been fenced since, and the limit relaxed.
+   */
+  CompletableFuture<Void> extendBarrier(CompletableFuture<Void> arrivalBarrier, long tableId) {
+    TableSchema schema = host.cluster().findSchema(tableId);
+    return schema != null && Retention.hasAgeLimit(schema)
+        ? host.log().awaitReadBarrier()
+        : arrivalBarrier;
   }
 
   <T extends MessageLite> CompletableFuture<T> holdResponse(

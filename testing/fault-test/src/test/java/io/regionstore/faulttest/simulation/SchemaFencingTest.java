@@ -3,10 +3,11 @@ package io.regionstore.faulttest.simulation;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.OutcomeUnknownException;
+import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
@@ -14,18 +15,26 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No server acknowledges, opens or compacts under a schema that has been replaced. */
 class SchemaFencingTest {
@@ -102,11 +111,8 @@ class SchemaFencingTest {
   @Test
   void rejectsCompactionUnderRetiredAgeLimit() {
     startCluster(Map.of("master.failure-timeout", "10m"));
-    NetworkRule lostHeartbeats =
-        network.dropMessages(
-            NetworkRule.matchRequests(ClusterMethods.HEARTBEAT)
-                .and(message -> message.destination().equals(owner.getAddress())));
     CompletableFuture<?> alteration = relaxAgeLimit();
+    NetworkRule lostHeartbeats = dropHeartbeatsAfterSuspension();
     CompletableFuture<Void> compaction =
         script.runAtFailpoint(owner, Failpoint.COMPACTION_WRITTEN, () -> {});
     script.simulation.runFor(Duration.ofMinutes(7));
@@ -150,21 +156,188 @@ class SchemaFencingTest {
     assertThat(rowCounts.reversed()).isSorted();
   }
 
-  /** See journal/relaxed-age-limit-returns-expired-rows.md. */
   @Test
-  @Tag("expected-failure")
   void rowThatAnUnfencedServerOmitsDuringRelaxationDoesNotReturn() {
     startCluster(Map.of("master.failure-timeout", "10m"));
     partitionFromMasters(owner);
+
+    assertRowStaysOmitted(relaxAgeLimit());
+  }
+
+  @Test
+  void relaxationWithUndoSnapshotWaitsForUnfencedServer() {
+    startCluster(Map.of("master.failure-timeout", "10m"));
+    NetworkRule flushReplies =
+        network.delayMessages(
+            NetworkRule.matchReplies(ClusterMethods.MAINTAIN_TABLE), Duration.ofMillis(100));
+    // The version limit can destroy cells, so the change takes an undo snapshot.
+    CompletableFuture<?> alteration = changeRule(Retention.keepVersions(1));
+    script.simulation.runUntil(() -> flushReplies.getMatchCount() > 0, MAX_AGE);
+    dropHeartbeatsToOwner();
+
+    assertRowStaysOmitted(alteration);
+  }
+
+  @Test
+  void nextMasterWaitsForUnfencedServerBeforeRelaxation() {
+    startCluster(Map.of("master.failure-timeout", "20s"));
+    partitionFromMasters(owner);
     CompletableFuture<?> alteration = relaxAgeLimit();
+    script.simulation.runFor(Duration.ofSeconds(1));
+    script.cluster.getActiveMaster().getProcess().kill();
+
+    assertRowStaysOmitted(alteration);
+  }
+
+  @Test
+  void relaxationFailsWithoutEffectWhileServerIsUnreachableAndUnfenced() {
+    startCluster(Map.of("master.failure-timeout", "10m"));
+    TableDefinition definition = script.await(script.admin.describeTable(TABLE));
+    partitionFromMasters(script.findOtherServer(owner));
+    CompletableFuture<?> alteration = relaxAgeLimit();
+    script.simulation.runFor(Duration.ofSeconds(6));
+
+    // The retries of the change suspend no reads.
+    while (!alteration.isDone()) {
+      CompletableFuture<Optional<Row>> read = script.table.get("a");
+      script.simulation.runFor(Duration.ofMillis(500));
+      assertThat(read).isCompleted();
+    }
+
+    assertThat(alteration.exceptionNow())
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageContaining("is unchanged");
+    assertThat(script.await(script.admin.describeTable(TABLE))).isEqualTo(definition);
+  }
+
+  @Test
+  void relaxationKeepsRowOfServerThatIsFencedMeanwhile() {
+    startCluster(Map.of());
+    partitionFromMasters(owner);
+
+    script.await(relaxAgeLimit());
+    script.simulation.runFor(MAX_AGE);
+
+    assertThat(script.await(staleTable.get("a"))).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get", "scan", "multi-scan"})
+  void readThatResumesOnFencedServerDoesNotApplyRetiredAgeLimit(String kind) {
+    startCluster(Map.of());
+    // The new owner does not prefetch a large value, so the read waits for its load.
+    script.put("a", "v".repeat(1 << 20));
+    script.await(script.admin.flushTable(TABLE));
+    script.crashOwner("a");
+    script.simulation.runFor(Duration.ofSeconds(11));
+    Node newOwner = script.findOwner("a");
+    NetworkRule blockReplies =
+        network.delayMessages(
+            NetworkRule.matchReplies(FileMethods.READ_SMALL)
+                .or(NetworkRule.matchReplies(FileMethods.READ_BULK))
+                .and(message -> message.destination().equals(newOwner.getAddress())),
+            Duration.ofMillis(100));
+    CompletableFuture<Boolean> omitsRow = readFromServer(newOwner, kind);
+    script.simulation.runUntil(() -> blockReplies.getMatchCount() > 0, MAX_AGE);
+    script.simulation.runFor(Duration.ofMillis(50));
+    blockReplies.remove();
+    assertThat(omitsRow).isNotDone();
+    partitionFromMasters(newOwner);
+    newOwner.getProcess().pause();
+    script.await(relaxAgeLimit());
+    script.simulation.runFor(Duration.ofSeconds(4));
+    newOwner.getProcess().resume();
+
+    assertThat(script.await(omitsRow.exceptionally(_ -> false))).isFalse();
+    assertThat(script.get("a")).isPresent();
+  }
+
+  @Test
+  void suspendedServerErasesNoCellByRetiredAgeLimit() {
+    startCluster(Map.of("master.failure-timeout", "10m"));
+    script.await(
+        changeRule(Retention.expireOnAny(Retention.keepFor(MAX_AGE), Retention.keepVersions(2))));
+    CompletableFuture<?> alteration = relaxAgeLimit();
+    NetworkRule lostHeartbeats = dropHeartbeatsAfterSuspension();
+    // The client fetches the schema that suspends reads, which the owner then requires.
+    script.await(staleTable.put("b", FAMILY, "q", "value"));
+    script.simulation.runFor(MAX_AGE);
+
+    // Under a version limit, this delete rewrites the column without its expired cells.
+    CompletableFuture<?> deletion =
+        staleTable.mutate(
+            RowMutation.create("a")
+                .deleteColumn(FAMILY, "q".getBytes(StandardCharsets.UTF_8), 1, 2));
+    script.simulation.runFor(Duration.ofSeconds(2));
+    lostHeartbeats.remove();
+    script.await(alteration);
+    script.await(deletion);
+
+    assertThat(script.get("a")).contains("initial");
+  }
+
+  /** Returns whether the read succeeds without row "a". A client would retry at the next owner. */
+  private CompletableFuture<Boolean> readFromServer(Node server, String kind) {
+    TableSchema schema = script.getSchema();
+    long tableId = schema.getTableId();
+    int version = schema.getVersion();
+    var get =
+        GetRequest.newBuilder()
+            .setTableId(tableId)
+            .setSchemaVersion(version)
+            .addKeys(ByteString.copyFromUtf8("a"));
+    var scan = ScanRequest.newBuilder().setTableId(tableId).setSchemaVersion(version);
+    var multiScan =
+        MultiScanRequest.newBuilder().setTableId(tableId).setSchemaVersion(version).addScans(scan);
+    return switch (kind) {
+      case "get" ->
+          script
+              .callServer(server, DataMethods.GET, get.build())
+              .thenApply(
+                  response -> response.getRejectionsCount() == 0 && response.getRows(0).isEmpty());
+      case "scan" ->
+          script
+              .callServer(server, DataMethods.SCAN, scan.build())
+              .thenApply(response -> !response.hasRejection() && response.getRows().isEmpty());
+      default ->
+          script
+              .callServer(server, DataMethods.MULTI_SCAN, multiScan.build())
+              .thenApply(
+                  response ->
+                      response.getRejectionsCount() == 0
+                          && response.getPages(0).getRows().isEmpty());
+    };
+  }
+
+  private void assertRowStaysOmitted(CompletableFuture<?> alteration) {
     script.simulation.runFor(MAX_AGE.plusSeconds(1));
     assertThat(script.await(staleTable.get("a"))).isEmpty();
 
+    script.simulation.runFor(Duration.ofSeconds(12));
     network.healAll();
     script.await(alteration);
 
-    Optional<String> value = script.get("a");
-    assertThatThrownBy(() -> assertThat(value).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(script.get("a")).isEmpty();
+  }
+
+  /** Lets the owner confirm the suspension of reads, but not receive the commit that follows. */
+  private NetworkRule dropHeartbeatsAfterSuspension() {
+    NetworkRule slowReplies =
+        network.delayMessages(
+            NetworkRule.matchReplies(ClusterMethods.HEARTBEAT), Duration.ofMillis(500));
+    while (!script.getSchema().getPendingDrop().getSuspendsReads()) {
+      script.simulation.runFor(Duration.ofMillis(50));
+    }
+
+    script.simulation.runFor(Duration.ofMillis(300));
+    slowReplies.remove();
+    return dropHeartbeatsToOwner();
+  }
+
+  private NetworkRule dropHeartbeatsToOwner() {
+    return network.dropMessages(
+        NetworkRule.matchRequests(ClusterMethods.HEARTBEAT)
+            .and(message -> message.destination().equals(owner.getAddress())));
   }
 
   private void startCluster(Map<String, String> settings) {
@@ -181,8 +354,11 @@ class SchemaFencingTest {
   }
 
   private CompletableFuture<?> relaxAgeLimit() {
-    return script.admin.alterTable(
-        TABLE, List.of(new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL)));
+    return changeRule(Retention.KEEP_ALL);
+  }
+
+  private CompletableFuture<?> changeRule(Retention rule) {
+    return script.admin.alterTable(TABLE, List.of(new TableChange.SetRetention(FAMILY, rule)));
   }
 
   private void partitionFromMasters(Node server) {

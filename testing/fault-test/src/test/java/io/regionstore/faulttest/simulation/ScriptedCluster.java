@@ -14,6 +14,7 @@ import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.TableRequest;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
@@ -112,18 +113,21 @@ final class ScriptedCluster {
   }
 
   long getTableId() {
+    return getSchema().getTableId();
+  }
+
+  TableSchema getSchema() {
     TableRequest request = TableRequest.newBuilder().setTableName(TABLE).build();
     return await(
-            cluster
-                .startClientProcess("client-" + ++clientCount)
-                .getContext()
-                .transport()
-                .call(
-                    cluster.getActiveMaster().getAddress(),
-                    AdminMethods.DESCRIBE_TABLE,
-                    request,
-                    TIMEOUT))
-        .getTableId();
+        cluster
+            .startClientProcess("client-" + ++clientCount)
+            .getContext()
+            .transport()
+            .call(
+                cluster.getActiveMaster().getAddress(),
+                AdminMethods.DESCRIBE_TABLE,
+                request,
+                TIMEOUT));
   }
 
   List<RegionInfo> listRegions() {
