@@ -9,6 +9,6 @@ a row into one, whose evaluation is logarithmic in their number. The remaining m
 
 **Result.** After 5,000 changes, the count took 2 s, and no server was declared dead.
 
-**What remains.** A row that was written between every two changes is still merged once per change, in one step, until a compaction rewrites it.
+A row that was written between every two changes was still merged once per change. That had [a fix of its own](get-after-retention-changes-stops-region-servers.md).
 
 **Test.** `RetiredRulesTest`.

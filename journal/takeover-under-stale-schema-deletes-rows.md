@@ -17,6 +17,6 @@ Comparing only schema versions at the commit was rejected by reasoning: frequent
 
 **Cost.** A takeover by a server with an old schema waits for its map.
 
-**What remains.** Until an alteration returns, a read may hide a cell by the old limit that a later read returns. Nothing is deleted for that.
+Reads during the alteration had [a bug of their own](relaxed-age-limit-returns-expired-rows.md).
 
 **Tests.** `SchemaFencingTest.takeoverKeepsRowThatOnlyRelaxedAgeLimitRetains` and `rejectsCompactionUnderRetiredAgeLimit`. Both lost their row without the fix.

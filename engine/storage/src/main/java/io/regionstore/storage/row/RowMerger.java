@@ -37,10 +37,12 @@ public final class RowMerger {
   /**
    * Returns the packed cells that are visible after {@code packedMutations} have been applied to
    * {@code packedCells}. Retention is enforced after each mutation, so a delete never uncovers a
-   * version that an earlier mutation pushed out.
+   * version that an earlier mutation pushed out. See also {@link
+   * Retention#checkNoPendingRelaxation}.
    */
   public static byte[] applyMutations(
       byte[] packedCells, byte[] packedMutations, TableSchema schema, long nowMicros) {
+    Retention.checkNoPendingRelaxation(schema);
     var filter =
         CellFilter.forRead(
             schema.toBuilder().clearRetiredRules().build(),
