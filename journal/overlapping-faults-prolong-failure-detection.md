@@ -26,6 +26,10 @@ The standby adds them to its own count, only for servers that do not respond to 
 
 Each batch of replayed regions costs one heartbeat. A new owner that pauses for over 1 s after a short replay is declared dead like any other server.
 
+At first that included a pause that began as the clients' backlog arrived, and `RecoveryTest.keepsServerThatIsUnresponsiveJustAfterItWasGivenALog` had been weakened to pass.
+A model-written review found this. The original test is restored: the extension now shrinks only with a response two heartbeat intervals after the replay.
+A pause that begins before that response is detected as late as one during the replay.
+
 These overlapping faults still take over 2 s. Each looks like a slow process, so a shorter wait would cause false deaths.
 
 - The master *pauses* just before its verdict on a paused server. The two timeouts then run in sequence: 2.08 s in the simulation.

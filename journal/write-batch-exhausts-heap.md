@@ -13,6 +13,9 @@ Puts did the same to one server when the region's writes had to check the row si
 - The requests that wait for blocks are bounded like the queued ones, and are rejected retryably beyond that.
 - A repeated time-range delete no longer reads its row, so the retry of a batch that timed out does not repeat its work.
 
+This fix first left the limit of 8 MiB to the handlers alone, and weakened `LargeRowTest.oneRequestLoadsABoundedNumberOfLargeRows`. After a model-written review,
+the engine again rejects the read of a further large row, and the original test is restored.
+
 **Result.** The batch of deletes took 2.9 s, and that of puts 1.6 s. A batch of deletes for 100,000 such rows took 14 s in the same heap.
 
 **Cost.** A multi-get of many large uncached rows takes more round trips, and a request may decode a block again.
