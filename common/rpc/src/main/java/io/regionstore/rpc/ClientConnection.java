@@ -110,7 +110,7 @@ final class ClientConnection extends Connection {
       RpcClient.Route route,
       @Nullable ClientTls tls,
       long nowNanos) {
-    super(channel, client.getLoop(), client.getMemory());
+    super(channel, client.getLoop(), client.getMemory(), client.getMemory().partialResponses());
     this.tls = tls;
     // A channel on the transfer loop is active before this connection has left CONNECTING.
     writer.setSuspended(true);

@@ -28,9 +28,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter
   private int stalledSeconds;
   private long lastRejectionCount;
 
-  Connection(Channel channel, Executor loop, TransportMemory memory) {
+  Connection(Channel channel, Executor loop, TransportMemory memory, MemoryBudget frameBudget) {
     this.memory = memory;
-    this.frameAccount = memory.partialFrames().createAccount();
+    this.frameAccount = frameBudget.createAccount();
     this.channel = channel;
     this.writer = new FrameWriter(channel, loop);
     this.decoder = new FrameDecoder(channel.alloc(), this);

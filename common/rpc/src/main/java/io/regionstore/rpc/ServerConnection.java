@@ -62,7 +62,7 @@ final class ServerConnection extends Connection {
 
   ServerConnection(
       Channel channel, RpcServer server, TransportMemory memory, @Nullable ServerTls tls) {
-    super(channel, channel.eventLoop(), memory);
+    super(channel, channel.eventLoop(), memory, memory.partialFrames());
     this.responseAccount = memory.unsentResponses().createAccount();
     this.waitingRequest = new WaitingRequest(this, memory.waitingRequests());
     this.server = server;

@@ -2,9 +2,17 @@ package io.regionstore.rpc;
 
 import io.netty.util.internal.PlatformDependent;
 
-/** The budgets for the direct buffers that connections hold while they wait for the network. */
+/**
+ * The budgets for the direct buffers that connections hold while they wait for the network.
+ *
+ * @param partialFrames for requests. They wait for memory, so they would starve {@code
+ *     partialResponses}, which cannot
+ */
 record TransportMemory(
-    MemoryBudget partialFrames, MemoryBudget waitingRequests, MemoryBudget unsentResponses) {
+    MemoryBudget partialFrames,
+    MemoryBudget partialResponses,
+    MemoryBudget waitingRequests,
+    MemoryBudget unsentResponses) {
   /** Leaves room for the overflow frames, and for the fragmentation of the buffer pool. */
   private static final int MEMORY_DIVISOR = 6;
 
@@ -18,6 +26,7 @@ record TransportMemory(
 
   static TransportMemory createWithLimit(long limitBytes) {
     return new TransportMemory(
+        new MemoryBudget(limitBytes),
         new MemoryBudget(limitBytes),
         new MemoryBudget(limitBytes / WAITING_REQUESTS_DIVISOR),
         new MemoryBudget(limitBytes));
@@ -35,6 +44,8 @@ record TransportMemory(
   }
 
   long getRejectionCount() {
-    return partialFrames.getRejectionCount() + unsentResponses.getRejectionCount();
+    return partialFrames.getRejectionCount()
+        + partialResponses.getRejectionCount()
+        + unsentResponses.getRejectionCount();
   }
 }

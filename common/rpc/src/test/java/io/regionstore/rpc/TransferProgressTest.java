@@ -74,6 +74,7 @@ class TransferProgressTest {
     channel.finishAndReleaseAll();
     sockets.shutDown();
     assertThat(memory.partialFrames().isEmpty()).isTrue();
+    assertThat(memory.partialResponses().isEmpty()).isTrue();
   }
 
   @Test
@@ -133,7 +134,7 @@ class TransferProgressTest {
 
   @Test
   void skipsResponseBeyondBudgetAndReceivesNextOne() {
-    MemoryBudget.Account otherConnection = memory.partialFrames().createAccount();
+    MemoryBudget.Account otherConnection = memory.partialResponses().createAccount();
     assertThat(otherConnection.tryReserveBytes(1 << 20)).isTrue();
     var largeCall = sendCall(ECHO);
     var smallCall = sendCall(ECHO);
@@ -149,6 +150,19 @@ class TransferProgressTest {
         .extracting(StoreException::getCode)
         .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(smallCall).isCompletedWithValue("\0");
+  }
+
+  @Test
+  void receivesResponseWhileRequestsExhaustTheirBudget() {
+    MemoryBudget.Account uploadConnection = memory.partialFrames().createAccount();
+    assertThat(uploadConnection.tryReserveBytes(1 << 20)).isTrue();
+    var call = sendCall(ECHO);
+
+    receiveResponseHeader(1, 1 << 20);
+    channel.receiveZeros(1 << 20);
+    uploadConnection.setHeldBytes(0);
+
+    assertThat(call.getNow("")).hasSize(1 << 20);
   }
 
   private CompletableFuture<String> sendCall(RpcMethod<String, String> method) {
