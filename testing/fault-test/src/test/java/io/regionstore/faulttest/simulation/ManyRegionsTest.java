@@ -9,6 +9,7 @@ import io.regionstore.client.AsyncTable;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.client.UndoMode;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
@@ -22,7 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The commits and requests that many tables or regions cost. */
 class ManyRegionsTest {
@@ -77,8 +78,8 @@ class ManyRegionsTest {
 
   /** The recovered tables share a flush, whose commit request or response a drop overtakes. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void keepsOtherTablesOfFlushWhenOneIsDropped(boolean delaysRequest) {
+  @CsvSource({"true, SNAPSHOT", "false, SNAPSHOT", "true, PURGE", "false, PURGE"})
+  void keepsOtherTablesOfFlushWhenOneIsDropped(boolean delaysRequest, UndoMode undoMode) {
     List<AsyncTable> tables = createTables(48);
     writeRow(tables, "row");
     servers.getFirst().getProcess().kill();
@@ -100,7 +101,7 @@ class ManyRegionsTest {
     script.await(
         Futures.awaitAll(
             IntStream.range(0, 24)
-                .mapToObj(index -> script.admin.dropTable("t" + index))
+                .mapToObj(index -> script.admin.dropTable("t" + index, undoMode))
                 .toList()));
 
     new GarbageInspector(script.cluster).awaitGarbageDrained();
