@@ -26,6 +26,7 @@ final class ActiveMaster {
   final MasterTerm term;
   final FileServiceClient fileService;
   final MetadataRegion metadataRegion;
+  final GrowthLimiter growthLimiter;
   final ServerMonitor monitor;
   final ClockVoters clockVoters;
   final ClusterClock clock;
@@ -60,7 +61,8 @@ final class ActiveMaster {
     store = new MetadataStore(term, publisher.getState(), metadataRegion);
     clockVoters = new ClockVoters(term, store, fileService);
     clock = new ClusterClock(term, store, clockVoters);
-    monitor = new ServerMonitor(term, store, publisher, clock, clockVoters);
+    growthLimiter = new GrowthLimiter(term.getHeapBytes(), store.getState());
+    monitor = new ServerMonitor(term, store, publisher, clock, clockVoters, growthLimiter);
     var reconciler = new Reconciler(term, store, monitor, logService);
     var priorities = new TakeoverPriorities(store.getState(), monitor.getLocatedRegionIds());
     recovery = new ServerRecovery(term, store, monitor, logService, reconciler, priorities);
@@ -69,8 +71,8 @@ final class ActiveMaster {
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
     var references = new MetadataReferences(term, stores, fileService, logService);
     var repairer = new FileRepairer(term.getContext(), fileService, references);
-    regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer);
-    merges = new MergeCoordinator(term, store, monitor, reconciler, balancer, regionAdmin);
+    regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer, growthLimiter);
+    merges = new MergeCoordinator(term, store, monitor, reconciler, balancer, regionAdmin, growthLimiter);
     var snapshotWriter = new SnapshotWriter(term, store, clock::estimateTimeMicros);
     var undoExpirer = new UndoExpirer(term, store, clock, fileService);
     var undoSnapshots =
@@ -133,7 +135,7 @@ final class ActiveMaster {
   CompletableFuture<CommitResponse> commit(CommitRequest request) {
     term.reachFailpoint(Failpoint.COMMIT_RECEIVED);
     return store
-        .commit(request)
+        .commit(request, growthLimiter.findCommitRestriction(request))
         .thenApply(
             response -> {
               term.reachFailpoint(Failpoint.COMMIT_DURABLE);

@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import java.util.Optional;
+import io.regionstore.protocol.GrowthRestriction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -38,19 +40,19 @@ final class CommitRules {
   /**
    * Returns the response to {@code request}, and adds its effect to {@code edit}. Throws {@code
    * FENCED} if the committer is revoked, and {@code INVALID_ARGUMENT} if it would break an
-   * invariant.
+   * invariant. {@code restriction} rejects a commit that would otherwise take effect.
    */
   static CommitResponse decideCommit(
-      MetadataState state, CommitRequest request, MetadataEdit edit) {
+      MetadataState state, CommitRequest request, Optional<GrowthRestriction> restriction, MetadataEdit edit) {
     if (state.findServer(request.getCommitterId()) == null) {
       throw new StoreException(
           ErrorCode.FENCED,
           "committerId=" + request.getCommitterId() + " is not a live incarnation");
     }
-    return new CommitRules(state, request).compareAndSet(edit);
+    return new CommitRules(state, request).compareAndSet(restriction, edit);
   }
 
-  private CommitResponse compareAndSet(MetadataEdit edit) {
+  private CommitResponse compareAndSet(Optional<GrowthRestriction> restriction, MetadataEdit edit) {
     var currentRecords = new ArrayList<RegionRecord>();
     boolean isMatch = true;
     boolean isMoveToCommitter = isMoveToCommitter();
@@ -67,6 +69,9 @@ final class CommitRules {
     if (isMatch && currentRecords.stream().anyMatch(this::isRetentionOutdated)) {
       return CommitResponse.newBuilder().setIsRetentionOutdated(true).build();
     }
+    if (isMatch && restriction.isPresent()) {
+      return rejectGrowth(currentRecords, restriction.get(), edit);
+    }
     if (isMatch && currentRecords.size() == 2 && request.getReplacementsCount() == 1) {
       mergeRecords(currentRecords.getFirst(), currentRecords.getLast(), edit);
     } else if (isMatch) {
@@ -79,6 +84,14 @@ final class CommitRules {
     return isMatch || isAppliedAlready()
         ? CommitResponse.newBuilder().setIsCommitted(true).build()
         : CommitResponse.newBuilder().addAllCurrentRecords(currentRecords).build();
+  }
+
+  /** Raises the epochs, because a delayed attempt could arrive after the restriction has ended. */
+  private static CommitResponse rejectGrowth(
+      List<RegionRecord> currentRecords, GrowthRestriction restriction, MetadataEdit edit) {
+    List<RegionRecord> records = currentRecords.stream().map(RecordTransitions::raiseEpoch).toList();
+    records.forEach(record -> edit.putRow(MetadataRows.of(record)));
+    return CommitResponse.newBuilder().addAllCurrentRecords(records).setGrowthRestriction(restriction).build();
   }
 
   /**

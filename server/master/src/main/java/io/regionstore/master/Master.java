@@ -107,7 +107,7 @@ public final class Master implements Service {
                 .thenApply(
                     report ->
                         report.toBuilder()
-                            .addAllViolations(master.clock.listViolations())
+                            .addAllViolations(master.clock.listViolations()).addAllViolations(master.growthLimiter.listViolations())
                             .build()));
     serveBackupMethods();
     election.start();

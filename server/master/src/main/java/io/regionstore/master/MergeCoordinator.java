@@ -39,6 +39,7 @@ final class MergeCoordinator {
   private final Reconciler reconciler;
   private final Balancer balancer;
   private final RegionAdmin regionAdmin;
+  private final GrowthLimiter growthLimiter;
   private final MergePlanner planner;
   private final Set<Long> busyServerIds = new HashSet<>();
 
@@ -48,7 +49,7 @@ final class MergeCoordinator {
       ServerMonitor monitor,
       Reconciler reconciler,
       Balancer balancer,
-      RegionAdmin regionAdmin) {
+      RegionAdmin regionAdmin, GrowthLimiter growthLimiter) {
     this.term = term;
     this.store = store;
     this.state = store.getState();
@@ -56,6 +57,7 @@ final class MergeCoordinator {
     this.reconciler = reconciler;
     this.balancer = balancer;
     this.regionAdmin = regionAdmin;
+    this.growthLimiter = growthLimiter;
     planner =
         new MergePlanner(state, term.getContext().settings(), this::findLoad, term::getNowNanos);
   }
@@ -83,7 +85,7 @@ final class MergeCoordinator {
                         records.size() == 1
                             ? reconciler.openRegions(records)
                             : effects.trackStep(
-                                attemptMerge(
+                                attemptRequestedMerge(
                                     validatePair(records.getFirst(), records.getLast())))));
   }
 
@@ -113,6 +115,10 @@ final class MergeCoordinator {
               .whenComplete((_, _) -> ownerIds.forEach(busyServerIds::remove)),
           "merging " + pair);
     }
+  }
+
+  private CompletableFuture<Void> attemptRequestedMerge(RegionPair pair) {
+    return growthLimiter.runRequestedMerge(pair, () -> attemptMerge(pair));
   }
 
   private CompletableFuture<Void> attemptMerge(RegionPair pair) {

@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import java.util.Optional;
+import io.regionstore.protocol.GrowthRestriction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.protocol.CommitRequest;
@@ -117,11 +119,16 @@ final class MetadataStore implements MetadataCommitter {
 
   @Override
   public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    return commit(request, Optional.empty());
+  }
+
+  /** As {@link #commit(CommitRequest)}, but {@code restriction} rejects it unless it is a repeat. */
+  CompletableFuture<CommitResponse> commit(CommitRequest request, Optional<GrowthRestriction> restriction) {
     if (queuedChangeCount > MAX_QUEUED_CHANGES) {
       return Futures.fail(
           ErrorCode.UNAVAILABLE, queuedChangeCount + " metadata changes await the log");
     }
-    return transact(edit -> CommitRules.decideCommit(state, request, edit));
+    return transact(edit -> CommitRules.decideCommit(state, request, restriction, edit));
   }
 
   /** Completes once the present state is durable and is known to be the newest. */

@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.GrowthRestrictions;
+import io.regionstore.protocol.GrowthRestriction;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.CompactTableRequest;
@@ -35,19 +37,21 @@ final class RegionAdmin {
   private final ServerMonitor monitor;
   private final Reconciler reconciler;
   private final Balancer balancer;
+  private final GrowthLimiter growthLimiter;
 
   RegionAdmin(
       MasterTerm term,
       MetadataStore store,
       ServerMonitor monitor,
       Reconciler reconciler,
-      Balancer balancer) {
+      Balancer balancer, GrowthLimiter growthLimiter) {
     this.term = term;
     this.store = store;
     this.state = store.getState();
     this.monitor = monitor;
     this.reconciler = reconciler;
     this.balancer = balancer;
+    this.growthLimiter = growthLimiter;
   }
 
   /** Completes once every region of the table serves. */
@@ -67,7 +71,7 @@ final class RegionAdmin {
   CompletableFuture<Empty> splitRegion(SplitRegionRequest request) {
     SchemaRules.checkSplitKey(request.getKey());
     return store
-        .read(() -> getTableId(request.getTableName(), request.getTableId()))
+        .read(() -> admitSplit(request))
         .thenCompose(
             tableId ->
                 runToCompletion(
@@ -116,6 +120,17 @@ final class RegionAdmin {
                 term.retryFor(RETRY_TIMEOUT, () -> attempt.apply(effects))
                     .thenCompose(_ -> monitor.awaitLocationsPropagated()))
         .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  /** Returns the table's id. Throws {@code UNAVAILABLE} if a new boundary is restricted. */
+  private long admitSplit(SplitRegionRequest request) {
+    long tableId = getTableId(request.getTableName(), request.getTableId());
+    GrowthRestriction restriction = growthLimiter.getRestriction();
+    if (restriction != GrowthRestriction.NO_RESTRICTION
+        && !getRegionByKey(tableId, request.getKey()).getStartKey().equals(request.getKey())) {
+      throw GrowthRestrictions.createError(restriction);
+    }
+    return tableId;
   }
 
   private CompletableFuture<Void> splitAtKey(RegionRecord record, ByteString key) {

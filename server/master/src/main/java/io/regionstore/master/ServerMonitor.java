@@ -62,6 +62,7 @@ final class ServerMonitor {
   private final MapPropagator propagator;
   private final ClusterClock clock;
   private final ClockVoters clockVoters;
+  private final GrowthLimiter growthLimiter;
   private final Duration heartbeatInterval;
   private final Duration heartbeatTimeout;
   private final FailureDetector detector;
@@ -87,12 +88,13 @@ final class ServerMonitor {
       MetadataStore store,
       MapPublisher publisher,
       ClusterClock clock,
-      ClockVoters clockVoters) {
+      ClockVoters clockVoters, GrowthLimiter growthLimiter) {
     this.term = term;
     this.store = store;
     this.publisher = publisher;
     this.clock = clock;
     this.clockVoters = clockVoters;
+    this.growthLimiter = growthLimiter;
     propagator = new MapPropagator(publisher);
     heartbeatInterval = term.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
     Duration failureTimeout = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
@@ -390,6 +392,7 @@ final class ServerMonitor {
   }
 
   private void runHeartbeatRound() {
+    growthLimiter.refreshState();
     long nowNanos = term.getNowNanos();
     detector
         .detectFailures(nowNanos)
@@ -421,6 +424,7 @@ final class ServerMonitor {
             .setMasterTerm(term.getNumber())
             .setIsClusterTimeLowerBound(!clock.isConfirmed())
             .setMaxClusterTimeLagMicros(clock.getMaxLagMicros())
+            .setGrowthRestriction(growthLimiter.getRestriction())
             .setIsReportRequested(isReportRequested);
     // A server that has a map serves requests, so the first map goes with the cluster time.
     if (canSendTime(session)) {

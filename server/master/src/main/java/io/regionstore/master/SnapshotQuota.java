@@ -11,6 +11,8 @@ import java.util.function.Predicate;
  * Bounds the metadata of all snapshots, which the master holds in memory and loads in a failover.
  */
 final class SnapshotQuota {
+  static final int HEAP_DIVISOR = 4;
+
   /**
    * What a snapshot counts for by itself. It bounds the number of snapshots, and so the size of
    * their list.
@@ -28,7 +30,7 @@ final class SnapshotQuota {
 
   SnapshotQuota(MasterTerm term, SnapshotIndex snapshots) {
     this.snapshots = snapshots;
-    maxBytes = Math.min(term.getSetting(MasterSettings.SNAPSHOT_MEMORY), term.getHeapBytes() / 4);
+    maxBytes = Math.min(term.getSetting(MasterSettings.SNAPSHOT_MEMORY), term.getHeapBytes() / HEAP_DIVISOR);
     temporaryReserveBytes = maxBytes / 4;
   }
 

@@ -3,14 +3,14 @@ package io.regionstore.master;
 import static io.regionstore.runtime.StoreException.checkArgument;
 
 /**
- * Rejects a new table whose metadata the master could not hold. With the {@link SnapshotQuota}, it
- * leaves about a third of the heap to requests, checks, the metadata region and the collector.
+ * Rejects a new table whose metadata the master could not hold. The {@link GrowthLimiter} lets
+ * existing tables grow somewhat further.
  */
 final class TableQuota {
   private static final double HEAP_FRACTION = 0.4;
 
   /** A snapshot of the cluster map and its history must fit one message of 160 MiB. */
-  private static final long MAX_SPLIT_KEY_BYTES = 64 << 20;
+  static final long MAX_SPLIT_KEY_BYTES = 64 << 20;
 
   private final MetadataState state;
   private final long maxBytes;

@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.GrowthRestriction;
+import java.util.Optional;
 import static io.regionstore.master.MetadataFixture.compact;
 import static io.regionstore.master.MetadataFixture.createKey;
 import static io.regionstore.master.MetadataFixture.flush;
@@ -34,6 +36,27 @@ class CommitRulesTest {
     CommitResponse response = metadata.replace(region, metadata.split(region, 5));
     assertThat(response.getIsCommitted()).isFalse();
     assertThat(response.getCurrentRecordsList()).containsExactly(rolledBack);
+  }
+
+  @Test
+  void rejectsDelayedAttemptOfRestrictedCommit() {
+    CommitRequest request = metadata.createRequest(region, metadata.split(region, 5));
+
+    CommitResponse response = metadata.commit(request, Optional.of(GrowthRestriction.NO_SPLITS));
+
+    assertThat(response.getGrowthRestriction()).isEqualTo(GrowthRestriction.NO_SPLITS);
+    assertThat(metadata.commit(request).getIsCommitted()).isFalse();
+    assertThat(metadata.listRegions()).isEqualTo(response.getCurrentRecordsList());
+  }
+
+  @Test
+  void reportsRepeatedCommitAsCommittedUnderRestriction() {
+    CommitRequest request = metadata.createRequest(region, metadata.split(region, 5));
+    metadata.commit(request);
+
+    CommitResponse response = metadata.commit(request, Optional.of(GrowthRestriction.NO_SPLITS));
+
+    assertThat(response.getIsCommitted()).isTrue();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.GrowthRestriction;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.CommitRequest;
@@ -137,8 +139,12 @@ final class MetadataFixture {
   }
 
   CommitResponse commit(CommitRequest request) {
+    return commit(request, Optional.empty());
+  }
+
+  CommitResponse commit(CommitRequest request, Optional<GrowthRestriction> restriction) {
     var edit = new MetadataEdit();
-    CommitResponse response = CommitRules.decideCommit(state, request, edit);
+    CommitResponse response = CommitRules.decideCommit(state, request, restriction, edit);
     changeLog.addAll(state.applyEdit(edit));
     return response;
   }

@@ -1,5 +1,6 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.WriteResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -229,12 +230,25 @@ final class TestCluster {
 
   /** Writes the keys below {@code rowCount}, each with itself as the value. */
   void writeRows(int rowCount) {
-    awaitRows(rowCount, this::writeRow);
+    writeKeys(createKeys(rowCount));
+  }
+
+  void writeKeys(List<ByteString> keys) {
+    awaitRows(keys, this::writeRow);
+  }
+
+  /** Makes one attempt to write {@code key}. */
+  WriteResponse attemptWrite(ByteString key) {
+    return await(locateKey(key).thenCompose(address -> sendWrite(address, key)));
   }
 
   /** Waits until every key below {@code rowCount} is served, and fails if one has no row. */
   void assertRows(int rowCount) {
-    awaitRows(rowCount, this::checkRow);
+    assertKeys(createKeys(rowCount));
+  }
+
+  void assertKeys(List<ByteString> keys) {
+    awaitRows(keys, this::checkRow);
   }
 
   void waitUntil(BooleanSupplier condition) {
@@ -251,12 +265,15 @@ final class TestCluster {
     return simulation.await(future, TIMEOUT);
   }
 
+  private static List<ByteString> createKeys(int rowCount) {
+    return IntStream.range(0, rowCount).mapToObj(MetadataFixture::createKey).toList();
+  }
+
   private void awaitRows(
-      int rowCount, BiFunction<Address, ByteString, CompletableFuture<Void>> operation) {
+      List<ByteString> keys, BiFunction<Address, ByteString, CompletableFuture<Void>> operation) {
     await(
         Futures.awaitAll(
-            IntStream.range(0, rowCount)
-                .mapToObj(MetadataFixture::createKey)
+            keys.stream()
                 .map(
                     key ->
                         retry(
@@ -280,6 +297,10 @@ final class TestCluster {
   }
 
   private CompletableFuture<Void> writeRow(Address address, ByteString key) {
+    return sendWrite(address, key).thenAccept(response -> failIfRejected(response.getRejectionsCount() > 0));
+  }
+
+  private CompletableFuture<WriteResponse> sendWrite(Address address, ByteString key) {
     var mutations = new ByteWriter(32);
     PackedMutations.writeSetCell(mutations, 1, new byte[0], 1, key.toByteArray());
     var entries = new ByteWriter(64);
@@ -290,8 +311,7 @@ final class TestCluster {
             schema.getTableId(), schema.getVersion(), entries.getArray(), entries.getLength());
     return client
         .transport()
-        .call(address, DataMethods.WRITE, request, DATA_TIMEOUT)
-        .thenAccept(response -> failIfRejected(response.getRejectionsCount() > 0));
+        .call(address, DataMethods.WRITE, request, DATA_TIMEOUT);
   }
 
   private CompletableFuture<Void> checkRow(Address address, ByteString key) {

@@ -1,5 +1,6 @@
 package io.regionstore.metadata;
 
+import io.regionstore.protocol.GrowthRestriction;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RegionLocation;
@@ -19,6 +20,11 @@ public interface ClusterView {
   long getClusterTimeMicros();
 
   ClusterTimes getClusterTimes();
+
+  /** Returns the restriction in the master's last heartbeat. */
+  default GrowthRestriction getGrowthRestriction() {
+    return GrowthRestriction.NO_RESTRICTION;
+  }
 
   /** Returns how far an assigned timestamp can be behind. */
   default long getMaxTimeLagMicros() {

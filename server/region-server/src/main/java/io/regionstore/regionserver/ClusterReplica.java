@@ -1,5 +1,6 @@
 package io.regionstore.regionserver;
 
+import io.regionstore.protocol.GrowthRestriction;
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.ClusterMap;
 import io.regionstore.metadata.ClusterView;
@@ -31,6 +32,7 @@ final class ClusterReplica implements ClusterView {
   private CompletableFuture<Void> snapshotLoad = Futures.completedVoid();
   private long newestTerm;
   private long mapTerm;
+  private GrowthRestriction growthRestriction = GrowthRestriction.NO_RESTRICTION;
 
   /** The term of the initial schemas. Until {@link #mapTerm} is set, the map has their version. */
   private long initialSchemasTerm;
@@ -52,6 +54,7 @@ final class ClusterReplica implements ClusterView {
     }
     newestTerm = heartbeat.getMasterTerm();
     clock.applyHeartbeat(heartbeat);
+    growthRestriction = heartbeat.getGrowthRestriction();
     if (!snapshotLoad.isDone()) {
       return heartbeat.hasMapUpdate() ? snapshotLoad : Futures.completedVoid();
     }
@@ -141,6 +144,11 @@ final class ClusterReplica implements ClusterView {
   @Override
   public ClusterTimes getClusterTimes() {
     return clock.getTimes();
+  }
+
+  @Override
+  public GrowthRestriction getGrowthRestriction() {
+    return growthRestriction;
   }
 
   @Override

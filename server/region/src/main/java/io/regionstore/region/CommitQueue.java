@@ -1,5 +1,7 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.GrowthRestrictions;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.CommitRequest;
@@ -78,7 +80,7 @@ final class CommitQueue {
   /**
    * Replaces the records of {@code regions}. The caller runs exclusively, or has the regions to
    * itself. The future fails, with {@code UNAVAILABLE} and no effect, only if the replacements
-   * exceed {@link #MAX_COMMIT_BYTES}. The claim, move or rollback of a single region never does.
+   * exceed {@link #MAX_COMMIT_BYTES}, or under a {@link GrowthRestriction}. The claim, move or rollback of a single region never does.
    */
   CompletableFuture<Outcome> commit(List<Region> regions, List<RegionRecord> replacements) {
     return commitJobOutput(regions, replacements, Optional.empty());
@@ -140,7 +142,7 @@ final class CommitQueue {
     for (RegionRecord replacement : replacements) {
       builder.addReplacements(replacement.toBuilder().setCommitId(builder.getCommitId()));
     }
-    CommitRequest request = builder.build();
+    CommitRequest request = builder.setIsOpening(regions.stream().allMatch(Region::isOpening)).build();
     return host.retryWhileRunning(() -> committer.commit(request))
         .handle(
             (response, failure) -> {
@@ -158,9 +160,14 @@ final class CommitQueue {
                     ErrorCode.UNAVAILABLE,
                     "the compaction of " + regions + " applied a retired retention rule");
               }
-              return response.getIsCommitted()
-                  ? new Committed(request.getReplacementsList())
-                  : conflictResolver.apply(response.getCurrentRecordsList());
+              if (response.getIsCommitted()) {
+                return new Committed(request.getReplacementsList());
+              }
+              Outcome outcome = conflictResolver.apply(response.getCurrentRecordsList());
+              if (outcome instanceof Superseded && response.getGrowthRestriction() != GrowthRestriction.NO_RESTRICTION) {
+                throw GrowthRestrictions.createError(response.getGrowthRestriction());
+              }
+              return outcome;
             });
   }
 

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.Memtable;
@@ -86,6 +87,9 @@ final class FlushScheduler {
     }
     intervalCountSinceCheck = 0;
     truncateLog();
+    if (host.hasRestriction(GrowthRestriction.NO_FLUSHES)) {
+      return CheckTimer.WORK_PENDING;
+    }
     startFlushes();
     if (flusher.getRunningCount() > 0 || !host.regions().areAllOnline()) {
       return CheckTimer.WORK_PENDING;

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.log.WriteAheadLog;
 import io.regionstore.metadata.ClusterView;
 import io.regionstore.protocol.TableSchema;
@@ -43,6 +44,11 @@ record HostContext(
   /** Returns whether the host may still act. Once false, it stays false. */
   boolean isRunning() {
     return !log.awaitFenced().isDone();
+  }
+
+  /** Returns whether the master's present restriction includes {@code restriction}. */
+  boolean hasRestriction(GrowthRestriction restriction) {
+    return cluster.getGrowthRestriction().compareTo(restriction) >= 0;
   }
 
   /** Returns the schema of a table, or throws {@code NOT_FOUND} if it was dropped. */

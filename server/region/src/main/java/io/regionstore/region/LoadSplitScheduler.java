@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.GrowthRestriction;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionBoundary;
@@ -94,7 +95,7 @@ final class LoadSplitScheduler {
 
   /** A table without a size limit, such as the metadata table, is to stay as it is. */
   private boolean canSplitByLoad(Region region) {
-    return host.getSchema(region.getTableId()).getMaxRegionSizeBytes() != Long.MAX_VALUE
+    return !host.hasRestriction(GrowthRestriction.NO_SPLITS) && host.getSchema(region.getTableId()).getMaxRegionSizeBytes() != Long.MAX_VALUE
         && host.regions().getRanges(region.getTableId()).getValues().size() < maxRegionCount;
   }
 }

@@ -1,5 +1,8 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.GrowthRestriction;
+import io.regionstore.protocol.GrowthRestrictions;
+
 /** Why a host rejects work with {@code OVERLOADED}. The lowercase name is a metric's label. */
 enum OverloadCause {
   DEADLINE("the request's timeout expired before its execution"),
@@ -13,7 +16,8 @@ enum OverloadCause {
   DISK_FULL("the file servers' disks are full; see file-server.reserved-space"),
   MEMTABLE_MEMORY("the memtables exceed region.memtable-memory"),
   LOG_SIZE("flushes are not keeping up with region.log-max-size"),
-  FILE_COUNT("the region has more than region.max-file-count files");
+  FILE_COUNT("the region has more than region.max-file-count files"),
+  METADATA_SIZE(GrowthRestrictions.describeRestriction(GrowthRestriction.NO_WRITES));
 
   private final String message;
 

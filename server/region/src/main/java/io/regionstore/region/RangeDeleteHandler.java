@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.GrowthRestriction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -67,6 +68,9 @@ final class RangeDeleteHandler {
     if (region == null) {
       Rejection rejection = routes.createRejection(startKey, false);
       return router.rejectRequest(createRejection(rejection), List.of(rejection));
+    }
+    if (host.hasRestriction(GrowthRestriction.NO_FLUSHES)) {
+      return completedFuture(createRejection(Rejections.createOverloaded(OverloadCause.METADATA_SIZE)));
     }
     if (runningCount == MAX_RUNNING_COUNT) {
       return completedFuture(

@@ -1,5 +1,7 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.GrowthRestrictions;
+import io.regionstore.protocol.GrowthRestriction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.protocol.KeyRange;
@@ -32,23 +34,46 @@ final class RangeMaintainer {
   }
 
   CompletableFuture<MaintainTableResponse> maintainRanges(Flusher flusher, Compactor compactor) {
-    return flusher
-        .flushRegions(
-            () ->
-                ranges.stream()
-                    .map(this::listOpenRegions)
-                    .flatMap(List::stream)
-                    .distinct()
-                    .toList())
-        .thenApply(_ -> findFlushedRanges())
-        .thenCompose(
-            flushed ->
-                request.getIsCompaction()
-                    ? compactRanges(flushed, compactor)
-                    : completedFuture(List.copyOf(flushed.keySet())))
-        .thenApply(
+    CompletableFuture<List<Integer>> confirmedIndexes =
+        host.hasRestriction(GrowthRestriction.NO_FLUSHES)
+            ? maintainWithoutFlush(compactor)
+            : flusher.flushRegions(this::listAllOpenRegions).thenCompose(_ -> maintainFlushedRanges(compactor));
+    return confirmedIndexes.thenApply(
             indexes ->
                 MaintainTableResponse.newBuilder().addAllConfirmedRangeIndexes(indexes).build());
+  }
+
+  private CompletableFuture<List<Integer>> maintainFlushedRanges(Compactor compactor) {
+    Map<Integer, List<Region>> flushed = findFlushedRanges();
+    return request.getIsCompaction()
+        ? compactRanges(flushed, compactor)
+        : completedFuture(List.copyOf(flushed.keySet()));
+  }
+
+  /**
+   * A range with unflushed rows stays unconfirmed. A compaction still merges its files, which frees
+   * metadata for the flush in the master's next round.
+   */
+  private CompletableFuture<List<Integer>> maintainWithoutFlush(Compactor compactor) {
+    List<Region> mergeableRegions =
+        listAllOpenRegions().stream()
+            .filter(region -> region.hasUnflushedEntriesThrough(startLsn))
+            .filter(region -> region.getRecord().getFilesCount() > 1)
+            .toList();
+    return compactor
+        .compactRegions(request.getIsCompaction() ? mergeableRegions : List.of())
+        .thenCompose(_ -> maintainFlushedRanges(compactor))
+        .thenApply(
+            indexes -> {
+              if (indexes.isEmpty()) {
+                throw GrowthRestrictions.createError(GrowthRestriction.NO_FLUSHES);
+              }
+              return indexes;
+            });
+  }
+
+  private List<Region> listAllOpenRegions() {
+    return ranges.stream().map(this::listOpenRegions).flatMap(List::stream).distinct().toList();
   }
 
   /** Returns, by range index, the regions of each range whose files hold all earlier writes. */

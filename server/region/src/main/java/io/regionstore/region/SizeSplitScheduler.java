@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -56,7 +57,7 @@ final class SizeSplitScheduler {
 
   private long runCheck() {
     startSplits();
-    if (!postponedRegionIds.isEmpty() || !cursor.hasCheckedAllRegions()) {
+    if (host.hasRestriction(GrowthRestriction.NO_SPLITS) || !postponedRegionIds.isEmpty() || !cursor.hasCheckedAllRegions()) {
       return CheckTimer.WORK_PENDING;
     }
     long minLimitBytes = Long.MAX_VALUE;
@@ -67,6 +68,9 @@ final class SizeSplitScheduler {
   }
 
   private void startSplits() {
+    if (host.hasRestriction(GrowthRestriction.NO_SPLITS)) {
+      return;
+    }
     cursor.takeNextRegions().stream()
         .filter(this::isSplitDue)
         .sorted(Comparator.comparing(region -> failureNumbersByRegion.getOrDefault(region, 0L)))

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,9 @@ final class WriteAdmission {
   private @Nullable Rejection checkLimits(double share) {
     if (host.log().isOutOfSpace()) {
       return Rejections.createOverloaded(OverloadCause.DISK_FULL);
+    }
+    if (host.hasRestriction(GrowthRestriction.NO_WRITES)) {
+      return Rejections.createOverloaded(OverloadCause.METADATA_SIZE);
     }
     if (host.log().getPendingBytes() > share * maxPendingLogBytes) {
       return Rejections.createOverloaded(OverloadCause.LOG_BACKLOG);
