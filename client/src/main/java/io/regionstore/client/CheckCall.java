@@ -20,6 +20,9 @@ final class CheckCall implements AdminCall<CheckResult> {
   /** Processes that start together wait for each other briefly, which is no violation. */
   private static final Duration WAIT_REPORT_DELAY = Duration.ofSeconds(5);
 
+  /** The query for waits after the master's call has failed gets a tenth of the timeout. */
+  private static final int LAST_QUERY_TIMEOUT_DIVISOR = 10;
+
   private final CompletableFuture<CheckResult> result = new CompletableFuture<>();
   private final ClientContext context;
   private final MasterCall<Empty, CheckReport> masterCall;
@@ -58,7 +61,16 @@ final class CheckCall implements AdminCall<CheckResult> {
   }
 
   private void handleMasterFailure(Throwable failure) {
-    reportWaitsOrElse(() -> result.completeExceptionally(failure));
+    Runnable reportFailure =
+        () ->
+            masterCall
+                .findStallCause()
+                .ifPresentOrElse(
+                    cause -> completeUnverified(List.of(cause)),
+                    () -> result.completeExceptionally(failure));
+    reportWaitsOrElse(reportFailure);
+    context.loop.schedule(
+        context.options.operationTimeout().dividedBy(LAST_QUERY_TIMEOUT_DIVISOR), reportFailure);
   }
 
   private void reportWaitsOrElse(Runnable noWaitAction) {
@@ -68,12 +80,15 @@ final class CheckCall implements AdminCall<CheckResult> {
             noWaitAction.run();
             return;
           }
-          String consequence =
-              "no master has completed the check, so the other invariants and the counts are not verified";
-          completeWithWaits(
-              CheckReports.createUnverifiedReport(formatViolation(consequence)), waits);
-          masterCall.fail(ErrorCode.UNAVAILABLE, consequence);
+          completeUnverified(waits);
         });
+  }
+
+  private void completeUnverified(List<String> causes) {
+    String consequence =
+        "no master has completed the check, so the other invariants and the counts are not verified";
+    completeWithWaits(CheckReports.createUnverifiedReport(formatViolation(consequence)), causes);
+    masterCall.fail(ErrorCode.UNAVAILABLE, consequence);
   }
 
   /** Passes no wait to {@code waitHandler} if the query fails: the master's outcome then stands. */

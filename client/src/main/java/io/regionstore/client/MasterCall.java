@@ -1,5 +1,8 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.DataMethods;
+import java.util.Optional;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
@@ -41,6 +44,7 @@ final class MasterCall<Q, R> implements AdminCall<R> {
   }
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final CompletableFuture<R> result = new CompletableFuture<>();
 
@@ -61,6 +65,10 @@ final class MasterCall<Q, R> implements AdminCall<R> {
   private @Nullable Long unavailableSinceNanos;
 
   private String failingMaster = "";
+  private boolean isProbing;
+
+  /** How long the metadata log had been stalled at the last probe of a long request's master. */
+  private Duration metadataStall = Duration.ZERO;
 
   MasterCall(
       ClientContext context, CallerScope scope, Kind kind, RpcMethod<Q, R> method, Q request) {
@@ -75,7 +83,7 @@ final class MasterCall<Q, R> implements AdminCall<R> {
 
   @Override
   public CompletableFuture<R> start() {
-    resetDeadline();
+    setDeadline(computeTimeout(Duration.ZERO));
     pollMaster();
     return result;
   }
@@ -87,12 +95,22 @@ final class MasterCall<Q, R> implements AdminCall<R> {
     result.completeExceptionally(Failures.createFailure(mayHaveTakenEffect, code, message));
   }
 
-  /** Allows one operation timeout from now. A long request renews that while its master lives. */
-  private void resetDeadline() {
-    Duration timeout = context.options.operationTimeout();
-    if (kind.isLong) {
-      timeout = Collections.min(List.of(timeout, getRemainingAdminTimeout()));
-    }
+  /** Describes a stall of the metadata log that has used at least half of the operation timeout. */
+  Optional<String> findStallCause() {
+    return metadataStall.multipliedBy(2).compareTo(context.options.operationTimeout()) < 0
+        ? Optional.empty()
+        : Optional.of(
+            "the metadata log has had no write quorum for at least %d ms"
+                .formatted(metadataStall.toMillis()));
+  }
+
+  /** Returns the rest of an operation timeout that began {@code elapsed} ago. */
+  private Duration computeTimeout(Duration elapsed) {
+    Duration timeout = context.options.operationTimeout().minus(elapsed);
+    return kind.isLong ? Collections.min(List.of(timeout, getRemainingAdminTimeout())) : timeout;
+  }
+
+  private void setDeadline(Duration timeout) {
     deadlineTimer.cancel();
     deadlineNanos = context.loop.getMonotonicNanos() + timeout.toNanos();
     deadlineTimer = context.loop.schedule(timeout, this::failWithTimeout);
@@ -118,6 +136,7 @@ final class MasterCall<Q, R> implements AdminCall<R> {
     }
     return "no response from "
         + awaitedMasters
+        + findStallCause().map(cause -> "; " + cause).orElse("")
         + (failingMaster.isEmpty() ? "" : "; " + retryCause);
   }
 
@@ -134,13 +153,43 @@ final class MasterCall<Q, R> implements AdminCall<R> {
       return;
     }
     if (awaitedMasters.contains(master)) {
-      if (kind.isLong) {
-        resetDeadline();
+      if (kind.isLong && !isProbing) {
+        probeMaster(master);
       }
     } else if (!master.isEmpty()) {
       sendAttempt(master);
     }
     schedulePoll();
+  }
+
+  /**
+   * A long request's operation timeout counts from its master's last progress. Other servers go on
+   * naming a master that is paused, or whose metadata log is stalled.
+   */
+  private void probeMaster(String master) {
+    isProbing = true;
+    Futures.handleOutcome(
+        context
+            .transport
+            .call(
+                Address.parse(master),
+                DataMethods.GET_CLUSTER_INFO,
+                Empty.getDefaultInstance(),
+                PROBE_TIMEOUT)
+            .whenComplete((info, failure) -> isProbing = false),
+        info -> extendDeadline(master, info),
+        failure -> {});
+  }
+
+  private void extendDeadline(String master, ClusterInfo info) {
+    if (result.isDone() || !info.getMasterAddress().equals(master)) {
+      return;
+    }
+    metadataStall = Duration.ofMillis(info.getMetadataStallMillis());
+    Duration timeout = computeTimeout(metadataStall);
+    if (context.loop.getMonotonicNanos() + timeout.toNanos() - deadlineNanos > 0) {
+      setDeadline(timeout);
+    }
   }
 
   private void handlePollFailure(Throwable failure) {
@@ -189,6 +238,7 @@ final class MasterCall<Q, R> implements AdminCall<R> {
         context.transport.call(
             Address.parse(master), attemptMethod, request, scope.limitTimeout(timeout, nowNanos));
     awaitedMasters.add(master);
+    metadataStall = Duration.ZERO;
     Futures.handleOutcome(
         attempt,
         response -> {

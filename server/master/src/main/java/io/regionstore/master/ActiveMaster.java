@@ -159,6 +159,10 @@ final class ActiveMaster {
     return publisher.getMap().getClusterInfo();
   }
 
+  Duration getStallDuration() {
+    return store.getStallDuration();
+  }
+
   CompletableFuture<ClusterStatus> getClusterStatus() {
     return statusReporter
         .getClusterStatus()

@@ -1,5 +1,6 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.ClusterInfo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -47,7 +48,7 @@ public final class Master implements Service {
     WallClockService.serveWallClock(context);
     Transport transport = context.transport();
     transport.serve(
-        DataMethods.GET_CLUSTER_INFO, request -> completedFuture(election.getClusterInfo()));
+        DataMethods.GET_CLUSTER_INFO, request -> completedFuture(describeCluster()));
     transport.serve(DataMethods.WRITE, request -> rejectWrite(request.tableId()));
     transport.serve(DataMethods.UPDATE, request -> rejectWrite(request.getTableId()));
     transport.serve(DataMethods.DELETE_RANGE, request -> rejectWrite(request.getTableId()));
@@ -112,6 +113,13 @@ public final class Master implements Service {
     serveBackupMethods();
     election.start();
     return Futures.completedVoid();
+  }
+
+  private ClusterInfo describeCluster() {
+    ActiveMaster master = election.findActiveMaster();
+    return election.getClusterInfo().toBuilder()
+        .setMetadataStallMillis(master == null ? 0 : master.getStallDuration().toMillis())
+        .build();
   }
 
   private void serveBackupMethods() {
