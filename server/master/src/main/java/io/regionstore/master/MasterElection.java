@@ -59,6 +59,10 @@ final class MasterElection {
   private static final Duration MAX_COORDINATION_OUTAGE = Duration.ofSeconds(10);
 
   private static final Duration MAX_ACTIVATION_TIME = Duration.ofSeconds(20);
+
+  /** A successor would load the metadata from its start, so a load that advances gets longer. */
+  private static final int PROGRESSING_ACTIVATION_FACTOR = 10;
+
   private static final int MAX_TIMEOUT_DOUBLINGS = 6;
 
   /** After a pause of this process, the first check can precede the responses that have arrived. */
@@ -292,7 +296,8 @@ final class MasterElection {
     Duration maxActivationTime =
         MAX_ACTIVATION_TIME.multipliedBy(1L << Math.max(0, timeoutDoublings - 1));
     if (role instanceof Activating activating
-        && hasElapsed(activating.startNanos(), maxActivationTime)) {
+        && (hasElapsed(activating.term().getLastActivationStepNanos(), maxActivationTime)
+            || hasElapsed(activating.startNanos(), maxActivationTime.multipliedBy(PROGRESSING_ACTIVATION_FACTOR)))) {
       return Optional.of("the activation has not finished");
     }
     return role instanceof Active(var master) ? master.findHealthCheckFailure() : Optional.empty();

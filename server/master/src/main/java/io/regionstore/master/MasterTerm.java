@@ -31,10 +31,12 @@ final class MasterTerm {
   private final Deque<Runnable> cleanups = new ArrayDeque<>();
   private final PendingFutures boundFutures = new PendingFutures();
   private boolean isActive = true;
+  private long lastActivationStepNanos;
 
   MasterTerm(ProcessContext context, long number) {
     this.context = context;
     this.number = number;
+    lastActivationStepNanos = getNowNanos();
   }
 
   ProcessContext getContext() {
@@ -144,7 +146,13 @@ final class MasterTerm {
   /** As {@link #computeInBackground}, on a thread that other processes cannot starve. */
   <T> CompletableFuture<T> computeForActivation(Supplier<T> computation) {
     return bind(
-        Futures.computeOn(context.environment().getRecoveryExecutor(), getLoop(), computation));
+        Futures.computeOn(context.environment().getRecoveryExecutor(), getLoop(), computation)
+            .whenComplete((_, _) -> lastActivationStepNanos = getNowNanos()));
+  }
+
+  /** Returns when {@link #computeForActivation} last completed, or else the start of this term. */
+  long getLastActivationStepNanos() {
+    return lastActivationStepNanos;
   }
 
   /** Ends a chain whose result nobody awaits, and logs its failure unless the term has ended. */

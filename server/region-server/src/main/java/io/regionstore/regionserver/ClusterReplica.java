@@ -60,20 +60,32 @@ final class ClusterReplica implements ClusterView {
     }
     if (heartbeat.hasMapUpdate() && isApplicable(heartbeat.getMapUpdate())) {
       if (heartbeat.getMapUpdate().getIsSnapshot()) {
-        snapshotLoad = loadSnapshot(heartbeat.getMapUpdate(), newestTerm);
+        ClusterMapUpdate snapshot = heartbeat.getMapUpdate();
+        applyInitialSchemas(
+            ClusterMapUpdate.newBuilder()
+                .addAllSchemas(snapshot.getSchemasList())
+                .addAllDroppedTableIds(snapshot.getDroppedTableIdsList())
+                .setVersion(snapshot.getVersion()));
+        snapshotLoad = loadSnapshot(snapshot, newestTerm);
         return snapshotLoad;
       }
       map.applyUpdate(heartbeat.getMapUpdate());
       mapTerm = newestTerm;
-    } else if (mapTerm == 0 && map.getDigest() == 0) {
-      map.applyUpdate(
+    } else {
+      applyInitialSchemas(
           ClusterMapUpdate.newBuilder()
               .addAllSchemas(heartbeat.getInitialSchemasList())
-              .setVersion(heartbeat.getInitialSchemasMapVersion())
-              .build());
-      initialSchemasTerm = newestTerm;
+              .setVersion(heartbeat.getInitialSchemasMapVersion()));
     }
     return Futures.completedVoid();
+  }
+
+  /** Lets a server without a map open regions, which needs no location. */
+  private void applyInitialSchemas(ClusterMapUpdate.Builder schemas) {
+    if (mapTerm == 0 && map.getDigest() == 0) {
+      map.applyUpdate(schemas.build());
+      initialSchemasTerm = newestTerm;
+    }
   }
 
   /** Builds the new map on a background thread, while requests use the present one. */
