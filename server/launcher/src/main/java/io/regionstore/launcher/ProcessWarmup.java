@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the warm-ups of a master or region server, which serves meanwhile. */
-record ProcessWarmup(Service service, EventLoop loop, boolean isRequestWarmupEnabled) {
+record ProcessWarmup(Service service, EventLoop loop, boolean isRequestWarmupEnabled, Runnable failoverWarmup) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessWarmup.class);
   private static final Duration READINESS_CHECK_INTERVAL = Duration.ofMillis(200);
 
@@ -29,13 +29,13 @@ record ProcessWarmup(Service service, EventLoop loop, boolean isRequestWarmupEna
   }
 
   /** A failure costs only the speed of the first requests and of the first failover. */
-  private void runWarmups() {
+  void runWarmups() {
     try {
       if (service instanceof ShardedRegionServer regionServer) {
         regionServer.warmUp(
             () -> LoggingConfigurator.runWithoutLogging(() -> runRegionWorkload(regionServer)));
       } else {
-        LoggingConfigurator.runWithoutLogging(FailoverWarmup::runFailovers);
+        LoggingConfigurator.runWithoutLogging(this::runFailoverWarmup);
       }
       LOGGER.info("the warm-up has finished");
     } catch (RuntimeException | AssertionError failure) {
@@ -44,15 +44,19 @@ record ProcessWarmup(Service service, EventLoop loop, boolean isRequestWarmupEna
   }
 
   private void runRegionWorkload(ShardedRegionServer regionServer) {
-    FailoverWarmup.runFailovers();
+    runFailoverWarmup();
     if (isRequestWarmupEnabled) {
-      // A cluster that is still starting needs the CPU time more.
-      Futures.invokeOn(loop, this::awaitReadiness).join();
       // Real requests of any kind need the compiler and the CPU time more.
       IntStream.range(0, REQUEST_ROUND_COUNT)
           .takeWhile(_ -> !regionServer.hasServedLoad())
           .forEach(RequestWarmup::runRound);
     }
+  }
+
+  /** A cluster that is still starting needs the CPU time more, above all to load its metadata. */
+  private void runFailoverWarmup() {
+    Futures.invokeOn(loop, this::awaitReadiness).join();
+    failoverWarmup.run();
   }
 
   private CompletableFuture<Void> awaitReadiness() {

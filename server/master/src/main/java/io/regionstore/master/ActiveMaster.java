@@ -174,6 +174,16 @@ final class ActiveMaster {
                     .build());
   }
 
+  /**
+   * Returns what a standby adds to its timeout. The commits of a bulk takeover can saturate the event
+   * loop, and a successor would load all metadata only to continue them.
+   */
+  Duration getTimeoutExtension() {
+    return monitor.getReplayPeriod().isBulkTakeoverActive()
+        ? term.getSetting(MasterSettings.FAILURE_TIMEOUT).multipliedBy(REPLAY_STALL_FACTOR - 1)
+        : Duration.ZERO;
+  }
+
   /** Returns the reason why another process may be a better master, if there is one. */
   Optional<String> findHealthCheckFailure() {
     Duration timeout =

@@ -164,6 +164,7 @@ final class MasterElection {
     ClusterInfo.Builder response = getClusterInfo().toBuilder();
     if (role instanceof Active(var master)) {
       response.putAllUnresponsiveMillisByServerId(master.monitor.getUnresponsiveMillisByServerId());
+      response.setTimeoutExtensionMillis((int) master.getTimeoutExtension().toMillis());
     }
     return completedFuture(response.build());
   }

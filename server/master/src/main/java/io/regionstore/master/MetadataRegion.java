@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.FileReferences;
+import io.regionstore.protocol.KeyRange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -62,6 +64,9 @@ final class MetadataRegion implements MetadataStorage {
   /** A low limit for users' rows must not reject a region's record, which grows with its files. */
   private static final long MIN_ROW_LIMIT_BYTES = 32 << 20;
 
+  /** Smaller files load sooner in one scan than after the search for split keys. */
+  private static final int MIN_CONCURRENT_PAGE_COUNT = 4;
+
   static final TableSchema SCHEMA =
       TableSchema.newBuilder()
           .setTableId(TABLE_ID)
@@ -94,9 +99,9 @@ final class MetadataRegion implements MetadataStorage {
 
   /** Opens the region, which replays its predecessors' logs, and loads every row. */
   CompletableFuture<MetadataState> loadState() {
-    var state = new MetadataState(/* minServerId= */ 1);
+    var loader = new MetadataLoader(term, range -> term.retry(() -> host.findSplitKey(REGION_ID, range)), this::scanPage);
     return term.retry(() -> host.openRegions(List.of(getRecord())))
-        .thenCompose(_ -> loadRows(state, ByteString.EMPTY, Futures.completedVoid()));
+        .thenCompose(_ -> loader.loadState(/* isConcurrent= */ hasManyPages()));
   }
 
   static StoreException createReadOnlyError() {
@@ -185,34 +190,17 @@ final class MetadataRegion implements MetadataStorage {
             .withValue(StorageSettings.BLOCK_CACHE_SIZE, Long.toString(cacheBytes)));
   }
 
-  /**
-   * Scans a page while a background thread indexes the previous one. That thread owns {@code state}
-   * until {@code previousIndexing} completes.
-   */
-  private CompletableFuture<MetadataState> loadRows(
-      MetadataState state, ByteString startKey, CompletableFuture<?> previousIndexing) {
-    return scanPage(startKey)
-        .thenCombine(previousIndexing, (page, _) -> page)
-        .thenCompose(
-            page -> {
-              CompletableFuture<MetadataState> indexing =
-                  term.computeForActivation(
-                      () -> {
-                        decodeRows(page).forEach(state::loadRow);
-                        return state;
-                      });
-              return page.getResumeKey().isEmpty()
-                  ? indexing
-                  : loadRows(state, page.getResumeKey(), indexing);
-            });
+  private boolean hasManyPages() {
+    return FileReferences.sumSizes(getRecord().getFilesList())
+        >= MIN_CONCURRENT_PAGE_COUNT * term.getSetting(StorageSettings.SCAN_PAGE_SIZE);
   }
 
-  private CompletableFuture<ScanResponse> scanPage(ByteString startKey) {
+  private CompletableFuture<ScanResponse> scanPage(KeyRange range) {
     ScanRequest request =
         ScanRequest.newBuilder()
             .setTableId(TABLE_ID)
             .setSchemaVersion(SCHEMA.getVersion())
-            .setStartKey(startKey)
+            .setStartKey(range.start()).setEndKey(range.end())
             .build();
     return term.retry(
         () ->

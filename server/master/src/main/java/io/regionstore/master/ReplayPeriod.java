@@ -19,12 +19,23 @@ final class ReplayPeriod {
   private final LongSupplier getNowNanos;
   private long lastTakeoverNanos;
   private long lastReplayNanos;
+  private long lastBulkTakeoverNanos;
 
   /** The start of a term counts as a takeover once a server reports a replay. */
   ReplayPeriod(LongSupplier getNowNanos) {
     this.getNowNanos = getNowNanos;
     lastTakeoverNanos = getNowNanos.getAsLong();
     lastReplayNanos = lastTakeoverNanos - BACKLOG_DURATION.toNanos();
+    lastBulkTakeoverNanos = lastTakeoverNanos - MAX_REPLAY_DURATION.toNanos();
+  }
+
+  /** Records that the regions of a dead server need several takeovers. */
+  void recordBulkTakeover() {
+    lastBulkTakeoverNanos = getNowNanos.getAsLong();
+  }
+
+  boolean isBulkTakeoverActive() {
+    return isActive() && getNowNanos.getAsLong() - lastBulkTakeoverNanos < MAX_REPLAY_DURATION.toNanos();
   }
 
   void recordTakeover() {

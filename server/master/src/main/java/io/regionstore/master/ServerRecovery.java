@@ -217,6 +217,9 @@ final class ServerRecovery {
     }
     LOGGER.info("reassigning {} regions of serverId={}", records.size(), serverId);
     newOwnerIds.forEach(monitor::recordTakeover);
+    if (records.size() < state.getOwnedRegions(serverId).size()) {
+      monitor.getReplayPeriod().recordBulkTakeover();
+    }
     return store
         .update(edit -> records.forEach(record -> edit.putRow(MetadataRows.of(record))))
         .thenRun(() -> term.reachFailpoint(Failpoint.TAKEOVER_COMMITTED))

@@ -52,6 +52,28 @@ class ClusterReplicaTest {
     assertThat(replica.getMapVersion()).isEqualTo(1);
   }
 
+  @Test
+  void hasTheSchemasOfItsFirstSnapshotWhileTheLocationsLoad() {
+    var newReplica = new ClusterReplica(simulation.startProcess("new").getContext().environment());
+    TableSchema droppedSchema = SCHEMA.toBuilder().setTableId(8).setName("dropped").build();
+    ClusterMapUpdate.Builder snapshot =
+        ClusterMapUpdate.newBuilder()
+            .setIsSnapshot(true)
+            .setVersion(3)
+            .addSchemas(SCHEMA)
+            .addSchemas(droppedSchema)
+            .addDroppedTableIds(droppedSchema.getTableId());
+
+    var load =
+        newReplica.applyHeartbeat(
+            HeartbeatRequest.newBuilder().setMasterTerm(1).setMapUpdate(snapshot).build());
+
+    assertThat(load).isNotDone();
+    assertThat(newReplica.findSchema(SCHEMA.getTableId())).isEqualTo(SCHEMA);
+    assertThat(newReplica.findSchema(droppedSchema.getTableId())).isNull();
+    assertThat(newReplica.getMapVersion()).isZero();
+  }
+
   private void applyEmptySnapshot(long term, long mapVersion) {
     applyHeartbeat(
         HeartbeatRequest.newBuilder()

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -242,6 +243,14 @@ public final class RegionHost {
             region.getRange().start().equals(key)
                 ? splitter.markBoundaryRequested(region)
                 : splitter.splitAtKey(region, key, RegionBoundary.Cause.REQUEST));
+  }
+
+  /** Returns a row key that divides the rows in {@code range} of a hosted region, if it has two. */
+  public CompletableFuture<Optional<ByteString>> findSplitKey(long regionId, KeyRange range) {
+    Region region = host.regions().findById(regionId);
+    return region == null
+        ? Futures.fail(ErrorCode.NOT_FOUND, "regionId=" + regionId + " is not hosted here")
+        : host.engine().findSplitKey(range, region.getMemtables(), region.getRecord().getFilesList());
   }
 
   /** Merges two regions. Fails with {@code UNAVAILABLE} while either is in another transition. */
