@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param operationTimeout how long a row operation or scan page is retried: 30 s by default, and at
  *     most 2 minutes
  * @param adminTimeout how long a flush, compaction, check, snapshot, clone, alteration or drop of a
- *     table may take: 1 hour by default. It fails earlier if its master is unresponsive, or the metadata log is stalled, for {@code operationTimeout}. Other administrative calls use {@code operationTimeout}
+ *     table may take: 1 hour by default. It fails earlier if its master is unresponsive, or the
+ *     metadata log is stalled, for {@code operationTimeout}. Other administrative calls use {@code
+ *     operationTimeout}
  * @param connectTimeout how long the first operation waits for any seed to respond: 5 s by default
  * @param maxPendingBytes the heap that outstanding operations may hold before new ones are
  *     rejected: 256 MiB by default. A bulk writer has its own bound

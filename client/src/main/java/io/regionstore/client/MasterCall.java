@@ -1,9 +1,8 @@
 package io.regionstore.client;
 
-import io.regionstore.protocol.Empty;
-import io.regionstore.protocol.DataMethods;
-import java.util.Optional;
 import io.regionstore.protocol.ClusterInfo;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.Empty;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

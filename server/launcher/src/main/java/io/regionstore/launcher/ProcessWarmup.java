@@ -11,7 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the warm-ups of a master or region server, which serves meanwhile. */
-record ProcessWarmup(Service service, EventLoop loop, boolean isRequestWarmupEnabled, Runnable failoverWarmup) {
+record ProcessWarmup(
+    Service service, EventLoop loop, boolean isRequestWarmupEnabled, Runnable failoverWarmup) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessWarmup.class);
   private static final Duration READINESS_CHECK_INTERVAL = Duration.ofMillis(200);
 

@@ -118,7 +118,12 @@ public final class ServerProcess {
         configuration.name(),
         configuration.address());
     if (configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)) {
-      new ProcessWarmup(service, loop, settings.get(ServerSettings.REQUEST_WARMUP_ENABLED), FailoverWarmup::runFailovers).start();
+      new ProcessWarmup(
+              service,
+              loop,
+              settings.get(ServerSettings.REQUEST_WARMUP_ENABLED),
+              FailoverWarmup::runFailovers)
+          .start();
     }
   }
 

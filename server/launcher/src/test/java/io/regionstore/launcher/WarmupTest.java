@@ -1,14 +1,14 @@
 package io.regionstore.launcher;
 
-import io.regionstore.runtime.Service;
-import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.EventLoop;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.Optional;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Service;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,7 +25,11 @@ class WarmupTest {
     var service = new StartingService();
     var pollCountsAtWarmup = new ArrayList<Integer>();
 
-    new ProcessWarmup(service, new InlineLoop(), /* isRequestWarmupEnabled= */ false, () -> pollCountsAtWarmup.add(service.pollCount))
+    new ProcessWarmup(
+            service,
+            new InlineLoop(),
+            /* isRequestWarmupEnabled= */ false,
+            () -> pollCountsAtWarmup.add(service.pollCount))
         .runWarmups();
 
     assertThat(pollCountsAtWarmup).containsExactly(StartingService.UNREADY_POLL_COUNT + 1);

@@ -72,7 +72,9 @@ final class ActiveMaster {
     var references = new MetadataReferences(term, stores, fileService, logService);
     var repairer = new FileRepairer(term.getContext(), fileService, references);
     regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer, growthLimiter);
-    merges = new MergeCoordinator(term, store, monitor, reconciler, balancer, regionAdmin, growthLimiter);
+    merges =
+        new MergeCoordinator(
+            term, store, monitor, reconciler, balancer, regionAdmin, growthLimiter);
     var snapshotWriter = new SnapshotWriter(term, store, clock::estimateTimeMicros);
     var undoExpirer = new UndoExpirer(term, store, clock, fileService);
     var undoSnapshots =
@@ -175,8 +177,8 @@ final class ActiveMaster {
   }
 
   /**
-   * Returns what a standby adds to its timeout. The commits of a bulk takeover can saturate the event
-   * loop, and a successor would load all metadata only to continue them.
+   * Returns what a standby adds to its timeout. The commits of a bulk takeover can saturate the
+   * event loop, and a successor would load all metadata only to continue them.
    */
   Duration getTimeoutExtension() {
     return monitor.getReplayPeriod().isBulkTakeoverActive()

@@ -1,7 +1,5 @@
 package io.regionstore.master;
 
-import java.util.Optional;
-import io.regionstore.protocol.GrowthRestriction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +8,7 @@ import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.CommitResponse;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.RegionRecord;
@@ -24,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -43,7 +43,10 @@ final class CommitRules {
    * invariant. {@code restriction} rejects a commit that would otherwise take effect.
    */
   static CommitResponse decideCommit(
-      MetadataState state, CommitRequest request, Optional<GrowthRestriction> restriction, MetadataEdit edit) {
+      MetadataState state,
+      CommitRequest request,
+      Optional<GrowthRestriction> restriction,
+      MetadataEdit edit) {
     if (state.findServer(request.getCommitterId()) == null) {
       throw new StoreException(
           ErrorCode.FENCED,
@@ -89,9 +92,13 @@ final class CommitRules {
   /** Raises the epochs, because a delayed attempt could arrive after the restriction has ended. */
   private static CommitResponse rejectGrowth(
       List<RegionRecord> currentRecords, GrowthRestriction restriction, MetadataEdit edit) {
-    List<RegionRecord> records = currentRecords.stream().map(RecordTransitions::raiseEpoch).toList();
+    List<RegionRecord> records =
+        currentRecords.stream().map(RecordTransitions::raiseEpoch).toList();
     records.forEach(record -> edit.putRow(MetadataRows.of(record)));
-    return CommitResponse.newBuilder().addAllCurrentRecords(records).setGrowthRestriction(restriction).build();
+    return CommitResponse.newBuilder()
+        .addAllCurrentRecords(records)
+        .setGrowthRestriction(restriction)
+        .build();
   }
 
   /**

@@ -1,11 +1,11 @@
 package io.regionstore.master;
 
-import io.regionstore.runtime.Futures;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.GrowthRestrictions;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionVersion;
+import io.regionstore.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

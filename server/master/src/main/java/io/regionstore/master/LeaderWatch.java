@@ -121,14 +121,18 @@ final class LeaderWatch {
         new LeaderReport(
             clusterInfo.getUnresponsiveMillisByServerIdMap(), loop.getMonotonicNanos());
     listener.handleResponse(
-        clusterInfo.toBuilder().clearUnresponsiveMillisByServerId().clearTimeoutExtensionMillis().build(),
+        clusterInfo.toBuilder()
+            .clearUnresponsiveMillisByServerId()
+            .clearTimeoutExtensionMillis()
+            .build(),
         isActive && activeResponseCount >= STABLE_TERM_DURATION.dividedBy(probeInterval));
     if (isUnresponsive || !detector.getTimeout().equals(listener.getResponseTimeout())) {
       detector = createDetector();
     }
     detector.recordResponse(leader.getTerm(), /* logStall= */ Duration.ZERO);
     if (clusterInfo.getTimeoutExtensionMillis() > 0) {
-      detector.extendTimeout(leader.getTerm(), Duration.ofMillis(clusterInfo.getTimeoutExtensionMillis()));
+      detector.extendTimeout(
+          leader.getTerm(), Duration.ofMillis(clusterInfo.getTimeoutExtensionMillis()));
     }
     isResponseDue = false;
     isUnresponsive = false;

@@ -1,6 +1,5 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.ClusterInfo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -9,6 +8,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.BackupMethods;
+import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.NodeIdentity;
@@ -47,8 +47,7 @@ public final class Master implements Service {
   public CompletableFuture<Void> start() {
     WallClockService.serveWallClock(context);
     Transport transport = context.transport();
-    transport.serve(
-        DataMethods.GET_CLUSTER_INFO, request -> completedFuture(describeCluster()));
+    transport.serve(DataMethods.GET_CLUSTER_INFO, request -> completedFuture(describeCluster()));
     transport.serve(DataMethods.WRITE, request -> rejectWrite(request.tableId()));
     transport.serve(DataMethods.UPDATE, request -> rejectWrite(request.getTableId()));
     transport.serve(DataMethods.DELETE_RANGE, request -> rejectWrite(request.getTableId()));
@@ -108,7 +107,8 @@ public final class Master implements Service {
                 .thenApply(
                     report ->
                         report.toBuilder()
-                            .addAllViolations(master.clock.listViolations()).addAllViolations(master.growthLimiter.listViolations())
+                            .addAllViolations(master.clock.listViolations())
+                            .addAllViolations(master.growthLimiter.listViolations())
                             .build()));
     serveBackupMethods();
     election.start();

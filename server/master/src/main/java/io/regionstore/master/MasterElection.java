@@ -298,7 +298,9 @@ final class MasterElection {
         MAX_ACTIVATION_TIME.multipliedBy(1L << Math.max(0, timeoutDoublings - 1));
     if (role instanceof Activating activating
         && (hasElapsed(activating.term().getLastActivationStepNanos(), maxActivationTime)
-            || hasElapsed(activating.startNanos(), maxActivationTime.multipliedBy(PROGRESSING_ACTIVATION_FACTOR)))) {
+            || hasElapsed(
+                activating.startNanos(),
+                maxActivationTime.multipliedBy(PROGRESSING_ACTIVATION_FACTOR)))) {
       return Optional.of("the activation has not finished");
     }
     return role instanceof Active(var master) ? master.findHealthCheckFailure() : Optional.empty();

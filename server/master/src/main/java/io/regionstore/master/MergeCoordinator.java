@@ -49,7 +49,8 @@ final class MergeCoordinator {
       ServerMonitor monitor,
       Reconciler reconciler,
       Balancer balancer,
-      RegionAdmin regionAdmin, GrowthLimiter growthLimiter) {
+      RegionAdmin regionAdmin,
+      GrowthLimiter growthLimiter) {
     this.term = term;
     this.store = store;
     this.state = store.getState();

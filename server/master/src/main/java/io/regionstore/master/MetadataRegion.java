@@ -1,7 +1,5 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.FileReferences;
-import io.regionstore.protocol.KeyRange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -16,8 +14,10 @@ import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.MutationCursor;
@@ -99,7 +99,9 @@ final class MetadataRegion implements MetadataStorage {
 
   /** Opens the region, which replays its predecessors' logs, and loads every row. */
   CompletableFuture<MetadataState> loadState() {
-    var loader = new MetadataLoader(term, range -> term.retry(() -> host.findSplitKey(REGION_ID, range)), this::scanPage);
+    var loader =
+        new MetadataLoader(
+            term, range -> term.retry(() -> host.findSplitKey(REGION_ID, range)), this::scanPage);
     return term.retry(() -> host.openRegions(List.of(getRecord())))
         .thenCompose(_ -> loader.loadState(/* isConcurrent= */ hasManyPages()));
   }
@@ -200,7 +202,8 @@ final class MetadataRegion implements MetadataStorage {
         ScanRequest.newBuilder()
             .setTableId(TABLE_ID)
             .setSchemaVersion(SCHEMA.getVersion())
-            .setStartKey(range.start()).setEndKey(range.end())
+            .setStartKey(range.start())
+            .setEndKey(range.end())
             .build();
     return term.retry(
         () ->

@@ -1,11 +1,10 @@
 package io.regionstore.master;
 
-import java.util.Optional;
-import io.regionstore.protocol.GrowthRestriction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.CommitResponse;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.region.MetadataCommitter;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -122,8 +122,11 @@ final class MetadataStore implements MetadataCommitter {
     return commit(request, Optional.empty());
   }
 
-  /** As {@link #commit(CommitRequest)}, but {@code restriction} rejects it unless it is a repeat. */
-  CompletableFuture<CommitResponse> commit(CommitRequest request, Optional<GrowthRestriction> restriction) {
+  /**
+   * As {@link #commit(CommitRequest)}, but {@code restriction} rejects it unless it is a repeat.
+   */
+  CompletableFuture<CommitResponse> commit(
+      CommitRequest request, Optional<GrowthRestriction> restriction) {
     if (queuedChangeCount > MAX_QUEUED_CHANGES) {
       return Futures.fail(
           ErrorCode.UNAVAILABLE, queuedChangeCount + " metadata changes await the log");

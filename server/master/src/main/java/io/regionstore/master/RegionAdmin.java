@@ -1,11 +1,11 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.GrowthRestrictions;
-import io.regionstore.protocol.GrowthRestriction;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.GrowthRestriction;
+import io.regionstore.protocol.GrowthRestrictions;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MoveRegionRequest;
 import io.regionstore.protocol.RegionRecord;
@@ -44,7 +44,8 @@ final class RegionAdmin {
       MetadataStore store,
       ServerMonitor monitor,
       Reconciler reconciler,
-      Balancer balancer, GrowthLimiter growthLimiter) {
+      Balancer balancer,
+      GrowthLimiter growthLimiter) {
     this.term = term;
     this.store = store;
     this.state = store.getState();

@@ -35,7 +35,8 @@ final class ReplayPeriod {
   }
 
   boolean isBulkTakeoverActive() {
-    return isActive() && getNowNanos.getAsLong() - lastBulkTakeoverNanos < MAX_REPLAY_DURATION.toNanos();
+    return isActive()
+        && getNowNanos.getAsLong() - lastBulkTakeoverNanos < MAX_REPLAY_DURATION.toNanos();
   }
 
   void recordTakeover() {

@@ -88,7 +88,8 @@ final class ServerMonitor {
       MetadataStore store,
       MapPublisher publisher,
       ClusterClock clock,
-      ClockVoters clockVoters, GrowthLimiter growthLimiter) {
+      ClockVoters clockVoters,
+      GrowthLimiter growthLimiter) {
     this.term = term;
     this.store = store;
     this.publisher = publisher;

@@ -30,7 +30,9 @@ final class SnapshotQuota {
 
   SnapshotQuota(MasterTerm term, SnapshotIndex snapshots) {
     this.snapshots = snapshots;
-    maxBytes = Math.min(term.getSetting(MasterSettings.SNAPSHOT_MEMORY), term.getHeapBytes() / HEAP_DIVISOR);
+    maxBytes =
+        Math.min(
+            term.getSetting(MasterSettings.SNAPSHOT_MEMORY), term.getHeapBytes() / HEAP_DIVISOR);
     temporaryReserveBytes = maxBytes / 4;
   }
 

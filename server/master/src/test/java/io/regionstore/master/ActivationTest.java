@@ -1,16 +1,14 @@
 package io.regionstore.master;
 
-import io.regionstore.simulation.SimulatedProcess;
-import io.regionstore.protocol.MasterRecord;
-import io.regionstore.protocol.Empty;
-import io.regionstore.fileservice.FileMethods;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.RegionSummary;
 import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +59,8 @@ class ActivationTest {
 
   @ParameterizedTest
   @CsvSource({"5000, 3, 0", "5000, 8, 1", "10, 3, 1"})
-  void waitsLongerForMasterOnlyDuringBulkTakeover(int regionCount, int pauseSeconds, int expectedFailoverCount) {
+  void waitsLongerForMasterOnlyDuringBulkTakeover(
+      int regionCount, int pauseSeconds, int expectedFailoverCount) {
     var cluster = new TestCluster(1, 1, Map.of());
     cluster.createTable(regionCount);
     cluster.simulation.runFor(Duration.ofSeconds(5));
@@ -83,8 +82,14 @@ class ActivationTest {
   void servesSplittingRangeWithin30SecondsAlthoughOtherRecordsLoadSlowly() {
     TestCluster cluster = createCluster(LARGE_FLUSH_SIZE);
     cluster.writeRows(1);
-    NetworkRule lostCommits = cluster.simulation.getNetwork().dropMessages(NetworkRule.matchRequests(ClusterMethods.COMMIT));
-    var _ = cluster.sendToMaster(AdminMethods.SPLIT_REGION, TestCluster.createSplitRequest(5), TestCluster.TIMEOUT);
+    NetworkRule lostCommits =
+        cluster
+            .simulation
+            .getNetwork()
+            .dropMessages(NetworkRule.matchRequests(ClusterMethods.COMMIT));
+    var _ =
+        cluster.sendToMaster(
+            AdminMethods.SPLIT_REGION, TestCluster.createSplitRequest(5), TestCluster.TIMEOUT);
     cluster.waitUntil(() -> lostCommits.getMatchCount() > 0);
     cluster.listProcessNames().forEach(name -> cluster.getProcess(name).kill());
     lostCommits.remove();
@@ -103,7 +108,9 @@ class ActivationTest {
   private static TestCluster createCluster(String flushSize) {
     var cluster =
         new TestCluster(
-            1, 1, Map.of("storage.scan-page-size", PAGE_BYTES + "B", "region.flush-size", flushSize));
+            1,
+            1,
+            Map.of("storage.scan-page-size", PAGE_BYTES + "B", "region.flush-size", flushSize));
     cluster.createTable(REGION_COUNT);
     cluster.simulation.runFor(Duration.ofSeconds(5));
     return cluster;
@@ -114,7 +121,8 @@ class ActivationTest {
         .simulation
         .getNetwork()
         .delayMessages(
-            NetworkRule.matchRequests(FileMethods.LOG_SEGMENT_WRITER.barrier()).and(message -> message.source().host().startsWith("master")),
+            NetworkRule.matchRequests(FileMethods.LOG_SEGMENT_WRITER.barrier())
+                .and(message -> message.source().host().startsWith("master")),
             delay);
   }
 
@@ -126,7 +134,6 @@ class ActivationTest {
     cluster.simulation.runFor(Duration.ofMillis(500));
     cluster.start(masterName);
     cluster.listRegions();
-    System.out.println("MEASURED " + Duration.ofNanos(cluster.simulation.getNowNanos() - startNanos));
     return Duration.ofNanos(cluster.simulation.getNowNanos() - startNanos);
   }
 }

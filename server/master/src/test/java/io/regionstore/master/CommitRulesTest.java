@@ -1,7 +1,5 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.GrowthRestriction;
-import java.util.Optional;
 import static io.regionstore.master.MetadataFixture.compact;
 import static io.regionstore.master.MetadataFixture.createKey;
 import static io.regionstore.master.MetadataFixture.flush;
@@ -11,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.CommitResponse;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class CommitRulesTest {

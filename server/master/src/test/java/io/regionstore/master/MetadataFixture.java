@@ -1,18 +1,18 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.GrowthRestriction;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.CommitResponse;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SplitInTransition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -1,11 +1,11 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.CompactTableRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.MergeRegionsRequest;
 import io.regionstore.protocol.RegionSummary;
@@ -36,14 +36,23 @@ class MetadataGrowthTest {
   /** One for each region. The references of one flush of these would exceed the heap. */
   private static final List<ByteString> LONG_KEYS =
       IntStream.range(0, REGION_COUNT)
-          .mapToObj(index -> MetadataFixture.createKey(10 * index).concat(ByteString.copyFromUtf8("k".repeat(2_000))))
+          .mapToObj(
+              index ->
+                  MetadataFixture.createKey(10 * index)
+                      .concat(ByteString.copyFromUtf8("k".repeat(2_000))))
           .toList();
 
   private final TestCluster cluster =
       new TestCluster(
           1,
           SERVER_COUNT,
-          Map.of("master.max-heap-size", HEAP_BYTES + "B", "region.automatic-compaction", "false", "master.balancer-enabled", "false"));
+          Map.of(
+              "master.max-heap-size",
+              HEAP_BYTES + "B",
+              "region.automatic-compaction",
+              "false",
+              "master.balancer-enabled",
+              "false"));
 
   MetadataGrowthTest() {
     cluster.createTable(REGION_COUNT);
@@ -101,7 +110,10 @@ class MetadataGrowthTest {
 
     cluster.callMaster(
         AdminMethods.DROP_TABLE,
-        DropTableRequest.newBuilder().setTableName(TestCluster.TABLE_NAME).setTableId(cluster.getTableId()).build());
+        DropTableRequest.newBuilder()
+            .setTableName(TestCluster.TABLE_NAME)
+            .setTableId(cluster.getTableId())
+            .build());
 
     assertThat(cluster.listMetadataRows()).anyMatch(MetadataRow::hasSnapshot);
     assertThat(cluster.check().getViolationsList()).isEmpty();

@@ -14,8 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Pauses each new owner of a region just before it serves, and resumes the previous one, so only one
- * process is paused at a time. See journal/overlapping-faults-prolong-failure-detection.md.
+ * Pauses each new owner of a region just before it serves, and resumes the previous one, so only
+ * one process is paused at a time. See journal/overlapping-faults-prolong-failure-detection.md.
  */
 class SuccessivePausesTest {
   private static final Duration MAX_STALL = Duration.ofSeconds(2);
@@ -53,7 +53,6 @@ class SuccessivePausesTest {
     pausedOwners.getFirst().pause();
     cluster.assertRows(ROW_COUNT);
     Duration stall = Duration.ofNanos(simulation.getNowNanos() - startNanos);
-    System.out.println("MEASURED " + timeoutMillis + " " + stall);
 
     assertThat(pausedOwners).hasSize((int) pauseCount);
     assertThatThrownBy(() -> assertThat(stall).isLessThan(MAX_STALL))

@@ -1,6 +1,5 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.WriteResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -30,6 +29,7 @@ import io.regionstore.protocol.SplitRegionRequest;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.WriteRequest;
+import io.regionstore.protocol.WriteResponse;
 import io.regionstore.regionserver.RegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
@@ -297,7 +297,8 @@ final class TestCluster {
   }
 
   private CompletableFuture<Void> writeRow(Address address, ByteString key) {
-    return sendWrite(address, key).thenAccept(response -> failIfRejected(response.getRejectionsCount() > 0));
+    return sendWrite(address, key)
+        .thenAccept(response -> failIfRejected(response.getRejectionsCount() > 0));
   }
 
   private CompletableFuture<WriteResponse> sendWrite(Address address, ByteString key) {
@@ -309,9 +310,7 @@ final class TestCluster {
     var request =
         new WriteRequest(
             schema.getTableId(), schema.getVersion(), entries.getArray(), entries.getLength());
-    return client
-        .transport()
-        .call(address, DataMethods.WRITE, request, DATA_TIMEOUT);
+    return client.transport().call(address, DataMethods.WRITE, request, DATA_TIMEOUT);
   }
 
   private CompletableFuture<Void> checkRow(Address address, ByteString key) {

@@ -1,8 +1,8 @@
 package io.regionstore.metadata;
 
-import io.regionstore.protocol.GrowthRestriction;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.TableSchema;
 import org.jspecify.annotations.Nullable;

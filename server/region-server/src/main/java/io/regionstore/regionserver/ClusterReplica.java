@@ -1,12 +1,12 @@
 package io.regionstore.regionserver;
 
-import io.regionstore.protocol.GrowthRestriction;
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.ClusterMap;
 import io.regionstore.metadata.ClusterView;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;

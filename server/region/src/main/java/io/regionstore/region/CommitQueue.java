@@ -1,10 +1,10 @@
 package io.regionstore.region;
 
-import io.regionstore.protocol.GrowthRestrictions;
-import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.CommitRequest;
+import io.regionstore.protocol.GrowthRestriction;
+import io.regionstore.protocol.GrowthRestrictions;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -80,7 +80,8 @@ final class CommitQueue {
   /**
    * Replaces the records of {@code regions}. The caller runs exclusively, or has the regions to
    * itself. The future fails, with {@code UNAVAILABLE} and no effect, only if the replacements
-   * exceed {@link #MAX_COMMIT_BYTES}, or under a {@link GrowthRestriction}. The claim, move or rollback of a single region never does.
+   * exceed {@link #MAX_COMMIT_BYTES}, or under a {@link GrowthRestriction}. The claim, move or
+   * rollback of a single region never does.
    */
   CompletableFuture<Outcome> commit(List<Region> regions, List<RegionRecord> replacements) {
     return commitJobOutput(regions, replacements, Optional.empty());
@@ -142,7 +143,8 @@ final class CommitQueue {
     for (RegionRecord replacement : replacements) {
       builder.addReplacements(replacement.toBuilder().setCommitId(builder.getCommitId()));
     }
-    CommitRequest request = builder.setIsOpening(regions.stream().allMatch(Region::isOpening)).build();
+    CommitRequest request =
+        builder.setIsOpening(regions.stream().allMatch(Region::isOpening)).build();
     return host.retryWhileRunning(() -> committer.commit(request))
         .handle(
             (response, failure) -> {
@@ -164,7 +166,8 @@ final class CommitQueue {
                 return new Committed(request.getReplacementsList());
               }
               Outcome outcome = conflictResolver.apply(response.getCurrentRecordsList());
-              if (outcome instanceof Superseded && response.getGrowthRestriction() != GrowthRestriction.NO_RESTRICTION) {
+              if (outcome instanceof Superseded
+                  && response.getGrowthRestriction() != GrowthRestriction.NO_RESTRICTION) {
                 throw GrowthRestrictions.createError(response.getGrowthRestriction());
               }
               return outcome;

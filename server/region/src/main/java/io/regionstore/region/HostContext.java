@@ -1,8 +1,8 @@
 package io.regionstore.region;
 
-import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.log.WriteAheadLog;
 import io.regionstore.metadata.ClusterView;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;

@@ -1,7 +1,7 @@
 package io.regionstore.region;
 
-import io.regionstore.protocol.GrowthRestriction;
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.runtime.Futures;
@@ -95,7 +95,8 @@ final class LoadSplitScheduler {
 
   /** A table without a size limit, such as the metadata table, is to stay as it is. */
   private boolean canSplitByLoad(Region region) {
-    return !host.hasRestriction(GrowthRestriction.NO_SPLITS) && host.getSchema(region.getTableId()).getMaxRegionSizeBytes() != Long.MAX_VALUE
+    return !host.hasRestriction(GrowthRestriction.NO_SPLITS)
+        && host.getSchema(region.getTableId()).getMaxRegionSizeBytes() != Long.MAX_VALUE
         && host.regions().getRanges(region.getTableId()).getValues().size() < maxRegionCount;
   }
 }

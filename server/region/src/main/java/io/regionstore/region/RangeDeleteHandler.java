@@ -1,6 +1,5 @@
 package io.regionstore.region;
 
-import io.regionstore.protocol.GrowthRestriction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.DeleteRangeResponse;
 import io.regionstore.protocol.FileReferences;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.RangeTombstone;
@@ -70,7 +70,8 @@ final class RangeDeleteHandler {
       return router.rejectRequest(createRejection(rejection), List.of(rejection));
     }
     if (host.hasRestriction(GrowthRestriction.NO_FLUSHES)) {
-      return completedFuture(createRejection(Rejections.createOverloaded(OverloadCause.METADATA_SIZE)));
+      return completedFuture(
+          createRejection(Rejections.createOverloaded(OverloadCause.METADATA_SIZE)));
     }
     if (runningCount == MAX_RUNNING_COUNT) {
       return completedFuture(

@@ -1,9 +1,9 @@
 package io.regionstore.region;
 
-import io.regionstore.protocol.GrowthRestrictions;
-import io.regionstore.protocol.GrowthRestriction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.protocol.GrowthRestriction;
+import io.regionstore.protocol.GrowthRestrictions;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MaintainTableRequest;
 import io.regionstore.protocol.MaintainTableResponse;
@@ -37,10 +37,11 @@ final class RangeMaintainer {
     CompletableFuture<List<Integer>> confirmedIndexes =
         host.hasRestriction(GrowthRestriction.NO_FLUSHES)
             ? maintainWithoutFlush(compactor)
-            : flusher.flushRegions(this::listAllOpenRegions).thenCompose(_ -> maintainFlushedRanges(compactor));
+            : flusher
+                .flushRegions(this::listAllOpenRegions)
+                .thenCompose(_ -> maintainFlushedRanges(compactor));
     return confirmedIndexes.thenApply(
-            indexes ->
-                MaintainTableResponse.newBuilder().addAllConfirmedRangeIndexes(indexes).build());
+        indexes -> MaintainTableResponse.newBuilder().addAllConfirmedRangeIndexes(indexes).build());
   }
 
   private CompletableFuture<List<Integer>> maintainFlushedRanges(Compactor compactor) {

@@ -1,6 +1,5 @@
 package io.regionstore.region;
 
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -47,6 +46,7 @@ import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -250,7 +250,8 @@ public final class RegionHost {
     Region region = host.regions().findById(regionId);
     return region == null
         ? Futures.fail(ErrorCode.NOT_FOUND, "regionId=" + regionId + " is not hosted here")
-        : host.engine().findSplitKey(range, region.getMemtables(), region.getRecord().getFilesList());
+        : host.engine()
+            .findSplitKey(range, region.getMemtables(), region.getRecord().getFilesList());
   }
 
   /** Merges two regions. Fails with {@code UNAVAILABLE} while either is in another transition. */

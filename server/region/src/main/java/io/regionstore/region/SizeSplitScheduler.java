@@ -57,7 +57,9 @@ final class SizeSplitScheduler {
 
   private long runCheck() {
     startSplits();
-    if (host.hasRestriction(GrowthRestriction.NO_SPLITS) || !postponedRegionIds.isEmpty() || !cursor.hasCheckedAllRegions()) {
+    if (host.hasRestriction(GrowthRestriction.NO_SPLITS)
+        || !postponedRegionIds.isEmpty()
+        || !cursor.hasCheckedAllRegions()) {
       return CheckTimer.WORK_PENDING;
     }
     long minLimitBytes = Long.MAX_VALUE;
