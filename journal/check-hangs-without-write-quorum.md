@@ -11,7 +11,16 @@ completes. Above 1/64 of the heap, further calls of that method get `UNAVAILABLE
 
 **Cost.** A check can wait for an earlier one. With a 1 GiB heap and 40,000 regions, two listings run at once, and other clients retry.
 
-**Remains.** `--timeout` does not end a check that the master is still running, so a timeout below those delays is exceeded.
-`CheckTimeoutTest#endsCheckAtOperationTimeoutWithoutWriteQuorum` shows that, as an expected failure. The request does not carry the operation timeout, and a deadline in the client would also end the long check of a healthy cluster.
-
 **Test.** Both cases of `LostWriteQuorumTest` failed without the fix. The testers' `check` now names both servers, and their master lasted for the 200 s of the run.
+
+## A shorter `--timeout` was exceeded
+
+`check --timeout 1s` still took 3 to 20 s. A long call renewed its deadline whenever any server named its master. So a flush, compaction, snapshot, clone, alteration, drop or
+backup could wait for an hour if the log stalled after its first lookup, or if all masters were paused. A plain deadline would have ended the long calls of a healthy cluster.
+
+**Fix.** `MasterCall` asks the master itself, which reports the age of its oldest metadata write or read barrier. The operation timeout counts from that last progress.
+`check` reports such a stall as a violation, and its last query for absent nodes gets a tenth of the timeout.
+
+**Cost.** One more small request every 200 ms during a long call. A change that meets such a stall now ends with an unknown outcome, and the master may still complete it.
+
+**Test.** All six cases of `CheckTimeoutTest` failed without the fix.

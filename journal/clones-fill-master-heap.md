@@ -14,7 +14,23 @@ now use G1, the JVM's default. The next run had no failover, and its longest log
 
 **Cost.** That cluster accepts one clone of the table. A table that has grown beyond the quota cannot be undropped or restored without a larger heap.
 
-**Remains.** Flushes and splits of existing tables can still outgrow the heap or the map's message, since rejecting them would stop all writes. The long split keys were not rerun on real processes.
-The two cases of `MetadataGrowthTest` are expected failures: flushes, or requested splits, take the master's own estimate above `master.max-heap-size`. They exhaust no real heap, and do not cover the map's message.
-
 **Tests.** `MasterMemoryTest.rejectsCreationCloneUndropAndRestoreUntilHeapIsFree`, its `countsUnwrittenRegionsOfConcurrentClones`, and `LongSplitKeysTest.boundsMapHistoryInBytes` failed without the fix.
+
+## Flushes and splits
+
+The same tester saw four failovers without any snapshot, after 22 flushes of 40,000 regions. The quota covered only new tables.
+
+**Fix.** `GrowthLimiter` derives a restriction from the estimate, and heartbeats carry it to the region servers. Above 48% of the heap, or 64 MiB of split keys, splits stop.
+Above 50%, writes are rejected, so the acknowledged rows can still be flushed. That alone is no bound: with long keys, one flush of every region can exceed the heap.
+So above 60% the master also rejects commits that add file references or range tombstones, and the rows stay in their memtables and logs.
+Claims, the spills of a replay, compactions and requested merges are exempt. A rejection raises the regions' epochs, because a delayed attempt of the commit could otherwise
+succeed after its sender had given it up. The newest undo snapshot is kept at any size, so its excess over the snapshots' share counts with the tables.
+
+A class histogram of a master with 547,743 references and 30,012 regions had 317 MB, which agrees with the estimate of about 480 bytes for such a reference.
+
+**Cost.** A cluster above 50% takes no write until it is compacted, or its masters get more heap. Above 60%, a region with unflushed rows cannot move, except for a requested merge,
+and its table can be dropped only without an undo snapshot. Its log also outlives the bound on [erasure](../docs/operations.md#erasing-deleted-data).
+
+**Remains.** The exempt commits, and alterations of schemas, are not bounded by the heap. The limit on split keys has no test of its own for splits.
+
+**Tests.** `MetadataGrowthTest` fails without the limits, and `CommitRulesTest.rejectsDelayedAttemptOfRestrictedCommit` without the raised epoch.

@@ -36,8 +36,30 @@ These overlapping faults still take over 2 s. Each looks like a slow process, so
 - A new owner pauses *during* its replay: up to 3 s.
 - A large share of the servers is unresponsive at once, or a server has just survived a long pause. [Both raise the timeout](../docs/master.md#failure-detection).
 
+## No design bounds every stall
+
+Promise 4 bounds the 99th percentile of a run's splits. A bound on every split, whenever each role has its quorum, is impossible:
+
+1. One process at a time can acknowledge a range's writes (promise 2). While it is paused, the range stalls until it resumes or has been replaced.
+2. A paused process sends nothing, and neither does a healthy one between two messages. So a replacement takes some time T above zero: a timeout, a fence and a commit.
+3. Pause the owner. When its replacement is about to serve, pause that one and resume the first. At most one process is paused at any moment, so every role keeps its quorum.
+4. After n such pauses, the range has stalled for n times T, which exceeds 2 s for some n. The same holds for the active master, whose commit the replacement needs.
+
+With the default timeout of 1 s, n is 2, whether the faults hit two servers or a server and the master. `SuccessivePausesTest` runs this schedule with shorter timeouts, which only need more pauses:
+
+| `master.failure-timeout` | pauses | simulated stall |
+| --- | --- | --- |
+| 1 s | 2 | 4.4 s |
+| 500 ms | 4 | 5.5 s |
+| 250 ms | 8 | 5.9 s |
+
+These stalls exceed n times the timeout, because each new owner pauses during its replay, and so has its extension.
+
+A standby could halve its timeout while a server's recovery is overdue. That was not built. It would fix one order of two faults, and turn a master's pause of 0.7 s into a failover,
+which [takes over 13 s](splits-settle-late-after-restart.md#on-4-cpus) with large metadata on few CPUs. A run in which over 1% of the splits meet successive faults therefore still misses promise 4.
+
 ## Tests
 
 In `MachineLossTest`, the two `appliesThePlainTimeout...` tests and `continuesTheTimeoutOfAServerAfterTheMasterIsKilled` failed before the fix.
 Its `keeps...` tests, which pass before and after, and `FailureDetectorTest` guard against false deaths.
-`recoversWithin2SecondsIfTheMasterPausesJustBeforeItsVerdict` is an expected failure.
+`recoversWithin2SecondsIfTheMasterPausesJustBeforeItsVerdict` and `SuccessivePausesTest` are expected failures.

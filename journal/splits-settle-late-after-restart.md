@@ -17,6 +17,35 @@ With G1, the master became active 8.2 s after it had claimed its term. The teste
 
 **Cost.** With a split in transition, one more replay of the log, and a later start for the other regions.
 
-**Remains.** The master loads all metadata before any takeover, which took 13 to 18 s on 4 CPUs, and a bulk takeover of this size can cause a failover on few CPUs. The tester's script has not passed on 4 CPUs, and no test in CI has its size.
-
 **Test.** Both cases of `TakeoverPrioritiesTest` failed without the fix.
+
+## On 4 CPUs
+
+With 761,267 references, all 12 processes had started after 17 s, and the first range opened after 51 s. The logs showed five waits that the ranges did not need.
+
+| wait | change |
+| --- | --- |
+| The first master resigned after 20 s in the middle of its load, and its successor began again | The 20 s count from the last loaded page. The whole load may take ten times as long |
+| The load was one scan of 756 pages, each of which waited for blocks and a read barrier | `MetadataLoader` scans up to eight key ranges concurrently |
+| Five processes ran their warm-ups during the load | A warm-up waits until its process is ready |
+| A region server opened no region until it had indexed all 40,000 locations | It takes the schemas from its first snapshot at once |
+| The bulk takeovers paused the master's event loop for 1 to 3.4 s, and each failover cost another load | During a takeover of several batches, the standby allows five failure timeouts |
+
+Each row is one start of all processes on 4 CPUs of a busy machine.
+
+| changes | seconds from opening the metadata region to the active master |
+| --- | --- |
+| The first only, under a profiler | 22.7 |
+| Also the concurrent scans | 17.1 |
+| Also the later warm-ups, with one scan | 17.5 |
+| Both | 13.5 |
+
+**Wrong guesses.** The load first seemed bound by latency alone, and then by the warm-ups alone. The CPUs stay saturated either way: the four cold file servers took half of them.
+
+**Cost.** A master that pauses within 30 s of a bulk takeover is replaced after 5 s instead of 1 s. A killed one is still replaced at once. Warm-ups end later after a start of the whole cluster.
+
+**Remains.** The master still loads every record, here 103 MB, before any takeover. In the last run it was active 32 s after the start command, and 17 s after the last process had started.
+A takeover before the end of the load would commit without the reference counts on which LIVE_FILES depends, and was not attempted.
+`ActivationTest.servesSplittingRangeWithin30SecondsAlthoughOtherRecordsLoadSlowly` is an expected failure.
+
+**Tests.** The other three tests of `ActivationTest`, `WarmupTest.waitsUntilItsProcessIsReady` and `ClusterReplicaTest.hasTheSchemasOfItsFirstSnapshotWhileTheLocationsLoad` failed without their changes.

@@ -1,5 +1,8 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.SplitAtKeyRequest;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.rpc.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,17 +84,31 @@ class MetadataGrowthTest {
     cluster.writeRows(ROW_COUNT);
   }
 
+  /** An owner can start a split before a heartbeat has told it of the restriction. */
   @Test
-  void concurrentSplitsKeepMetadataWithinHeap() {
-    cluster.await(
-        Futures.awaitAll(
-            IntStream.range(1, ROW_COUNT)
-                .mapToObj(key -> Futures.awaitEnd(sendSplit(key)))
-                .toList()));
+  void rollsBackSplitsThatOwnersCommitAboveLimit() {
+    cluster.writeRows(ROW_COUNT);
+    List<RegionSummary> regions = cluster.listRegions();
+    CompletableFuture<?> lastSplit = Futures.completedVoid();
+    for (int key = 1; key < ROW_COUNT; key += 2) {
+      SplitAtKeyRequest request =
+          SplitAtKeyRequest.newBuilder()
+              .setTableId(cluster.getTableId())
+              .setKey(MetadataFixture.createKey(key))
+              .build();
+      Address owner = TestCluster.getAddress(regions.get(key / 10).getServerName());
+      lastSplit =
+          cluster
+              .client
+              .transport()
+              .call(owner, ClusterMethods.SPLIT_AT_KEY, request, TestCluster.TIMEOUT);
+      cluster.await(Futures.awaitEnd(lastSplit));
+    }
 
     assertThat(estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES / 2);
+    assertIsRejected(lastSplit);
     cluster.writeRows(ROW_COUNT);
-    assertThat(cluster.getStatus().getRegionServersCount()).isEqualTo(SERVER_COUNT);
+    cluster.assertRows(ROW_COUNT);
   }
 
   @Test
@@ -195,14 +212,11 @@ class MetadataGrowthTest {
   }
 
   private CompletableFuture<?> requestSplit(int key) {
-    CompletableFuture<?> split = sendSplit(key);
+    CompletableFuture<?> split =
+        cluster.sendToMaster(
+            AdminMethods.SPLIT_REGION, TestCluster.createSplitRequest(key), TestCluster.TIMEOUT);
     cluster.await(Futures.awaitEnd(split));
     return split;
-  }
-
-  private CompletableFuture<?> sendSplit(int key) {
-    return cluster.sendToMaster(
-        AdminMethods.SPLIT_REGION, TestCluster.createSplitRequest(key), TestCluster.TIMEOUT);
   }
 
   private void assertIsRejected(CompletableFuture<?> request) {
