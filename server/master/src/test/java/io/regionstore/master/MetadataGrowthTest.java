@@ -1,19 +1,19 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.SplitAtKeyRequest;
-import io.regionstore.protocol.ClusterMethods;
-import io.regionstore.rpc.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.MergeRegionsRequest;
 import io.regionstore.protocol.RegionSummary;
 import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.SplitAtKeyRequest;
 import io.regionstore.protocol.TableRequest;
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
