@@ -11,6 +11,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * Numbers are big-endian, and the checksum is the CRC32C of all that follows it. A file that is
- * absent or fails its checksum represents an empty disk.
+ * absent, unreadable or fails its checksum represents an empty disk.
  */
 final class DiskEpochFile {
   static final String FILE_NAME = "generations";
@@ -324,7 +325,16 @@ final class DiskEpochFile {
     if (Files.notExists(file)) {
       return Optional.empty();
     }
-    byte[] content = Files.readAllBytes(file);
+    byte[] content;
+    // A failure to open the file, such as a missing permission, is not a fault of the disk.
+    try (InputStream input = Files.newInputStream(file)) {
+      try {
+        content = input.readAllBytes();
+      } catch (IOException exception) {
+        LOGGER.warn("{} is unreadable, so this disk counts as empty", file, exception);
+        return Optional.empty();
+      }
+    }
     ByteBuffer buffer = ByteBuffer.wrap(content);
     if (content.length < HEADER_BYTES || buffer.getInt() != computeChecksum(content)) {
       LOGGER.warn("{} fails its checksum, so this disk counts as empty", file);

@@ -80,6 +80,7 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
 
   /** Precedes the first load. See {@link ZooKeeperDirectory#recoverLog}. */
   void recoverLog(long syncedZxid) throws IOException {
+    new CurrentEpochBound(directory.path()).checkEpoch();
     raiseDurableZxid(directory.recoverLog(syncedZxid));
     raiseDurableZxid(directory.findNewestSnapshotZxid());
   }

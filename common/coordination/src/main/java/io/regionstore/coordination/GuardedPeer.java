@@ -207,7 +207,11 @@ final class GuardedPeer extends QuorumPeer {
   /** Every leader and follower calls this before it serves, so none does after a failure. */
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
-    files.writeEpochFile(() -> super.setCurrentEpoch(epoch));
+    files.writeEpochFile(
+        () -> {
+          new CurrentEpochBound(files.getSnapDir().toPath()).storeBound(epoch);
+          super.setCurrentEpoch(epoch);
+        });
   }
 
   @Override

@@ -180,6 +180,39 @@ class CoordinatorDiskFaultTest extends EnsembleFixture {
   }
 
   @Test
+  void electsNoMemberWhoseCurrentEpochIsTooHigh() throws IOException {
+    formEnsembleWithRecord();
+    ensemble.stopMembers(2);
+    createRecord("/later");
+    ensemble.stopMembers(0, 1);
+    Path directory = getZooKeeperDirectory(2);
+    String lastEpoch = Files.readString(getZooKeeperDirectory(0).resolve("acceptedEpoch"));
+    String nextEpoch = Long.toString(Long.parseLong(lastEpoch) + 1);
+    // A member that was killed during an election has accepted an epoch that no leader started.
+    Files.writeString(directory.resolve("acceptedEpoch"), nextEpoch);
+    Files.writeString(directory.resolve("currentEpoch"), nextEpoch);
+
+    ensemble.startMembers(0, 1, 2);
+
+    assertRecordExists("/later");
+    assertRecovered("/later", 2);
+  }
+
+  @Test
+  void replacesDataWhoseDiskEpochFileIsUnreadable() throws IOException {
+    formEnsembleWithRecord();
+    ensemble.stopMembers(2);
+    Path file = ensemble.getDirectory(2).resolve(DiskEpochFile.FILE_NAME);
+    // A read through this link fails with an IOException, and a rename replaces the link.
+    Files.delete(file);
+    Files.createSymbolicLink(file, ensemble.getDirectory(2));
+
+    ensemble.startMembers(2);
+
+    assertRecovered("/record", 2);
+  }
+
+  @Test
   void keepsDataAfterACrashBeforeTheEpochWasStored() throws IOException {
     formEnsembleWithRecord();
     SnapshotAwareTree tree = ensemble.getTree(2);
