@@ -151,7 +151,10 @@ final class TableAdmin {
     TableRecord table = state.getTable(request.getTableName());
     List<Long> requestIds = table.getAlterRequestIdsList();
     TableSchema schema =
-        SchemaRules.alterSchema(table.getSchema(), request, clock::getConfirmedTimes);
+        SchemaVersions.randomizeVersion(
+            table.getSchema(),
+            SchemaRules.alterSchema(table.getSchema(), request, clock::getConfirmedTimes),
+            store.getTerm().getContext().environment().getRandom());
     edit.putRow(
         MetadataRows.of(
             table.toBuilder()

@@ -2,7 +2,6 @@ package io.regionstore.faulttest.simulation;
 
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Cell;
@@ -12,18 +11,20 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** See journal/client-never-finds-owner-after-rollback.md. */
 class DirectoryRollbackTest {
-  private final ScriptedCluster script =
-      new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of());
-  private final List<Node> nodes = script.cluster.getNodes();
+  private ScriptedCluster script;
+  private List<Node> nodes;
 
-  @Test
-  @Tag("expected-failure")
-  void idleClientDoesNotWriteToFamilyAddedAfterRollback() {
+  /** The discarded version is higher than the new one for some seeds, and lower for others. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void idleClientDoesNotWriteToFamilyAddedAfterRollback(long seed) {
+    script = new ScriptedCluster(seed, ScriptedCluster.defineTable(), Map.of());
+    nodes = script.cluster.getNodes();
     killNodes();
     var diskSnapshots = nodes.stream().map(node -> node.getDisk().takeSnapshot()).toList();
     var coordinationSnapshot = script.simulation.getCoordination().takeSnapshot();
@@ -47,8 +48,12 @@ class DirectoryRollbackTest {
             .flatMap(row -> row.getCells().stream())
             .map(Cell::family)
             .toList();
-    assertThatThrownBy(() -> assertThat(familyNames).doesNotContain("added"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(familyNames).isEmpty();
+    script.await(idleTable.put("row", "added", "q", "value"));
+    assertThat(
+            script.await(script.openTableWithLocationOf("row").get("row")).orElseThrow().getCells())
+        .extracting(Cell::family)
+        .containsExactly("added");
   }
 
   private void addFamily(String familyName) {
