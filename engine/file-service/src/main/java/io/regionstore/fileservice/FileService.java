@@ -39,6 +39,12 @@ public interface FileService {
    */
   CompletableFuture<Long> fenceAndSeal(long fileId);
 
+  /** Returns whether the catalog has the file, with a length. */
+  default CompletableFuture<Boolean> isSealed(long fileId) {
+    return listFiles()
+        .thenApply(files -> files.stream().anyMatch(it -> it.fileId() == fileId && it.isSealed()));
+  }
+
   /** Returns the catalog record of a sealed file, if this process has it in memory. */
   Optional<ByteString> exportSealedRecord(long fileId);
 

@@ -178,12 +178,20 @@ public final class ReplicatedLogService implements LogService {
                     LogRecord fenced = LogRecordStore.createBuilder().setIsFenced(true).build();
                     yield resolveFence(logId, fenced, records.createRecord(logId, fenced));
                   }
-                  case Open(var logRecord, int version) -> {
-                    LogRecord fenced = logRecord.toBuilder().setIsFenced(true).build();
-                    yield resolveFence(
-                        logId, fenced, records.replaceRecord(logId, version, fenced));
-                  }
+                  case Open open -> fenceOpenRecord(logId, open);
                 });
+  }
+
+  private CompletableFuture<Optional<LogRecord>> fenceOpenRecord(long logId, Open open) {
+    return new UnlistedSegmentFinder(fileService, logId, open.logRecord())
+        .findLaterSegmentIds()
+        .thenCompose(
+            laterIds -> {
+              LogRecord fenced =
+                  open.logRecord().toBuilder().addAllSegmentIds(laterIds).setIsFenced(true).build();
+              return resolveFence(
+                  logId, fenced, records.replaceRecord(logId, open.version(), fenced));
+            });
   }
 
   private CompletableFuture<Optional<LogRecord>> resolveFence(

@@ -1,7 +1,6 @@
 package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
@@ -21,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A record that the coordination store loses or rolls back is reported, and deletes no data. */
@@ -99,7 +97,6 @@ class LostRecordTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void keepsSegmentsThatOldLogRecordLacks() {
     String path = "/logs/" + getServerLogId();
     byte[] oldRecord = readRecord(path).value();
@@ -110,8 +107,7 @@ class LostRecordTest {
 
     restartServersAfter(() -> replaceRecord(path, oldRecord));
 
-    cluster.assertRows(ROW_COUNT);
-    assertThatThrownBy(() -> cluster.assertRows(10 * ROW_COUNT)).isInstanceOf(AssertionError.class);
+    cluster.assertRows(10 * ROW_COUNT);
   }
 
   @Test

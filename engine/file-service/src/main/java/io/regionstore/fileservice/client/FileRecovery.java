@@ -16,6 +16,7 @@ import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ServerRecord;
+import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
@@ -106,7 +107,7 @@ final class FileRecovery {
           .thenCompose(
               length -> {
                 environment.reachFailpoint(Failpoint.SEAL_REPLICAS_FENCED);
-                return copyPrefix(length);
+                return checkCatalogIsCurrent().thenCompose(_ -> copyPrefix(length));
               })
           .thenCompose(
               sealedFile -> {
@@ -137,6 +138,34 @@ final class FileRecovery {
             }
             decideLength();
           });
+    }
+
+    /**
+     * A running file server finds a rollback of the coordinators only at its next disk epoch. Every
+     * takeover seals a file first, so none proceeds on old records meanwhile.
+     */
+    private CompletableFuture<Void> checkCatalogIsCurrent() {
+      return Futures.awaitAll(
+          responses.stream().map(Response::server).map(this::checkRecordIsCurrent).toList());
+    }
+
+    private CompletableFuture<Void> checkRecordIsCurrent(ServerStatus status) {
+      return catalog
+          .readServer(status.getServerName())
+          .thenAccept(
+              stored -> {
+                long recordedEpoch = stored.map(it -> it.value().getDiskEpoch()).orElse(0L);
+                if (recordedEpoch < status.getDiskEpoch()) {
+                  throw new StoreException(
+                      ErrorCode.UNAVAILABLE,
+                      "cannot seal fileId=%d: the coordinators are older than the data of file server %s: they have diskEpoch=%d, but had stored diskEpoch=%d"
+                          .formatted(
+                              fileId,
+                              status.getServerName(),
+                              recordedEpoch,
+                              status.getDiskEpoch()));
+                }
+              });
     }
 
     private SealDecision createDecision() {

@@ -158,6 +158,13 @@ public final class FileServiceClient implements FileService {
   }
 
   @Override
+  public CompletableFuture<Boolean> isSealed(long fileId) {
+    return catalog
+        .readFile(fileId)
+        .thenApply(file -> file.isPresent() && file.get().value().hasSealedLength());
+  }
+
+  @Override
   public Optional<ByteString> exportSealedRecord(long fileId) {
     return cache.findCachedFile(fileId).map(FileRecord::toByteString);
   }

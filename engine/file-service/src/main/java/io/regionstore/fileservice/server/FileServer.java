@@ -16,6 +16,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.TaskLimiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,7 @@ public final class FileServer implements Service {
   private final Catalog catalog;
   private final Registration registration;
   private final List<Runnable> stopActions = new ArrayList<>();
+  private final TaskLimiter diskEpochAdvances = new TaskLimiter(1);
   private @Nullable ReplicaStore servedStore;
   private boolean isStopped;
 
@@ -99,6 +101,9 @@ public final class FileServer implements Service {
 
   @Override
   public Optional<String> findUnreadyReason() {
+    if (registration.findRollbackReason().isPresent()) {
+      return registration.findRollbackReason();
+    }
     if (isStopped) {
       return Optional.of("it has stopped");
     }
@@ -142,7 +147,9 @@ public final class FileServer implements Service {
     }
     servedStore = store;
     diskMonitor.start(context.environment().getEventLoop(), () -> !isStopped);
-    var service = new ReplicaService(context, catalog, registration, store, diskMonitor);
+    var service =
+        new ReplicaService(
+            context, catalog, registration, store, diskMonitor, () -> requestDiskEpoch(journal));
     stopActions.add(service::stop);
     service.start();
     new Scrubber(context, disk, scheduler, store, diskMonitor).start(() -> !isStopped);
@@ -154,7 +161,10 @@ public final class FileServer implements Service {
         "freeing journal files",
         JOURNAL_CLEANING_INTERVAL,
         () -> cleaner.freeFiles(() -> !isStopped && !hasDiskFailed()));
-    startTask("publishing the disk epoch", DISK_EPOCH_INTERVAL, () -> advanceDiskEpoch(journal));
+    startTask(
+        "publishing the disk epoch",
+        DISK_EPOCH_INTERVAL,
+        () -> diskEpochAdvances.submit(() -> advanceDiskEpoch(journal)));
   }
 
   private void startTask(
@@ -167,8 +177,19 @@ public final class FileServer implements Service {
         action);
   }
 
+  /**
+   * Follows a new log segment, so that coordinators which lack its record count as older than this
+   * disk. The periodic task reports failures.
+   */
+  private void requestDiskEpoch(Journal journal) {
+    if (diskEpochAdvances.getWaitingCount() == 0) {
+      Futures.handleOutcome(
+          diskEpochAdvances.submit(() -> advanceDiskEpoch(journal)), (_, _) -> {});
+    }
+  }
+
   private CompletableFuture<Void> advanceDiskEpoch(Journal journal) {
-    if (hasDiskFailed()) {
+    if (isStopped || hasDiskFailed()) {
       // A new disk epoch would make a disk that has recovered with old content pass as current.
       return Futures.completedVoid();
     }
@@ -176,7 +197,8 @@ public final class FileServer implements Service {
         .advanceDiskEpoch(journal::createCheckpoint)
         .exceptionallyCompose(
             failure -> {
-              if (StoreException.getCode(failure) != ErrorCode.FENCED) {
+              if (StoreException.getCode(failure) != ErrorCode.FENCED
+                  && registration.findRollbackReason().isEmpty()) {
                 return failedFuture(failure);
               }
               LOGGER.error("stopping: {}", Futures.unwrap(failure).getMessage());

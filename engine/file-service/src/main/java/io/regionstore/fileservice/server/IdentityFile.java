@@ -7,6 +7,7 @@ import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,6 +22,9 @@ public final class IdentityFile {
 
   private static final long PAGE_FILE_ID = -1;
   private static final int PAGE_COUNT = 2;
+  private static final Comparator<DiskIdentity> WRITE_ORDER =
+      Comparator.comparingLong(DiskIdentity::getDiskEpoch)
+          .thenComparingLong(identity -> identity.getPublishedDisk().getDiskEpoch());
 
   private final Disk disk;
   private final String name;
@@ -35,7 +39,7 @@ public final class IdentityFile {
     this.name = name;
   }
 
-  /** Returns the valid identity with the highest disk epoch. The disk had {@code initialNames}. */
+  /** Returns the newest valid identity. The disk had {@code initialNames}. */
   Optional<DiskIdentity> read(List<String> initialNames) throws IOException {
     if (!isCreated && !initialNames.contains(name)) {
       return Optional.empty();
@@ -55,7 +59,7 @@ public final class IdentityFile {
         DiskIdentity identity =
             DiskIdentity.parseFrom(
                 buffer.slice(position + Page.HEADER_BYTES, page.payloadLength()));
-        if (newest == null || identity.getDiskEpoch() > newest.getDiskEpoch()) {
+        if (newest == null || WRITE_ORDER.compare(identity, newest) > 0) {
           newest = identity;
           nextPageIndex = (index + 1) % PAGE_COUNT;
         }

@@ -38,13 +38,16 @@ import org.slf4j.LoggerFactory;
  * published one, or whose disk epoch is lower, has lost writes. Such a disk takes a new id, and its
  * first incarnation is recorded: it confirms no file that was created earlier. The journal has an
  * identity of its own, and the server counts as current only if both are. A replaced disk is
- * current again if it returns: see {@link DiskHistory}.
+ * current again if it returns: see {@link DiskHistory}. The opposite case, a record that has lost
+ * writes, is detected by {@link CatalogRollbackCheck}.
  */
 final class Registration {
   private static final Logger LOGGER = LoggerFactory.getLogger(Registration.class);
 
   private final ProcessContext context;
   private final Catalog catalog;
+  private final Disk dataDisk;
+  private final CatalogRollbackCheck rollbackCheck;
   private final IdentityFile dataIdentityFile;
   private final IdentityFile journalIdentityFile;
   private final DiskScheduler scheduler;
@@ -62,6 +65,8 @@ final class Registration {
       DiskScheduler scheduler) {
     this.context = context;
     this.catalog = catalog;
+    this.dataDisk = disk;
+    this.rollbackCheck = new CatalogRollbackCheck(context.name());
     this.dataIdentityFile = new IdentityFile(disk, IdentityFile.DATA_NAME);
     this.journalIdentityFile = new IdentityFile(journalDisk, IdentityFile.JOURNAL_NAME);
     this.scheduler = scheduler;
@@ -71,27 +76,37 @@ final class Registration {
     return published;
   }
 
-  /** Publishes a new incarnation. Waits for as long as the coordination store is unavailable. */
+  /** Returns a description if the coordination store was last found older than this disk. */
+  Optional<String> findRollbackReason() {
+    return rollbackCheck.findFailureReason();
+  }
+
+  /**
+   * Publishes a new incarnation. Waits for as long as the coordination store is unavailable, or
+   * older than this disk.
+   */
   CompletableFuture<Void> register(StartupListing listing, JournalRecovery.Result recovered) {
     long proposedClusterId = context.environment().getRandom().nextLong();
     return Futures.retry(
-        context.environment(),
-        failure ->
-            Futures.isTransient(failure)
-                && !(Futures.unwrap(failure) instanceof DiskScheduler.DiskException),
-        () ->
-            catalog
-                .establishClusterId(proposedClusterId)
-                .thenCompose(clusterId -> loadIdentities(listing, clusterId))
-                .thenCompose(
-                    _ ->
-                        publishIncarnation(
-                            new JournalStartCheck(
-                                listing,
-                                recovered,
-                                identity,
-                                journalIdentity,
-                                getJournalDirectory()))));
+            context.environment(),
+            failure ->
+                Futures.isTransient(failure)
+                    && !(Futures.unwrap(failure) instanceof DiskScheduler.DiskException),
+            () ->
+                catalog
+                    .establishClusterId(proposedClusterId)
+                    .thenCompose(clusterId -> loadIdentities(listing, clusterId))
+                    .thenRun(() -> applyRollbackOverride(listing))
+                    .thenCompose(
+                        _ ->
+                            publishIncarnation(
+                                new JournalStartCheck(
+                                    listing,
+                                    recovered,
+                                    identity,
+                                    journalIdentity,
+                                    getJournalDirectory()))))
+        .thenCompose(_ -> deleteRollbackOverride(listing));
   }
 
   /**
@@ -117,6 +132,7 @@ final class Registration {
         .readServer(context.name())
         .thenCompose(
             stored -> {
+              rollbackCheck.checkHistory(getHistory(stored), identity.getPublishedDisk());
               if (stored.isEmpty()
                   || stored.get().value().getIncarnation() != published.getIncarnation()) {
                 return Futures.fail(
@@ -135,12 +151,37 @@ final class Registration {
         .thenAccept(stored -> journalIdentity = stored);
   }
 
+  private void applyRollbackOverride(StartupListing listing) {
+    if (listing.dataNames().contains(CatalogRollbackCheck.OVERRIDE_FILE_NAME)) {
+      LOGGER.warn("{} accepts coordinators that are older than its data", context.name());
+      identity = identity.toBuilder().clearPublishedDisk().build();
+      journalIdentity = journalIdentity.toBuilder().clearPublishedDisk().build();
+    }
+  }
+
+  private CompletableFuture<Void> deleteRollbackOverride(StartupListing listing) {
+    return listing.dataNames().contains(CatalogRollbackCheck.OVERRIDE_FILE_NAME)
+        ? scheduler.run(
+            Priority.URGENT,
+            () -> {
+              dataDisk.deleteFile(CatalogRollbackCheck.OVERRIDE_FILE_NAME);
+              dataDisk.syncDirectory();
+            })
+        : Futures.completedVoid();
+  }
+
   private CompletableFuture<Void> publishIncarnation(JournalStartCheck journal) {
     journal.checkJournalHasMoved();
     return catalog
         .readServer(context.name())
         .thenCompose(
-            stored -> checkNameIsUnused(stored).thenCompose(_ -> checkDisk(stored, journal)))
+            stored -> {
+              rollbackCheck.checkHistory(
+                  getHistory(stored),
+                  identity.getPublishedDisk(),
+                  journalIdentity.getPublishedDisk());
+              return checkNameIsUnused(stored).thenCompose(_ -> checkDisk(stored, journal));
+            })
         .thenCompose(
             stored -> {
               previousDisks = getHistory(stored).listPreviousDisks(identity, journalIdentity);
@@ -313,6 +354,20 @@ final class Registration {
     return identityWrites
         .submit(() -> writeIdentities(server, checkpoint.get()))
         .thenCompose(_ -> catalog.replaceServer(context.name(), stored, server))
-        .thenRun(() -> published = server);
+        .thenRun(() -> published = server)
+        .thenCompose(_ -> identityWrites.submit(() -> storePublishedDisk(server)));
+  }
+
+  /** The journal's identity receives the value with its next write. */
+  private CompletableFuture<Void> storePublishedDisk(ServerRecord server) {
+    DiskIdentity nextIdentity =
+        identity.toBuilder()
+            .setPublishedDisk(
+                DiskRecord.newBuilder()
+                    .setDiskId(server.getDiskId())
+                    .setDiskEpoch(server.getDiskEpoch()))
+            .build();
+    identity = nextIdentity;
+    return scheduler.run(Priority.URGENT, () -> dataIdentityFile.write(nextIdentity));
   }
 }

@@ -53,7 +53,8 @@ final class ReplicaService {
   private final ReplicaStore store;
   private final DiskMonitor diskMonitor;
   private final ReplicaCopier copier;
-  private final Tombstones tombstones = new Tombstones();
+  private final Runnable segmentCreationListener;
+  private final Tombstones tombstones;
   private final TaskLimiter inventoryLoads = new TaskLimiter(1);
   private final boolean isDecommissioning;
   private final long maxQueuedBytes;
@@ -65,11 +66,14 @@ final class ReplicaService {
       Catalog catalog,
       Registration registration,
       ReplicaStore store,
-      DiskMonitor diskMonitor) {
+      DiskMonitor diskMonitor,
+      Runnable segmentCreationListener) {
     this.context = context;
     this.registration = registration;
     this.store = store;
     this.diskMonitor = diskMonitor;
+    this.segmentCreationListener = segmentCreationListener;
+    this.tombstones = new Tombstones(context.environment().getEventLoop());
     this.copier = new ReplicaCopier(context, catalog, store);
     this.isDecommissioning = context.settings().get(FileServiceSettings.DECOMMISSION);
     this.maxQueuedBytes = context.settings().get(FileServiceSettings.MAX_QUEUED_SIZE);
@@ -121,6 +125,9 @@ final class ReplicaService {
     CompletableFuture<Void> creation =
         store.createForWriter(fileId, request.getIsLogSegment(), request.getExpectedLength());
     store.getReplica(fileId).setIsMetadata(request.getIsMetadata());
+    if (request.getIsLogSegment()) {
+      segmentCreationListener.run();
+    }
     return creation;
   }
 

@@ -1,7 +1,9 @@
 package io.regionstore.fileservice.server;
 
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.StoreException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 
 /**
@@ -15,22 +17,38 @@ import java.util.LinkedHashMap;
 final class Tombstones {
   private static final int RETAINED_DISK_EPOCH_COUNT = 300;
 
-  /** The disk epoch at which each file was added, oldest first. */
-  private final LinkedHashMap<Long, Long> diskEpochsByFileId = new LinkedHashMap<>();
+  /** Frequent new log segments advance the disk epoch faster than clients probe it. */
+  private static final Duration MIN_RETENTION = Duration.ofMinutes(10);
+
+  private record Tombstone(long diskEpoch, long creationNanos) {}
+
+  private final EventLoop loop;
+
+  /** Oldest first. */
+  private final LinkedHashMap<Long, Tombstone> tombstonesByFileId = new LinkedHashMap<>();
 
   private long oldestRetainedDiskEpoch;
 
+  Tombstones(EventLoop loop) {
+    this.loop = loop;
+  }
+
   void addFile(long fileId, long diskEpoch) {
-    diskEpochsByFileId.putIfAbsent(fileId, diskEpoch);
-    oldestRetainedDiskEpoch = diskEpoch - RETAINED_DISK_EPOCH_COUNT;
-    while (diskEpochsByFileId.firstEntry().getValue() < oldestRetainedDiskEpoch) {
-      diskEpochsByFileId.pollFirstEntry();
+    tombstonesByFileId.putIfAbsent(fileId, new Tombstone(diskEpoch, loop.getMonotonicNanos()));
+    while (!tombstonesByFileId.isEmpty()
+        && hasExpired(tombstonesByFileId.firstEntry().getValue(), diskEpoch)) {
+      oldestRetainedDiskEpoch = tombstonesByFileId.pollFirstEntry().getValue().diskEpoch() + 1;
     }
+  }
+
+  private boolean hasExpired(Tombstone tombstone, long diskEpoch) {
+    return tombstone.diskEpoch() < diskEpoch - RETAINED_DISK_EPOCH_COUNT
+        && loop.getMonotonicNanos() - tombstone.creationNanos() > MIN_RETENTION.toNanos();
   }
 
   /** Throws {@code FENCED} if {@code fileId} has a tombstone. */
   void checkNotFenced(long fileId) {
-    if (diskEpochsByFileId.containsKey(fileId)) {
+    if (tombstonesByFileId.containsKey(fileId)) {
       throw new StoreException(
           ErrorCode.FENCED, "fileId=%d is fenced or deleted".formatted(fileId));
     }
