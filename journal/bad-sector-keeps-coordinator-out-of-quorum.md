@@ -9,6 +9,6 @@ Without such a quorum, it keeps its data and repeats the load. A write error sti
 
 **Cost.** A transient read error can cause a needless copy.
 
-**What remains.** By the code, an unreadable file `generations` fails the start, and needs an operator. That was not run.
+**The same in `generations`.** A read error failed the start. It now counts as an empty disk, as a wrong checksum does. A failure to open the file, such as a missing permission, still fails the start.
 
-**Test.** `CoordinatorDiskFaultTest.replacesAnUnreadableLog` failed before the fix.
+**Tests.** `CoordinatorDiskFaultTest.replacesAnUnreadableLog` and `replacesDataWhoseDiskEpochFileIsUnreadable` failed before the fix.

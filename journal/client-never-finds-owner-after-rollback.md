@@ -15,12 +15,17 @@ replaces the table's schema and locations. A region server's response does not s
 
 While its lookups are stale, a client sends the master up to one lookup per table and second.
 
-## What remains
+## A write into the wrong family
 
-An alteration after the return reuses a schema version. A client that has cached the discarded schema of that version, and made no call in between,
-is not rejected and uses its old family ids. In a simulation, its write to a discarded family was stored in a family that was added after the return.
-A version has 32 bits in the binary write request, so it cannot hold the cluster time as a table id does. No fix was tried. The manual says to restart clients before such an alteration.
+An alteration after the return reused a schema version and a family id. A client that had cached the discarded schema of that version, and made no call in between,
+was not rejected. In a simulation, its write to a discarded family was stored in a family that was added after the return.
+
+A change to a table's set of families now skips a random number of versions, below 262,144 (`SchemaVersions`). Servers already require the exact version, so released clients are protected too.
+The time was rejected as a source: a version has 32 bits in the write request, so it could count only seconds, and a burst of alterations or a wrong clock would repeat one.
+
+Two histories still collide with a probability of about 1 in 262,144 per cached version. The bound shrinks with the remaining versions: by calculation, to about 77,000 after 10,000 such changes.
+A released client whose discarded version is the higher one fails until its restart.
 
 ## Test
 
-`RollbackTest`. `DirectoryRollbackTest#idleClientDoesNotWriteToFamilyAddedAfterRollback` shows what remains, as an expected failure.
+`RollbackTest`, and `DirectoryRollbackTest#idleClientDoesNotWriteToFamilyAddedAfterRollback`, which failed for all six seeds before the fix.

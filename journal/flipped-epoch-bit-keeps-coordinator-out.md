@@ -9,6 +9,8 @@ The delay exceeds the age of any peer's status, so an election in progress does 
 
 **Rejected.** A checksum in a second file would add syncs to every election, and would not cover existing directories.
 
-**Remains.** `currentEpoch` has no checksum either. A value that is too high is detected only if it exceeds `acceptedEpoch`, to which it is equal except during a join.
+**`currentEpoch` has no checksum either**, as a model-written review noted. ZooKeeper rejects only a value above `acceptedEpoch`, which is ahead after an interrupted election.
+In a test, such a member won the election with an old log, and a committed record was lost. So a second file is worth its two syncs per election here:
+`CurrentEpochBound` stores the value before ZooKeeper does, and a higher one counts as corruption. A directory of 0.2.0 gets the file at its first election.
 
-**Test.** `CoordinatorDiskFaultTest#replacesDataWhoseAcceptedEpochIsTooHigh`.
+**Tests.** `CoordinatorDiskFaultTest#replacesDataWhoseAcceptedEpochIsTooHigh` and `#electsNoMemberWhoseCurrentEpochIsTooHigh`.

@@ -18,5 +18,5 @@ The 2 minutes were first counted by each file server, which forgot them at a res
 
 **Cost.** A replica that misses its deletion stays 2 minutes longer. Removing one reads every log record, and a sweep that finds orphans lists the catalog twice.
 
-**What remains.** These rules do not detect a log record that is old only by its last segments, or old metadata whose files and log entries all still exist.
-A file loses its replicas if its record is lost, and its commit follows over 2 minutes later . No command rebuilds a lost record.
+**What remains.** [File servers detect](older-coordinators-lose-later-rows.md) coordinators that are old as a whole. If only one record is old, these rules do not detect old metadata whose files and log entries all still exist.
+A file loses its replicas if only its record is lost, and its commit follows over 2 minutes later. No command rebuilds a lost record.
