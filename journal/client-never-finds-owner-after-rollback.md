@@ -20,7 +20,7 @@ While its lookups are stale, a client sends the master up to one lookup per tabl
 An alteration after the return reused a schema version and a family id. A client that had cached the discarded schema of that version, and made no call in between,
 was not rejected. In a simulation, its write to a discarded family was stored in a family that was added after the return.
 
-A change to a table's set of families now skips a random number of versions, below 262,144 (`SchemaVersions`). Servers already require the exact version, so released clients are protected too.
+A change to the set of families of a table from an earlier master term now skips a random number of versions, below 262,144 (`SchemaVersions`). Servers already require the exact version, so released clients are protected too.
 The time was rejected as a source: a version has 32 bits in the write request, so it could count only seconds, and a burst of alterations or a wrong clock would repeat one.
 
 Two histories still collide with a probability of about 1 in 262,144 per cached version. The bound shrinks with the remaining versions: by calculation, to about 77,000 after 10,000 such changes.

@@ -18,13 +18,23 @@ final class SchemaVersions {
   /** A skip is below this fraction of the remaining versions: 262,144 at first. */
   private static final int SKIP_DIVISOR = 4096;
 
-  private SchemaVersions() {}
+  private final RandomGenerator random;
+
+  /** A later table was created in this term, and so after any return to a copy. */
+  private final long lastInheritedTableId;
+
+  /** Must be called at the start of a term. */
+  SchemaVersions(MetadataStore store) {
+    random = store.getTerm().getContext().environment().getRandom();
+    lastInheritedTableId = store.getState().getCounters().getLastTableId();
+  }
 
   /** Returns {@code next}, with a higher version if its families differ from {@code current}'s. */
-  static TableSchema randomizeVersion(
-      TableSchema current, TableSchema next, RandomGenerator random) {
+  TableSchema randomizeVersion(TableSchema current, TableSchema next) {
     int skipBound = (MAX_SKIPPED_VERSION - next.getVersion()) / SKIP_DIVISOR;
-    return skipBound <= 0 || listFamilyIds(current).equals(listFamilyIds(next))
+    return next.getTableId() > lastInheritedTableId
+            || skipBound <= 0
+            || listFamilyIds(current).equals(listFamilyIds(next))
         ? next
         : next.toBuilder().setVersion(next.getVersion() + random.nextInt(skipBound)).build();
   }

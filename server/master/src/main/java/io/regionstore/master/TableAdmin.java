@@ -32,6 +32,7 @@ final class TableAdmin {
   private final ClusterClock clock;
   private final RegionAdmin regionAdmin;
   private final TableCreator creator;
+  private final SchemaVersions versions;
   private final UndoSnapshots undoSnapshots;
   private final KeyedSequencer changesByTableName;
 
@@ -48,6 +49,7 @@ final class TableAdmin {
     changesByTableName = new KeyedSequencer(store.getTerm());
     this.regionAdmin = regionAdmin;
     this.undoSnapshots = undoSnapshots;
+    versions = new SchemaVersions(store);
     creator = new TableCreator(store, monitor, clock);
   }
 
@@ -151,10 +153,9 @@ final class TableAdmin {
     TableRecord table = state.getTable(request.getTableName());
     List<Long> requestIds = table.getAlterRequestIdsList();
     TableSchema schema =
-        SchemaVersions.randomizeVersion(
+        versions.randomizeVersion(
             table.getSchema(),
-            SchemaRules.alterSchema(table.getSchema(), request, clock::getConfirmedTimes),
-            store.getTerm().getContext().environment().getRandom());
+            SchemaRules.alterSchema(table.getSchema(), request, clock::getConfirmedTimes));
     edit.putRow(
         MetadataRows.of(
             table.toBuilder()
