@@ -9,11 +9,40 @@ import java.util.Map;
 
 /** What the regions of one host use of physical files that several regions share. */
 final class SharedFileUsage {
-  /** The counters of one physical file. */
+  /** The references to one store file. Clones and the daughters of a split share store files. */
+  private static final class StoreFileUsage {
+    int referenceCount;
+    int wholeReferenceCount;
+    long referencedBytes;
+  }
+
+  /** The counters of one physical file. Each byte counts once, however many regions use it. */
   private static final class Usage {
-    int userCount;
+    final Map<Long, StoreFileUsage> storeFilesByOffset = new HashMap<>(2);
     long liveBytes;
+
+    /** The size of the store files that have a reference which is not partial. */
+    long fullyLiveBytes;
+
     long rewrittenBytes;
+
+    void countReference(FileReference file, int sign) {
+      StoreFileUsage storeFile =
+          storeFilesByOffset.computeIfAbsent(file.getStartOffset(), _ -> new StoreFileUsage());
+      countBytes(storeFile, file.getFileSizeBytes(), -1);
+      storeFile.referenceCount += sign;
+      storeFile.wholeReferenceCount += file.getIsPartial() ? 0 : sign;
+      storeFile.referencedBytes += sign * file.getSizeEstimateBytes();
+      countBytes(storeFile, file.getFileSizeBytes(), 1);
+      if (storeFile.referenceCount == 0) {
+        storeFilesByOffset.remove(file.getStartOffset());
+      }
+    }
+
+    private void countBytes(StoreFileUsage storeFile, long sizeBytes, int sign) {
+      liveBytes += sign * Math.min(storeFile.referencedBytes, sizeBytes);
+      fullyLiveBytes += storeFile.wholeReferenceCount > 0 ? sign * sizeBytes : 0;
+    }
   }
 
   private final Map<Long, Usage> usagesByFileId = new HashMap<>();
@@ -60,10 +89,13 @@ final class SharedFileUsage {
         : 3 * usage.rewrittenBytes < file.getFileSizeBytes();
   }
 
-  /** Returns whether the regions use every store file that is packed with {@code file}. */
+  /**
+   * Returns whether each store file that is packed with {@code file} has a region that uses all of
+   * it. Partial references do not count, because their sizes are estimates and they may overlap.
+   */
   boolean isFullyLive(FileReference file) {
     Usage usage = usagesByFileId.get(file.getFileId());
-    return usage != null && usage.liveBytes >= file.getPackedSizeBytes();
+    return usage != null && usage.fullyLiveBytes >= file.getPackedSizeBytes();
   }
 
   private void countFiles(RegionRecord record, int sign) {
@@ -72,9 +104,8 @@ final class SharedFileUsage {
       referenceCount += file.getIsPartial() ? sign : 0;
       if (FileReferences.isShared(file)) {
         Usage usage = usagesByFileId.computeIfAbsent(file.getFileId(), _ -> new Usage());
-        usage.liveBytes += sign * file.getSizeEstimateBytes();
-        usage.userCount += sign;
-        if (usage.userCount == 0) {
+        usage.countReference(file, sign);
+        if (usage.storeFilesByOffset.isEmpty()) {
           usagesByFileId.remove(file.getFileId());
         }
       }

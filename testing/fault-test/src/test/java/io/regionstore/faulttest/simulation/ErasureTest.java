@@ -7,7 +7,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.Scan;
+import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +65,35 @@ class ErasureTest {
 
     assertErasedAfterCompaction();
     assertThat(script.await(script.table.countRows(Scan.ALL))).isEqualTo(2_000);
+  }
+
+  @Test
+  void erasesPackedFileThatTableAndCloneReference() {
+    // With one shard, every reference of both tables is counted by the same host.
+    script.cluster.getNodes(Node.Role.REGION_SERVER).stream()
+        .filter(node -> !node.equals(script.findOwner("k")))
+        .toList()
+        .forEach(node -> node.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.splitAt("m");
+    script.await(script.table.put(KEY, FAMILY, QUALIFIER, erasedValue));
+    putRows("z", 20);
+    script.await(script.admin.flushTable(TABLE));
+    script.await(script.admin.createSnapshot(TABLE, "snapshot"));
+    List<String> cloneNames = List.of("first", "second", "third", "fourth");
+    cloneNames.forEach(name -> script.await(script.admin.cloneSnapshot("snapshot", name)));
+    script.await(script.admin.dropSnapshot("snapshot"));
+    for (String name : cloneNames) {
+      script.await(script.createClient().getAsyncTable(name).deletePrefix(KEY));
+      script.await(script.admin.compactRange(name, KEY, KeyRange.computePrefixEnd(KEY)));
+    }
+    script.await(script.table.deletePrefix(KEY));
+
+    assertErasedAfterCompaction();
+    assertThat(script.scanValues("first")).hasSize(20);
+    NetworkRule commits = script.countRequests(ClusterMethods.COMMIT);
+    script.simulation.runFor(ERASURE_DEADLINE);
+    assertThat(commits.getMatchCount()).isZero();
   }
 
   @Test
