@@ -251,6 +251,9 @@ public final class FileRepairer {
     private final FileRecord file;
     private final List<RemoteServer> holders;
 
+    /** A target stays listed until the file is repaired, because it may have received a copy. */
+    private final int maxNewTargetCount;
+
     /** At most three servers: the listed ones that can stay, holders first, and then new ones. */
     private final List<RemoteServer> targets = new ArrayList<>();
 
@@ -261,6 +264,7 @@ public final class FileRepairer {
           inventory.findHolders(fileId, file).stream()
               .map(holder -> directory.getServer(holder.getServerName()))
               .toList();
+      this.maxNewTargetCount = computeMaxNewTargetCount(inventory);
       var usedDomains = new HashSet<Optional<String>>();
       Stream.concat(holders.stream(), directory.getServers(file).stream())
           .filter(this::canStay)
@@ -268,12 +272,33 @@ public final class FileRepairer {
           .limit(FileRecords.REPLICA_COUNT)
           .forEach(targets::add);
       // Last replicas are on few disks, which first send one copy of each.
-      int targetCount = holders.size() == 1 ? 2 : FileRecords.REPLICA_COUNT;
+      int targetCount =
+          Math.min(
+              holders.size() == 1 ? 2 : FileRecords.REPLICA_COUNT,
+              targets.size() + maxNewTargetCount);
       for (int count = targets.size(); count < targetCount; count++) {
         directory
             .chooseServers(FileKind.STORE_FILE, 1, targets, createTargetOrder())
             .forEach(status -> targets.add(directory.getServer(status.getServerName())));
       }
+    }
+
+    /**
+     * Without a holder, a copy succeeds only if damaged replicas complement each other. Failed
+     * attempts at that must not list one server after another.
+     */
+    private int computeMaxNewTargetCount(ReplicaInventory inventory) {
+      if (file.getSealedLength() == 0 || holders.stream().anyMatch(RemoteServer::isResponsive)) {
+        return FileRecords.REPLICA_COUNT;
+      }
+      long listedTargetCount =
+          directory.getServers(file).stream()
+              .filter(it -> it.getStatus().filter(ServerStatus::getAcceptsStoreFiles).isPresent())
+              .count();
+      return inventory.hasReplicaBytes(fileId, file)
+              && listedTargetCount <= FileRecords.REPLICA_COUNT
+          ? 1
+          : 0;
     }
 
     /** A file leaves the copysets rather than wait for a busy server. Rebalancing returns it. */
@@ -323,7 +348,7 @@ public final class FileRepairer {
           ? server.isOperational() && !status.getIsDecommissioning()
           : status.getAcceptsStoreFiles()
               && !server.hasWritePenalty()
-              && !hasFailedCopy(server)
+              && (maxNewTargetCount == 0 || !hasFailedCopy(server))
               // Otherwise a replaced disk would receive all of its files at one server's rate.
               && !(isBusy(server) && hasLostDisk(status));
     }

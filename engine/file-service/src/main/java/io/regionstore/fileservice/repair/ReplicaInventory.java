@@ -160,11 +160,22 @@ final class ReplicaInventory {
           samples.add(describeFile(fileId, file));
         }
         if (file.getSealedLength() > 0 && findHolders(fileId, file).isEmpty()) {
-          unavailableFiles.add(new UnavailableFile(fileId, FileRecords.getServerNames(file)));
+          unavailableFiles.add(new UnavailableFile(fileId, listNeededServerNames(file)));
         }
       }
     }
     return new FileHealthReport(files.size(), underReplicatedCount, samples, unavailableFiles);
+  }
+
+  /**
+   * Returns the listed servers whose inventories were not read, since the others have no intact
+   * replica. If there is none, only an earlier disk of a listed server can have one.
+   */
+  private List<String> listNeededServerNames(FileRecord file) {
+    List<String> listedNames = FileRecords.getServerNames(file);
+    List<String> absentNames =
+        listedNames.stream().filter(name -> !inventories.containsKey(name)).toList();
+    return absentNames.isEmpty() ? listedNames : absentNames;
   }
 
   /** Returns the open files that count as under-replicated. */
@@ -238,6 +249,12 @@ final class ReplicaInventory {
         .filter(inventory -> inventory.hasIntactReplica(fileId, file.getSealedLength()))
         .map(ServerInventory::getStatus)
         .toList();
+  }
+
+  /** Returns whether a listed server responds, and may be able to send some pages of a file. */
+  boolean hasReplicaBytes(long fileId, FileRecord file) {
+    return findInventories(file).anyMatch(inventory -> inventory.hasReplicaBytes(fileId))
+        || FileRecords.getServerNames(file).stream().anyMatch(failedDiskServerNames::contains);
   }
 
   private boolean isListed(long fileId, String serverName) {

@@ -91,13 +91,23 @@ final class ServerInventory {
 
   /** Returns whether the server has {@code length} bytes of a file, with no known damage. */
   boolean hasIntactReplica(long fileId, long length) {
+    return getIntactLength(fileId) >= length;
+  }
+
+  /** Returns whether the server has a damaged replica of a file, or one that is not empty. */
+  boolean hasReplicaBytes(long fileId) {
+    return getIntactLength(fileId) != 0;
+  }
+
+  /** Returns 0 for an absent replica, and {@link #DAMAGED_LENGTH} for a damaged one. */
+  private long getIntactLength(long fileId) {
     int position = Arrays.binarySearch(lastFileIds, fileId);
     int batchIndex = position < 0 ? -position - 1 : position;
     int index =
         batchIndex == batches.size()
             ? -1
             : Arrays.binarySearch(batches.get(batchIndex).fileIds, fileId);
-    return (index < 0 ? 0 : batches.get(batchIndex).intactLengths[index]) >= length;
+    return index < 0 ? 0 : batches.get(batchIndex).intactLengths[index];
   }
 
   LongStream streamFileIds() {

@@ -264,6 +264,66 @@ class FileRepairerTest {
   }
 
   @Test
+  void listsNoTargetWhileAllHoldersAreDown() {
+    List<Node> holders = cluster.getReplicaNodes(client, fileId);
+    addNodes(4);
+    holders.forEach(node -> node.process.kill());
+    FileRepairer repairer = cluster.startRepairer();
+
+    cluster.runForSeconds(90);
+
+    assertThat(cluster.getReplicaNodes(client, fileId)).isEqualTo(holders);
+    target.start();
+    cluster.waitUntilHealthy(repairer);
+  }
+
+  @Test
+  void namesOnlyAbsentServersOfUnavailableFile() {
+    List<Node> holders = cluster.getReplicaNodes(client, fileId);
+    Node wiped = holders.getFirst();
+    wiped.restartAfter(wiped.disk::wipe);
+    holders.subList(1, 3).forEach(node -> node.process.kill());
+
+    FileHealthReport report = cluster.await(cluster.startRepairer().checkHealth());
+
+    assertThat(report.unavailableFiles())
+        .containsExactly(
+            new UnavailableFile(fileId, List.of(holders.get(1).name, holders.get(2).name)));
+  }
+
+  @Test
+  void boundsTargetsOfFileWithPageThatNoRunningServerHas() {
+    addNodes(9);
+    target.process.kill();
+    cluster.nodes.subList(1, 3).forEach(node -> node.corruptPage(fileId, 1));
+    cluster.runForSeconds(40);
+    FileRepairer repairer = cluster.startRepairer();
+
+    cluster.runForSeconds(200);
+
+    assertThat(cluster.getReplicaNodes(client, fileId)).hasSizeLessThanOrEqualTo(5);
+    target.start();
+    cluster.waitUntilHealthy(repairer);
+    cluster.assertContent(client, fileId, CONTENT, CONTENT.length);
+  }
+
+  @Test
+  void assemblesFileOnNewServerIfDamagedServersAcceptNoCopy() {
+    for (int index = 0; index < 3; index++) {
+      Node node = cluster.nodes.get(index);
+      node.corruptPage(fileId, 1 + 130 * index);
+      node.restartWithSetting(FileServiceSettings.DECOMMISSION, "true");
+    }
+    cluster.runForSeconds(40);
+    Node spare = cluster.addNode();
+    cluster.startRepairer();
+
+    cluster.runForSeconds(40);
+
+    cluster.assertReplica(client, spare, fileId, CONTENT);
+  }
+
+  @Test
   void keepsUnlistedReplicasWhileListedServersHaveNoCopy() {
     List<Node> holders = List.copyOf(cluster.nodes);
     Catalog catalog = client.files().getCatalog();
@@ -276,5 +336,11 @@ class FileRepairerTest {
     cluster.runForSeconds(200);
 
     holders.forEach(node -> cluster.assertReplica(client, node, fileId, CONTENT));
+  }
+
+  private void addNodes(int nodeCount) {
+    for (int count = 0; count < nodeCount; count++) {
+      cluster.addNode();
+    }
   }
 }
