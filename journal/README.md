@@ -138,6 +138,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [The first start after 0.1.0 adopts a minority's clock](first-start-adopts-minority-clock.md)
 - [One flipped bit in `acceptedEpoch` keeps a coordinator out of the quorum](flipped-epoch-bit-keeps-coordinator-out.md)
 - [One coordinator on another cluster's directory stops the healthy ones for good](foreign-directory-stops-healthy-coordinators.md)
+- [The results of appends stayed on disk in an idle region](append-results-stay-on-disk.md)
 - [One completely full file server kept every master from becoming active](full-file-server-cannot-be-fenced.md)
 - [With full file servers, reads, `check` and `table drop --purge` hung](full-file-servers-stop-reads-and-purge.md)
 - [One request with millions of entries killed the gateway, also from a client with no right](gateway-exits-on-request-with-many-fields.md)

@@ -11,7 +11,16 @@ The journal starts no relocation that would fill the disk.
 
 **Cost.** A comparison per write request, and up to one probe per append on a nearly full disk.
 
-**What remains.** If another program fills the disks, or one write exceeds 1/8 of the reserve, admitted writes can wait for space, and so do reads of their rows.
-With no byte left a purge waits too. Rows of other tables can pin a log until there is space to flush them.
+**Second cause.** The thresholds were only numbers. Another program could take the space below them, and then no purge could commit.
+
+**Second fix.** `ReservingDisk` holds up to 64 MiB in a file. A log's write that finds the disk full shortens it by the write's size and is repeated at once, so a program that keeps writing gets little of it.
+Half is for admitted writes, and half for the master. Store files never use it.
+
+**Measured.** On mounts of 128 MiB with a reserve of 16 MiB, `cat /dev/zero` filled the disks during an import. Reads, `check`, a restart of all processes and the purge worked, and 15.5 MiB of the reserve were left. With `cat` in a loop and no restart, 10.6 MiB were left.
+
+**Cost.** 64 MiB of each disk, written after the first start. 
+
+**What remains.** Admitted writes beyond half of the reserve wait for space, and so do reads of their rows. The purge still works. A file system that gives released blocks only to root defeats the reserve, if root has filled it.
+Rows of other tables can pin a log until there is space to flush them.
 
 **Test.** `FullFileServersTest` failed before the fix.

@@ -18,7 +18,13 @@ The master applied a transaction before it knew whether the write would be accep
 
 **Cost.** Large records need more commits and physical files per flush. An oversized spill repeats its replay. The tester's 36th flush took 4.6 s on four shared CPUs.
 
-**Remains.** If one flush or replay of a single region adds over 17 MiB of references, which needs a `storage.max-file-size` far below the default, that job can fail repeatedly. No term ends.
-`LargeCommitTest#completesJobWhoseReferencesExceedOneRegionRecord` shows both as expected failures, with 5,500 files of 256 families. After a restart with the default setting, the region has all its rows.
+**A tiny file size.** With a `storage.max-file-size` far below the default, one region's flush, replay or compaction could still write over 30 MiB of references, and then failed at each attempt.
+Far fewer files already exceeded `region.max-file-count`, which no compaction could undo. `FileSizePolicy` now raises the size to the region's bytes divided by an eighth of that count, or by at most 64.
+A spill ignores the setting. A region that already has over 100 small files merges them, even if one job wrote them.
+
+The first version of the quicker test used long keys, and passed without the fix: a block holds at least 32 of those. It has rows of 256 families again.
+
+**Remains.** Each spill adds one reference. Hundreds of spills of one region with the largest references could exceed a commit. That was not reproduced.
 
 **Tests.** The three cases of `LargeCommitTest`, and `LargeClusterTest.rejectsOversizedRowAndKeepsTerm`, failed without the fix. The spill ended 165 terms in a simulated minute.
+`CompactionPolicyTest.mergesManySmallFilesOfOneJob` and `LargeCommitTest.acceptsWritesAfterFlushOfMoreBlocksThanFileLimit` failed without the second fix.

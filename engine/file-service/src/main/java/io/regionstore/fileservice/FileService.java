@@ -27,6 +27,16 @@ public interface FileService {
     return createFile(kind, creatorId, /* expectedLength= */ 0);
   }
 
+  /** Creates a store file that may use the space which file servers keep for recovery. */
+  default CompletableFuture<FileWriter> createSpillFile(long creatorId, long expectedLength) {
+    return createFile(FileKind.STORE_FILE, creatorId, expectedLength);
+  }
+
+  /** Returns an estimate of how many bytes of spill files fit in the whole cluster. */
+  default long getSpillCapacityBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Returns exactly {@code length} verified bytes of a sealed file. Fails with {@code NOT_FOUND} if
    * the file was deleted.

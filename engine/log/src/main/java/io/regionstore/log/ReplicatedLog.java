@@ -39,6 +39,9 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   private static final int MAX_APPENDS_IN_FLIGHT = 4;
 
+  /** A segment with no needed entry is left once it exceeds the free space divided by this. */
+  private static final int MAX_RELEASED_SPACE_DIVISOR = 16;
+
   /** Each such share of a batch lengthens the pause after it by one group commit interval. */
   private static final int BYTES_PER_INTERVAL = 32 << 10;
 
@@ -355,12 +358,18 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     if (current == null
         || current.getDurableBytes() + batches.getSentBytes() >= maxBytes
         || current.isExpired(loop.getMonotonicNanos())
-        || (segments.isReleased(current) && isOutOfSpace())) {
+        || (segments.isReleased(current) && isSpaceNeeded(current))) {
       return segments.selectSpare();
     }
     return current.isHealthy()
         ? Optional.empty()
         : segments.selectSpare().filter(Segment::isHealthy);
+  }
+
+  private boolean isSpaceNeeded(Segment segment) {
+    return isOutOfSpace()
+        || segment.getWriter().getAdmissibleBytes() / MAX_RELEASED_SPACE_DIVISOR
+            < segment.getDurableBytes();
   }
 
   private void rollIfDue() {

@@ -135,6 +135,11 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   @Override
+  public long getUnflushedBytes() {
+    return chunkPool.getChunkBytes();
+  }
+
+  @Override
   public void reportMetrics(MetricSink sink) {
     jobResources.cache().reportMetrics(sink);
     sink.addGauge(

@@ -28,6 +28,9 @@ public interface StorageEngine {
   /** Returns the memory of all memtables that are still referenced. */
   long getMemtableBytes();
 
+  /** Returns an upper estimate of the size of all memtables as files. */
+  long getUnflushedBytes();
+
   void reportMetrics(MetricSink sink);
 
   /**

@@ -6,6 +6,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.disk.LocalDisk;
+import io.regionstore.fileservice.disk.ReservingDisk;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.gateway.Gateway;
 import io.regionstore.master.Master;
@@ -162,12 +163,16 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
 
   private FileServer createFileServer(ProcessContext context) throws IOException {
     Path dataDirectory = configuration.dataDirectory();
-    Disk dataDisk = hooks.wrapDisk(LocalDisk.open(dataDirectory), dataDirectory);
+    Disk dataDisk = openDisk(dataDirectory);
     Path journalDirectory =
         dataDirectory.resolve(context.settings().get(FileServiceSettings.JOURNAL_DIRECTORY));
     return Files.exists(journalDirectory) && Files.isSameFile(journalDirectory, dataDirectory)
         ? new FileServer(context, dataDisk)
-        : new FileServer(
-            context, dataDisk, hooks.wrapDisk(LocalDisk.open(journalDirectory), journalDirectory));
+        : new FileServer(context, dataDisk, openDisk(journalDirectory));
+  }
+
+  private Disk openDisk(Path directory) {
+    return new ReservingDisk(
+        hooks.wrapDisk(LocalDisk.open(directory), directory), configuration.settings());
   }
 }

@@ -10,10 +10,21 @@ import java.util.concurrent.CompletableFuture;
 final class StoreFileAccess implements FileAccess {
   private final FileService fileService;
   private final long creatorId;
+  private final boolean isSpill;
 
   StoreFileAccess(FileService fileService, long creatorId) {
+    this(fileService, creatorId, /* isSpill= */ false);
+  }
+
+  private StoreFileAccess(FileService fileService, long creatorId, boolean isSpill) {
     this.fileService = fileService;
     this.creatorId = creatorId;
+    this.isSpill = isSpill;
+  }
+
+  @Override
+  public FileAccess getSpillView() {
+    return new StoreFileAccess(fileService, creatorId, /* isSpill= */ true);
   }
 
   @Override
@@ -23,9 +34,11 @@ final class StoreFileAccess implements FileAccess {
 
   @Override
   public CompletableFuture<FileOutput> createFile(long expectedLength) {
-    return fileService
-        .createFile(FileService.FileKind.STORE_FILE, creatorId, expectedLength)
-        .thenApply(Output::new);
+    CompletableFuture<FileWriter> creation =
+        isSpill
+            ? fileService.createSpillFile(creatorId, expectedLength)
+            : fileService.createFile(FileService.FileKind.STORE_FILE, creatorId, expectedLength);
+    return creation.thenApply(Output::new);
   }
 
   private final class Output implements FileOutput {

@@ -56,6 +56,7 @@ public final class FileServiceClient implements FileService {
   private final Catalog catalog;
   private final SealedFileCache cache;
   private final ServerDirectory directory;
+  private final ClusterSpace space;
   private final HedgedReader reader;
   private final FinalLengthRecorder finalLengthRecorder;
   private final AwaitedServers awaitedServers;
@@ -80,6 +81,7 @@ public final class FileServiceClient implements FileService {
     this.catalog = new Catalog(context.coordinationStore());
     this.cache = new SealedFileCache(environment.getEventLoop(), catalog);
     this.directory = new ServerDirectory(context, catalog);
+    this.space = new ClusterSpace(environment.getEventLoop(), directory);
     this.reader = new HedgedReader(context, directory, cache);
     this.finalLengthRecorder = new FinalLengthRecorder(environment, catalog);
     this.awaitedServers = new AwaitedServers(environment.getEventLoop());
@@ -115,9 +117,25 @@ public final class FileServiceClient implements FileService {
   @Override
   public CompletableFuture<FileWriter> createFile(
       FileKind kind, long creatorId, long expectedLength) {
+    return createFile(kind, creatorId, expectedLength, /* isSpill= */ false);
+  }
+
+  @Override
+  public CompletableFuture<FileWriter> createSpillFile(long creatorId, long expectedLength) {
+    return createFile(FileKind.STORE_FILE, creatorId, expectedLength, /* isSpill= */ true);
+  }
+
+  @Override
+  public long getSpillCapacityBytes() {
+    return isMetadata ? Long.MAX_VALUE : space.getSpillCapacityBytes();
+  }
+
+  private CompletableFuture<FileWriter> createFile(
+      FileKind kind, long creatorId, long expectedLength, boolean isSpill) {
     return directory
         .awaitDiscovery()
-        .thenCompose(_ -> retryBriefly(() -> tryCreateFile(kind, creatorId, expectedLength)))
+        .thenCompose(
+            _ -> retryBriefly(() -> tryCreateFile(kind, creatorId, expectedLength, isSpill)))
         .whenComplete(
             (_, failure) -> {
               // A log retries without end, so its process would otherwise wait without reporting an
@@ -258,6 +276,19 @@ public final class FileServiceClient implements FileService {
             .toList();
   }
 
+  /**
+   * Returns whether file servers respond, but no two have space for logs outside their reserves.
+   */
+  public boolean isLogSpaceNearlyExhausted() {
+    return directory.getServers().stream()
+                .filter(
+                    server ->
+                        server.isOperational() && !server.estimateLogSpace().isNearlyExhausted())
+                .count()
+            < FileRecords.WRITE_QUORUM
+        && getLiveFileServerCount() >= FileRecords.WRITE_QUORUM;
+  }
+
   /** Completes once {@link #listFileServers} has the address of every registered file server. */
   public CompletableFuture<Void> discoverFileServers() {
     return directory.discoverServers();
@@ -276,8 +307,9 @@ public final class FileServiceClient implements FileService {
   }
 
   private CompletableFuture<FileWriter> tryCreateFile(
-      FileKind kind, long creatorId, long expectedLength) {
-    List<ServerStatus> servers = directory.chooseReplicaSet(kind);
+      FileKind kind, long creatorId, long expectedLength, boolean isSpill) {
+    List<ServerStatus> servers =
+        isSpill ? directory.chooseSpillReplicaSet() : directory.chooseReplicaSet(kind);
     if (servers.size() < FileRecords.WRITE_QUORUM) {
       String message =
           ("a new file needs file servers with free space in 2 failure domains, but there are %d"
@@ -308,7 +340,7 @@ public final class FileServiceClient implements FileService {
         .thenCompose(
             isCreated ->
                 isCreated
-                    ? createWriter(fileId, kind, file, servers, expectedLength)
+                    ? createWriter(fileId, kind, file, servers, expectedLength, isSpill)
                     : Futures.fail(ErrorCode.UNAVAILABLE, "fileId=%d is in use".formatted(fileId)));
   }
 
@@ -317,7 +349,8 @@ public final class FileServiceClient implements FileService {
       FileKind kind,
       FileRecord file,
       List<ServerStatus> servers,
-      long expectedLength) {
+      long expectedLength,
+      boolean isSpill) {
     var listener =
         new ReplicatedFileWriter.Listener() {
           @Override
@@ -346,7 +379,7 @@ public final class FileServiceClient implements FileService {
         new ReplicatedFileWriter(context, directory, fileId, kind, isMetadata, servers, listener);
     openWriters.put(fileId, writer);
     return writer
-        .createReplicas(servers, expectedLength)
+        .createReplicas(servers, expectedLength, isSpill)
         .<FileWriter>thenApply(_ -> writer)
         .exceptionallyCompose(
             failure -> {

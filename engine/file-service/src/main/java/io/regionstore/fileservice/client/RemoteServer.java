@@ -154,9 +154,18 @@ public final class RemoteServer {
    */
   LogSpace estimateLogSpace() {
     return status == null
-        ? new LogSpace(Long.MAX_VALUE, 0)
+        ? new LogSpace(Long.MAX_VALUE, 0, 0)
         : new LogSpace(
-            status.getFreeLogBytes() - appendedBytesSinceProbe, status.getReservedBytes());
+            status.getFreeLogBytes() - appendedBytesSinceProbe,
+            status.getHeldLogBytes(),
+            status.getReservedBytes());
+  }
+
+  /** Returns the free space of the data disk that spills can use, with a safety margin. */
+  long estimateSpareDataBytes() {
+    return status == null
+        ? 0
+        : status.getFreeBytes() - appendedBytesSinceProbe - status.getReservedBytes() / 8;
   }
 
   /** Probes more often as the disk fills, because other clients use the same space. */

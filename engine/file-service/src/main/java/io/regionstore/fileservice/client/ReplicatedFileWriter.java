@@ -125,7 +125,8 @@ final class ReplicatedFileWriter implements FileWriter {
   }
 
   /** Creates the replicas on {@code servers}, which the constructor was given. */
-  CompletableFuture<Void> createReplicas(List<ServerStatus> servers, long expectedLength) {
+  CompletableFuture<Void> createReplicas(
+      List<ServerStatus> servers, long expectedLength, boolean isSpill) {
     Iterator<ServerStatus> statuses = servers.iterator();
     var calls = new ArrayList<CompletableFuture<NoContent>>();
     for (ReplicaStream replica : List.copyOf(replicas)) {
@@ -137,6 +138,7 @@ final class ReplicatedFileWriter implements FileWriter {
               .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
               .setExpectedLength(expectedLength)
               .setIsMetadata(isMetadata)
+              .setIsSpill(isSpill)
               .build();
       calls.add(callReplica(replica, methods.create(), request));
     }

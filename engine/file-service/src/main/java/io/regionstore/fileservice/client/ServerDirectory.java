@@ -145,6 +145,18 @@ public final class ServerDirectory {
         Comparator.comparingLong(it -> -it.estimateLogSpace().freeBytes()));
   }
 
+  /** As {@link #chooseReplicaSet}, but takes the emptiest servers if too few accept store files. */
+  List<ServerStatus> chooseSpillReplicaSet() {
+    List<ServerStatus> servers = chooseReplicaSet(FileKind.STORE_FILE);
+    return servers.size() >= FileRecords.WRITE_QUORUM
+        ? servers
+        : chooseEligibleServers(
+            ServerStatus::getAcceptsSpillFiles,
+            FileRecords.REPLICA_COUNT,
+            List.of(),
+            Comparator.comparingLong(it -> -it.estimateSpareDataBytes()));
+  }
+
   boolean isLocal(ServerStatus status) {
     return getServer(status.getServerName()).isLocal();
   }

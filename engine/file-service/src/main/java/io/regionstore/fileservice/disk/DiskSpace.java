@@ -1,15 +1,14 @@
 package io.regionstore.fileservice.disk;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.regionstore.fileservice.FileServiceSettings;
-import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The free space of a file server's data disk and journal disk, which may be the same. Owned by the
@@ -17,53 +16,75 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class DiskSpace {
   /** With less free space, a failed write indicates a full disk, which must still serve calls. */
-  private static final long MIN_FREE_BYTES = 1 << 20;
+  static final long MIN_FREE_BYTES = 1 << 20;
 
-  private final Disk dataDisk;
-  private final Disk journalDisk;
-  private final DiskScheduler scheduler;
+  private final SpaceMeter data;
+
+  /** The same object as {@link #data} if there is one disk. */
+  private final SpaceMeter journal;
+
   private final long reservedBytes;
 
-  // The last measurements, less the bytes admitted since.
-  private long freeDataBytes;
-  private long freeJournalBytes;
-
   public DiskSpace(Disk dataDisk, Disk journalDisk, DiskScheduler scheduler, Settings settings) {
-    this.dataDisk = dataDisk;
-    this.journalDisk = journalDisk;
-    this.scheduler = scheduler;
+    this.data = new SpaceMeter(dataDisk, scheduler);
+    this.journal = journalDisk.equals(dataDisk) ? data : new SpaceMeter(journalDisk, scheduler);
     this.reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);
   }
 
   public boolean hasSeparateJournalDisk() {
-    return !journalDisk.equals(dataDisk);
+    return !journal.equals(data);
   }
 
   public long getFreeDataBytes() {
-    return freeDataBytes;
+    return data.getFreeBytes();
+  }
+
+  /**
+   * Returns how many bytes a relocation may write. One that filled the disk would free nothing, and
+   * would stop the metadata log. The reserve serves only a relocation that frees space on its own
+   * disk.
+   */
+  public long getRelocatableBytes() {
+    long heldBytes = hasSeparateJournalDisk() ? 0 : data.getUsableBytes() - data.getFreeBytes();
+    return Math.max(0, data.getFreeBytes()) / 4 * 3 + heldBytes / 4;
   }
 
   /**
    * Returns whether the cluster should release space now, in time before store files are rejected.
    */
   public boolean isNearlyFull() {
-    return freeDataBytes / 4 < reservedBytes;
+    return data.getFreeBytes() / 4 < reservedBytes;
   }
 
   public boolean isDataDiskLow() {
-    return freeDataBytes < 2 * reservedBytes;
+    return data.getFreeBytes() < 2 * reservedBytes;
   }
 
   public boolean isJournalDiskLow() {
-    return freeJournalBytes < reservedBytes;
+    return journal.getFreeBytes() < reservedBytes;
   }
 
-  public boolean hasSpace(boolean isLogSegment) {
-    return isLogSegment ? getLogSpace().getAdmissibleBytes() >= 0 : freeDataBytes >= reservedBytes;
+  public boolean acceptsLogSegments() {
+    return getLogSpace().getAdmissibleBytes() >= 0;
   }
 
+  public boolean acceptsWrites(SpaceClass spaceClass) {
+    long reserveFileBytes = LogSpace.getReserveFileBytes(reservedBytes);
+    return switch (spaceClass) {
+      case STORE_FILE -> data.getFreeBytes() >= Math.max(reservedBytes, reserveFileBytes);
+      case SPILL_FILE ->
+          data.getFreeBytes() >= reserveFileBytes / 4
+              && data.getUsableBytes() >= reserveFileBytes / 4 * 3;
+      case REGION_LOG -> getLogSpace().acceptsAppends(/* isMetadata= */ false);
+      case METADATA_LOG -> getLogSpace().acceptsAppends(/* isMetadata= */ true);
+    };
+  }
+
+  /** A log needs both disks, because the journal relocates bytes to the data disk. */
   public LogSpace getLogSpace() {
-    return new LogSpace(getFreeBytes(true), reservedBytes);
+    long freeBytes = Math.min(data.getFreeBytes(), journal.getFreeBytes());
+    long usableBytes = Math.min(data.getUsableBytes(), journal.getUsableBytes());
+    return new LogSpace(freeBytes, usableBytes - freeBytes, reservedBytes);
   }
 
   /** Runs {@code write}, and returns false instead of throwing if {@code disk} is full. Blocks. */
@@ -81,41 +102,35 @@ public final class DiskSpace {
   }
 
   /** Accounts for a write of {@code byteCount}, or throws if a disk is too full for it. */
-  public void claimSpace(boolean isLogSegment, boolean isMetadata, long byteCount) {
-    if (isLogSegment ? !getLogSpace().acceptsAppends(isMetadata) : !hasSpace(false)) {
-      long freeBytes = getFreeBytes(isLogSegment);
+  public void claimSpace(SpaceClass spaceClass, long byteCount) {
+    if (!acceptsWrites(spaceClass)) {
+      long freeBytes = spaceClass.isLog() ? getLogSpace().freeBytes() : data.getFreeBytes();
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
           "the %s is full: freeBytes=%d with %s=%d"
               .formatted(
-                  freeBytes < freeDataBytes ? "journal disk" : "disk",
+                  freeBytes < data.getFreeBytes() ? "journal disk" : "disk",
                   freeBytes,
                   FileServiceSettings.RESERVED_SPACE.key(),
                   reservedBytes));
     }
-    if (isLogSegment || !hasSeparateJournalDisk()) {
-      freeJournalBytes -= byteCount;
-    }
-    if (!isLogSegment || !hasSeparateJournalDisk()) {
-      freeDataBytes -= byteCount;
-    }
+    (spaceClass.isLog() ? journal : data).claimBytes(byteCount);
   }
 
   public CompletableFuture<Void> measureFreeSpace() {
-    return scheduler
-        .call(Priority.URGENT, dataDisk::getFreeBytes)
-        .thenCompose(
-            measuredBytes -> {
-              freeDataBytes = measuredBytes;
-              return hasSeparateJournalDisk()
-                  ? scheduler.call(Priority.URGENT, journalDisk::getFreeBytes)
-                  : completedFuture(measuredBytes);
-            })
-        .thenAccept(measuredBytes -> freeJournalBytes = measuredBytes);
+    return runOnEachDisk(SpaceMeter::measureSpace);
   }
 
-  /** A log needs both disks, because the journal relocates bytes to the data disk. */
-  private long getFreeBytes(boolean isLogSegment) {
-    return isLogSegment ? Math.min(freeDataBytes, freeJournalBytes) : freeDataBytes;
+  /** Refills the file of each {@link ReservingDisk}. Calls must not overlap. */
+  public CompletableFuture<Void> replenishReserves() {
+    return runOnEachDisk(SpaceMeter::replenishReserve);
+  }
+
+  private CompletableFuture<Void> runOnEachDisk(
+      Function<SpaceMeter, CompletableFuture<Void>> action) {
+    return action
+        .apply(data)
+        .thenCompose(
+            _ -> hasSeparateJournalDisk() ? action.apply(journal) : Futures.completedVoid());
   }
 }

@@ -5,15 +5,34 @@ package io.regionstore.fileservice.disk;
  * their logs' appends are rejected, and the metadata log's last. So admitted writes complete, and
  * the master can still commit the drop that frees space.
  *
+ * @param heldBytes the space in the file of a {@link ReservingDisk}, which admits no write
  * @param reservedBytes the value of {@code file-server.reserved-space}
  */
-public record LogSpace(long freeBytes, long reservedBytes) {
+public record LogSpace(long freeBytes, long heldBytes, long reservedBytes) {
+  private static final long MIN_RESERVE_FILE_BYTES = 1 << 20;
+  private static final long MAX_RESERVE_FILE_BYTES = 64 << 20;
+
+  /** Returns the full size of the reserve file, for a {@code file-server.reserved-space}. */
+  public static long getReserveFileBytes(long reservedBytes) {
+    return Math.clamp(reservedBytes / 4, MIN_RESERVE_FILE_BYTES, MAX_RESERVE_FILE_BYTES);
+  }
+
+  /** Returns the space below which only the metadata log takes appends. */
+  static long getMetadataReserveBytes(long reservedBytes) {
+    return getReserveFileBytes(reservedBytes) / 2;
+  }
+
   /** Returns how many bytes of new writes may be admitted, which is negative on a full disk. */
   public long getAdmissibleBytes() {
-    return freeBytes - reservedBytes / 4;
+    return freeBytes - Math.max(reservedBytes / 4, MIN_RESERVE_FILE_BYTES);
   }
 
   public boolean acceptsAppends(boolean isMetadata) {
-    return freeBytes >= reservedBytes / (isMetadata ? 64 : 8);
+    return freeBytes >= getMetadataReserveBytes(reservedBytes) / (isMetadata ? 8 : 1) - heldBytes;
+  }
+
+  /** Returns whether appends are about to use the reserve file, or to be rejected. */
+  public boolean isNearlyExhausted() {
+    return freeBytes < getMetadataReserveBytes(reservedBytes);
   }
 }

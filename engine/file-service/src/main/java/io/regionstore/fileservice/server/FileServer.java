@@ -8,6 +8,7 @@ import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.DiskSpace;
+import io.regionstore.fileservice.disk.ReservingDisk;
 import io.regionstore.fileservice.journal.Journal;
 import io.regionstore.fileservice.journal.JournalRecovery;
 import io.regionstore.runtime.Disk;
@@ -154,6 +155,12 @@ public final class FileServer implements Service {
     service.start();
     new Scrubber(context, disk, scheduler, store, diskMonitor).start(() -> !isStopped);
     startTask("measuring free disk space", SPACE_MEASUREMENT_INTERVAL, store::measureFreeSpace);
+    if (disk instanceof ReservingDisk) {
+      startTask(
+          "refilling the reserve file",
+          SPACE_MEASUREMENT_INTERVAL,
+          () -> hasDiskFailed() ? Futures.completedVoid() : store.getSpace().replenishReserves());
+    }
     var cleaner =
         new JournalCleaner(
             context.environment().getEventLoop(), context.settings(), journal, store, registration);

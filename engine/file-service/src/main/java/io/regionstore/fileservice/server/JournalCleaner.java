@@ -75,9 +75,8 @@ final class JournalCleaner {
     boolean needsSpace =
         space.isJournalDiskLow()
             && (space.hasSeparateJournalDisk() || garbageBytes > index.getLiveBytes() / 4);
-    // A relocation that filled the disk would free nothing, and would stop the metadata log.
     return !file.isInUse()
-        && liveBytes <= Math.max(0, space.getFreeDataBytes()) / 4 * 3
+        && liveBytes <= space.getRelocatableBytes()
         && (liveBytes <= fileBytes / SPARSE_FILE_RATIO
             || garbageBytes > index.getLiveBytes() + toleratedGarbageBytes
             || needsSpace

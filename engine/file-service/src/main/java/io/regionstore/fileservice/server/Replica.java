@@ -3,6 +3,7 @@ package io.regionstore.fileservice.server;
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
+import io.regionstore.fileservice.disk.SpaceClass;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -34,7 +35,7 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
   private final long fileId;
   private final boolean isLogSegment;
   private State state;
-  private boolean isMetadata;
+  private SpaceClass spaceClass = SpaceClass.STORE_FILE;
 
   /** The offset of the writer's next append. */
   private long acceptedLength;
@@ -82,13 +83,12 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
     return isLogSegment;
   }
 
-  /** Returns whether the writer is a master, whose log may use the last of the disk's space. */
-  final boolean isMetadata() {
-    return isMetadata;
+  final SpaceClass getSpaceClass() {
+    return spaceClass;
   }
 
-  final void setIsMetadata(boolean isMetadata) {
-    this.isMetadata = isMetadata;
+  final void setSpaceClass(SpaceClass spaceClass) {
+    this.spaceClass = spaceClass;
   }
 
   /** Throws unless the writer may be acknowledged. */

@@ -8,6 +8,7 @@ import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
+import io.regionstore.fileservice.disk.SpaceClass;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.rpc.Address;
@@ -127,7 +128,8 @@ final class ReplicaCopier {
     }
 
     private CompletableFuture<Void> rebuildReplica() {
-      return store.rebuildReplica(request.getFileId(), replica -> fillReplica(replica, 0));
+      return store.rebuildReplica(
+          request.getFileId(), request.getIsRecovery(), replica -> fillReplica(replica, 0));
     }
 
     private CompletableFuture<Void> fillReplica(Replica replica, long startOffset) {
@@ -146,7 +148,7 @@ final class ReplicaCopier {
       offset += length;
       CompletableFuture<Void> permit = Futures.completedVoid();
       if (!request.getIsRecovery()) {
-        store.getSpace().claimSpace(/* isLogSegment= */ false, /* isMetadata= */ false, length);
+        store.getSpace().claimSpace(SpaceClass.STORE_FILE, length);
         permit = receiveThrottle.awaitPermit(length);
       }
       return permit

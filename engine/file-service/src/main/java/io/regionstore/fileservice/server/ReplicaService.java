@@ -14,6 +14,7 @@ import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
 import io.regionstore.fileservice.disk.Page;
+import io.regionstore.fileservice.disk.SpaceClass;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.CreateRequest;
 import io.regionstore.fileservice.wire.FenceResponse;
@@ -118,17 +119,25 @@ final class ReplicaService {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, "fileId=%d is in use or is not positive".formatted(fileId));
     }
+    SpaceClass spaceClass = getSpaceClass(request);
     // An empty log segment takes no space, and read barriers need one on a full disk too.
     if (!request.getIsLogSegment()) {
-      store.getSpace().claimSpace(/* isLogSegment= */ false, request.getIsMetadata(), Page.BYTES);
+      store.getSpace().claimSpace(spaceClass, Page.BYTES);
     }
     CompletableFuture<Void> creation =
         store.createForWriter(fileId, request.getIsLogSegment(), request.getExpectedLength());
-    store.getReplica(fileId).setIsMetadata(request.getIsMetadata());
+    store.getReplica(fileId).setSpaceClass(spaceClass);
     if (request.getIsLogSegment()) {
       segmentCreationListener.run();
     }
     return creation;
+  }
+
+  private static SpaceClass getSpaceClass(CreateRequest request) {
+    if (request.getIsLogSegment()) {
+      return request.getIsMetadata() ? SpaceClass.METADATA_LOG : SpaceClass.REGION_LOG;
+    }
+    return request.getIsSpill() ? SpaceClass.SPILL_FILE : SpaceClass.STORE_FILE;
   }
 
   private CompletableFuture<Void> append(AppendRequest request) {
@@ -141,7 +150,7 @@ final class ReplicaService {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "the disk is overloaded: queuedBytes=" + queuedBytes);
     }
-    store.getSpace().claimSpace(replica.isLogSegment(), replica.isMetadata(), length);
+    store.getSpace().claimSpace(replica.getSpaceClass(), length);
     ByteBuf bytes = request.retainBytes();
     queuedBytes += length;
     return Futures.invoke(() -> replica.append(request.offset(), bytes.nioBuffer()))
@@ -258,12 +267,16 @@ final class ReplicaService {
         .setDiskId(published.getDiskId())
         .setMountId(published.getMountId())
         .setDiskEpoch(published.getDiskEpoch())
-        .setAcceptsLogSegments(acceptsReplicas && store.getSpace().hasSpace(true))
-        .setAcceptsStoreFiles(acceptsReplicas && store.getSpace().hasSpace(false))
+        .setAcceptsLogSegments(acceptsReplicas && store.getSpace().acceptsLogSegments())
+        .setAcceptsStoreFiles(
+            acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.STORE_FILE))
+        .setAcceptsSpillFiles(
+            acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.SPILL_FILE))
         .setIsSpaceLow(store.getSpace().isNearlyFull())
         .setIsDecommissioning(isDecommissioning)
         .setDiskFailure(diskFailure.orElse(""))
         .setFreeLogBytes(store.getSpace().getLogSpace().freeBytes())
+        .setHeldLogBytes(store.getSpace().getLogSpace().heldBytes())
         .setReservedBytes(store.getSpace().getLogSpace().reservedBytes())
         .setReplicaCount(store.getReplicaCount())
         .setFreeBytes(store.getSpace().getFreeDataBytes())

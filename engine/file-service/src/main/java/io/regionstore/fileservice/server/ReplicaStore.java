@@ -7,6 +7,7 @@ import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.DiskSpace;
 import io.regionstore.fileservice.disk.RecycledFiles;
 import io.regionstore.fileservice.disk.ReplicaName;
+import io.regionstore.fileservice.disk.ReservingDisk;
 import io.regionstore.fileservice.journal.Journal;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
@@ -112,7 +113,8 @@ final class ReplicaStore {
       return Futures.completedVoid();
     }
     ReplicaName name = createName(fileId, false);
-    FileReplica replica = FileReplica.forWriter(scheduler, disk, name);
+    FileReplica replica =
+        FileReplica.forWriter(scheduler, ReservingDisk.excludeReserve(disk), name);
     replicas.put(fileId, replica);
     // What a store file leaves unused is freed when it is finished.
     String recycledName = recycledFiles.takeFile(expectedLength + expectedLength / 8);
@@ -130,10 +132,12 @@ final class ReplicaStore {
    * stays readable until then, because it may hold the only good copy of some page.
    */
   CompletableFuture<Void> rebuildReplica(
-      long fileId, Function<Replica, CompletableFuture<Void>> filler) {
+      long fileId, boolean mayUseReserve, Function<Replica, CompletableFuture<Void>> filler) {
     ReplicaName temporaryName = createName(fileId, true);
     ReplicaName name = temporaryName.withTemporary(false);
-    FileReplica replica = FileReplica.forCopy(scheduler, disk, temporaryName);
+    FileReplica replica =
+        FileReplica.forCopy(
+            scheduler, mayUseReserve ? disk : ReservingDisk.excludeReserve(disk), temporaryName);
     return replica
         .createOnDisk(() -> disk.createFile(temporaryName.toString()))
         .thenCompose(_ -> filler.apply(replica))

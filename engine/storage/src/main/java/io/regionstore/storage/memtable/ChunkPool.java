@@ -28,6 +28,7 @@ public final class ChunkPool {
   private static final long MAX_HEAP_REGION_BYTES = 32 << 20;
 
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong chunkBytes = new AtomicLong();
 
   // The remaining state is guarded by this object's monitor.
   private final List<FreeList> freeLists =
@@ -79,6 +80,7 @@ public final class ChunkPool {
   byte[] acquireChunk(int length) {
     long footprintBytes = getFootprintBytes(length);
     usedBytes.addAndGet(footprintBytes);
+    chunkBytes.addAndGet(length);
     byte[] chunk = pollFreeChunk(length);
     if (chunk != null) {
       return chunk;
@@ -89,6 +91,7 @@ public final class ChunkPool {
 
   synchronized void releaseChunk(byte[] chunk) {
     usedBytes.addAndGet(-getFootprintBytes(chunk.length));
+    chunkBytes.addAndGet(-chunk.length);
     BufferPoisoning.poisonArray(chunk);
     for (FreeList freeList : freeLists) {
       if (chunk.length == freeList.chunkBytes) {
@@ -99,6 +102,11 @@ public final class ChunkPool {
 
   public long getUsedBytes() {
     return usedBytes.get();
+  }
+
+  /** Returns the length of the chunks in use, without the heap that a collector adds. */
+  public long getChunkBytes() {
+    return chunkBytes.get();
   }
 
   synchronized long getFreeBytes() {

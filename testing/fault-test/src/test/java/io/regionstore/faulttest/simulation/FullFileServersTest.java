@@ -9,6 +9,7 @@ import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Scan;
 import io.regionstore.client.UndoMode;
 import io.regionstore.region.RegionSettings;
+import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -93,10 +94,41 @@ class FullFileServersTest {
   }
 
   @Test
-  void servesReadsAndCheckWhileAdmittedWriteHasNoSpace() {
+  void servesReadsCheckAndPurgeWhileAdmittedWriteExceedsReserve() {
     setFreeBytes(0);
-    String value = Stream.generate(this::createValue).limit(10).collect(Collectors.joining());
-    CompletableFuture<?> write = script.table.put("large", FAMILY, "q", value);
+    CompletableFuture<?> write = script.table.put("large", FAMILY, "q", createValue(80));
+    runWithoutFreeSpace(Duration.ofSeconds(5));
+
+    assertThat(script.get("first")).contains("value");
+    assertThat(write).isNotDone();
+    assertCheckAndPurgeSucceed();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void servesReadOfRowWhoseAdmittedWriteExceedsReserve() {
+    setFreeBytes(0);
+    CompletableFuture<?> write =
+        Futures.awaitAll(
+            IntStream.range(0, 60)
+                .mapToObj(_ -> script.table.put("first", FAMILY, "q", createValue()))
+                .toList());
+    runWithoutFreeSpace(Duration.ofSeconds(5));
+
+    CompletableFuture<?> read = script.table.get("first");
+    runWithoutFreeSpace(Duration.ofSeconds(15));
+
+    assertThat(write).isNotDone();
+    assertThatThrownBy(() -> assertThat(read).isCompleted()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void servesReadsAndCheckWhileAdmittedWriteHasNoSpace() {
+    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
+      node.getDisk().deleteFile("reserve");
+    }
+    setFreeBytes(0);
+    CompletableFuture<?> write = script.table.put("large", FAMILY, "q", createValue(10));
     script.simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(script.get("first")).contains("value");
@@ -118,33 +150,58 @@ class FullFileServersTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void servesReadsAfterRestartWithTooLittleMemtableMemory() {
     int rowCount = restartWithFullMemtables("2MiB");
 
-    CompletableFuture<?> read = script.table.get("first");
-    script.simulation.runFor(Duration.ofSeconds(60));
-
-    assertThatThrownBy(() -> assertThat(read).isCompleted()).isInstanceOf(AssertionError.class);
-    setFreeBytes(1 << 30);
+    assertThat(script.get("first")).contains("value");
     assertThat(script.scanKeys(Scan.ALL)).hasSize(rowCount);
+    assertCheckAndPurgeSucceed();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Tag("expected-failure")
-  void servesReadOfWrittenRowAndPurgeWithoutAnyFreeSpace(boolean isPurge) {
+  void servesReadOfWrittenRowAndPurgeWithoutAnyFreeSpace(boolean restartsCluster) {
     setFreeBytes(0);
-    String value = Stream.generate(this::createValue).limit(10).collect(Collectors.joining());
+    String value = createValue(10);
     CompletableFuture<?> write = script.table.put("first", FAMILY, "q", value);
-    script.simulation.runFor(Duration.ofSeconds(5));
+    runWithoutFreeSpace(Duration.ofSeconds(5));
+    if (restartsCluster) {
+      script.cluster.getNodes().forEach(node -> node.getProcess().kill());
+      script.cluster.getNodes().forEach(Node::start);
+    }
 
-    CompletableFuture<?> call =
-        isPurge ? script.admin.dropTable(TABLE, UndoMode.PURGE) : script.table.get("first");
-    script.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(write).isCompleted();
+    assertThat(script.get("first")).contains(value);
+    assertCheckAndPurgeSucceed();
+  }
 
-    assertThat(write).isNotDone();
-    assertThatThrownBy(() -> assertThat(call).isCompleted()).isInstanceOf(AssertionError.class);
+  @Test
+  void freesUnflushedRowsAndRefillsReserveAfterPurgeWithoutFreeSpace() {
+    for (int index = 0; index < 200; index++) {
+      script.put("row-" + index, createValue());
+    }
+    runWithoutFreeSpace(Duration.ofSeconds(10));
+
+    assertCheckAndPurgeSucceed();
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    script.await(script.admin.createTable(ScriptedCluster.defineTable()));
+    script.await(script.createClient().getAsyncTable(TABLE).put("row", FAMILY, "q", "value"));
+    assertThat(script.cluster.getNodes(Node.Role.FILE_SERVER))
+        .extracting(node -> node.getDisk().getSizeBytes("reserve"))
+        .containsOnly(4L << 20);
+  }
+
+  /** Takes all free space each second, as another program would. */
+  private void runWithoutFreeSpace(Duration duration) {
+    for (long second = 0; second < duration.toSeconds(); second++) {
+      setFreeBytes(0);
+      script.simulation.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private String createValue(int partCount) {
+    return Stream.generate(this::createValue).limit(partCount).collect(Collectors.joining());
   }
 
   /**

@@ -1,12 +1,15 @@
 package io.regionstore.faulttest.simulation;
 
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.disk.ReservingDisk;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.launcher.ClusterBinding;
 import io.regionstore.master.Master;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.LatencyHistogram;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
@@ -46,6 +49,13 @@ final class Node {
     this.disk = new SimulatedDisk(simulation.getRandom());
   }
 
+  /** A reserve file takes heap, so only the tests that set its size have one. */
+  private Disk wrapDisk() {
+    return settings.values().containsKey(FileServiceSettings.RESERVED_SPACE.key())
+        ? new ReservingDisk(disk, settings)
+        : disk;
+  }
+
   Role getRole() {
     return role;
   }
@@ -81,7 +91,7 @@ final class Node {
     ProcessContext context = process.getContext();
     Service newService =
         switch (role) {
-          case FILE_SERVER -> new FileServer(ClusterBinding.bindContext(context), disk);
+          case FILE_SERVER -> new FileServer(ClusterBinding.bindContext(context), wrapDisk());
           case MASTER -> new Master(ClusterBinding.bindContext(context));
           case REGION_SERVER ->
               new ShardedRegionServer(

@@ -1,0 +1,67 @@
+package io.regionstore.fileservice.client;
+
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.EventLoop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Estimates how many bytes of spill files fit in the cluster. */
+final class ClusterSpace {
+  /** Each write request asks, and an estimate visits every file server. */
+  private static final Duration MAX_ESTIMATE_AGE = Duration.ofMillis(20);
+
+  private final EventLoop loop;
+  private final ServerDirectory directory;
+  private long estimatedBytes = Long.MAX_VALUE;
+  private long expiryNanos;
+
+  ClusterSpace(EventLoop loop, ServerDirectory directory) {
+    this.loop = loop;
+    this.directory = directory;
+    expiryNanos = loop.getMonotonicNanos();
+  }
+
+  long getSpillCapacityBytes() {
+    if (loop.getMonotonicNanos() - expiryNanos >= 0) {
+      estimatedBytes = estimateCapacityBytes();
+      expiryNanos = loop.getMonotonicNanos() + MAX_ESTIMATE_AGE.toNanos();
+    }
+    return estimatedBytes;
+  }
+
+  private long estimateCapacityBytes() {
+    Map<String, List<RemoteServer>> serversByHost =
+        directory.getServers().stream()
+            .filter(RemoteServer::isOperational)
+            .collect(Collectors.groupingBy(server -> server.getAddress().orElseThrow().host()));
+    var bytesByDomain = new HashMap<String, Long>();
+    for (List<RemoteServer> servers : serversByHost.values()) {
+      for (RemoteServer server : servers) {
+        ServerStatus status = server.getStatus().orElseThrow();
+        if (!status.getIsDecommissioning()) {
+          // The servers of one host may share a disk.
+          long spareBytes = Math.max(0, server.estimateSpareDataBytes()) / servers.size();
+          bytesByDomain.merge(status.getFailureDomain(), spareBytes, Long::sum);
+        }
+      }
+    }
+    List<Long> domainBytes =
+        bytesByDomain.values().stream().sorted(Comparator.reverseOrder()).toList();
+    if (domainBytes.size() < FileRecords.WRITE_QUORUM) {
+      return Long.MAX_VALUE; // No write completes, and the cause is not space.
+    }
+    long totalBytes = domainBytes.stream().mapToLong(Long::longValue).sum();
+    // No domain holds two replicas of a file, and two replicas suffice if no third domain has
+    // space.
+    long fullyReplicatedBytes =
+        Math.min(
+            totalBytes / FileRecords.REPLICA_COUNT,
+            (totalBytes - domainBytes.getFirst()) / (FileRecords.REPLICA_COUNT - 1));
+    return Math.max(domainBytes.get(1), fullyReplicatedBytes);
+  }
+}

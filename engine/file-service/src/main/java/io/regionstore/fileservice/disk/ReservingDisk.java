@@ -1,0 +1,224 @@
+package io.regionstore.fileservice.disk;
+
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.Settings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Random;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A disk that holds space in a file, where no other program can take it. A write that finds the
+ * disk full shortens that file by its own size, and is repeated at once. Thread-safe.
+ */
+public final class ReservingDisk implements Disk {
+  static final String FILE_NAME = "reserve";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReservingDisk.class);
+
+  /** Another program can take the released space first. The step doubles after this many tries. */
+  private static final int ATTEMPTS_PER_STEP_SIZE = 4;
+
+  private final Disk disk;
+  private final long targetBytes;
+  private final long metadataReserveBytes;
+
+  /** The size of the file, or 0 before its first access. Written under this object's monitor. */
+  private volatile long heldBytes;
+
+  public ReservingDisk(Disk disk, Settings settings) {
+    long reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);
+    this.disk = disk;
+    this.targetBytes = LogSpace.getReserveFileBytes(reservedBytes) / BLOCK_BYTES * BLOCK_BYTES;
+    this.metadataReserveBytes = LogSpace.getMetadataReserveBytes(reservedBytes);
+  }
+
+  /** Returns a view of {@code disk} whose writes never use a reserve. */
+  public static Disk excludeReserve(Disk disk) {
+    return disk instanceof ReservingDisk reserving ? reserving.disk : disk;
+  }
+
+  long getHeldBytes() {
+    return heldBytes;
+  }
+
+  boolean isReserveComplete() {
+    return heldBytes == targetBytes;
+  }
+
+  /**
+   * Reads the size of the file, which an earlier process or an operator may have changed. Blocks.
+   */
+  synchronized void loadReserve() throws IOException {
+    try {
+      heldBytes = RecycledFiles.readFileSize(disk, FILE_NAME) / BLOCK_BYTES * BLOCK_BYTES;
+    } catch (NoSuchFileException _) {
+      heldBytes = 0;
+    }
+  }
+
+  /** Brings the file to its full size, as far as that leaves free space. Blocks. */
+  void replenishReserve() throws IOException {
+    if (disk.getFreeBytes() <= metadataReserveBytes) {
+      return;
+    }
+    disk.createFile(FILE_NAME);
+    // A file system that compresses would allocate nothing for zeros.
+    byte[] content = new byte[disk.getTransferBuffer().capacity()];
+    new Random(0).nextBytes(content);
+    try (DiskFile file = disk.openFile(FILE_NAME)) {
+      boolean hasGrown = true;
+      while (hasGrown) {
+        hasGrown = resizeByOneStep(file, content);
+      }
+      file.sync();
+    }
+  }
+
+  @Override
+  public ByteBuffer getTransferBuffer() {
+    return disk.getTransferBuffer();
+  }
+
+  @Override
+  public void createFile(String name) throws IOException {
+    runWithReserve(BLOCK_BYTES, () -> disk.createFile(name));
+  }
+
+  @Override
+  public DiskFile openFile(String name) throws IOException {
+    return new ReservingFile(disk.openFile(name));
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    return disk.listFiles().stream().filter(name -> !name.equals(FILE_NAME)).toList();
+  }
+
+  @Override
+  public void renameFile(String sourceName, String targetName) throws IOException {
+    runWithReserve(BLOCK_BYTES, () -> disk.renameFile(sourceName, targetName));
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    disk.deleteFile(name);
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    disk.syncDirectory();
+  }
+
+  @Override
+  public long getFreeBytes() throws IOException {
+    return disk.getFreeBytes();
+  }
+
+  /** Returns whether the file has grown. */
+  private synchronized boolean resizeByOneStep(DiskFile file, byte[] content) throws IOException {
+    if (heldBytes > targetBytes) {
+      file.truncate(targetBytes);
+      heldBytes = targetBytes;
+    }
+    long spareBytes = Math.min(targetBytes - heldBytes, disk.getFreeBytes() - metadataReserveBytes);
+    int length = Math.clamp(spareBytes, 0, content.length) / BLOCK_BYTES * BLOCK_BYTES;
+    if (length > 0) {
+      file.write(heldBytes, disk.getTransferBuffer().put(content, 0, length).flip());
+      heldBytes += length;
+    }
+    return length > 0;
+  }
+
+  /** Runs the idempotent {@code action}, which allocates about {@code byteCount}. */
+  private void runWithReserve(int byteCount, DiskScheduler.DiskAction action) throws IOException {
+    for (int attemptIndex = 0; ; attemptIndex++) {
+      try {
+        action.run();
+        return;
+      } catch (IOException exception) {
+        if (exception instanceof NoSuchFileException
+            || disk.getFreeBytes() >= byteCount + DiskSpace.MIN_FREE_BYTES
+            || !releaseSpace((long) byteCount << (attemptIndex / ATTEMPTS_PER_STEP_SIZE))) {
+          throw exception;
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether the write may be repeated. The write that reaches the metadata log's part
+   * fails, and with it the journal's queue, whose appends were accepted before the disk was full.
+   */
+  private synchronized boolean releaseSpace(long byteCount) throws IOException {
+    loadReserve();
+    if (heldBytes == 0) {
+      return false;
+    }
+    if (isReserveComplete()) {
+      LOGGER.warn(
+          "the disk is full: logs now use the {} bytes of the file '{}'", heldBytes, FILE_NAME);
+    }
+    boolean reachesMetadataReserve =
+        heldBytes >= metadataReserveBytes && heldBytes - byteCount < metadataReserveBytes;
+    long sizeBytes = reachesMetadataReserve ? metadataReserveBytes - 1 : heldBytes - byteCount;
+    sizeBytes = Math.max(0, sizeBytes) / BLOCK_BYTES * BLOCK_BYTES;
+    try (DiskFile file = disk.openFile(FILE_NAME)) {
+      file.truncate(sizeBytes);
+      heldBytes = sizeBytes;
+      // A journaling file system reuses the blocks only after it has committed their release.
+      file.sync();
+    }
+    return !reachesMetadataReserve;
+  }
+
+  private final class ReservingFile implements DiskFile {
+    private final DiskFile file;
+
+    ReservingFile(DiskFile file) {
+      this.file = file;
+    }
+
+    @Override
+    public long getSizeBytes() throws IOException {
+      return file.getSizeBytes();
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) throws IOException {
+      file.read(offset, target);
+    }
+
+    @Override
+    public DiskFile getUncachedView() {
+      return new ReservingFile(file.getUncachedView());
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer source) throws IOException {
+      int position = source.position();
+      runWithReserve(
+          Math.max(BLOCK_BYTES, source.remaining()),
+          () -> file.write(offset, source.position(position)));
+    }
+
+    @Override
+    public void truncate(long sizeBytes) throws IOException {
+      file.truncate(sizeBytes);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      file.sync();
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
+  }
+}
