@@ -20,7 +20,7 @@ Half is for admitted writes, and half for the master. Store files never use it.
 
 **Cost.** 64 MiB of each disk, written after the first start. 
 
-**What remains.** Admitted writes beyond half of the reserve wait for space, and so do reads of their rows. The purge still works. A file system that gives released blocks only to root defeats the reserve, if root has filled it.
+**What remains.** Admitted writes beyond half of the reserve wait for space, and so do reads of their rows. The purge still works. The master's commit of the cluster time takes a page every 5 s, which exhausts the default reserve in about 20 hours by calculation. A file system that gives released blocks only to root defeats the reserve, if root has filled it.
 Rows of other tables can pin a log until there is space to flush them.
 
 **Test.** `FullFileServersTest` failed before the fix.

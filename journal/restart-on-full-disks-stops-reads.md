@@ -8,7 +8,16 @@ An independent model tester filled the memtables while the file servers rejected
 
 **Cost.** Such a replay can use a further eighth of the memory, and the server rejects writes until a flush succeeds.
 
-**What remains.** If the new owner has too little free memtable memory for the log, the replay still needs a spill. All regions that open with it stay offline until the disks have space, or the large table is purged.
-`FullFileServersTest.servesReadsAfterRestartWithTooLittleMemtableMemory` shows that as an expected failure.
+**Second cause.** A new owner with too little free memtable memory still needed a spill, and file servers rejected it like any store file.
+
+**Second fix.** Spills may use the space below `file-server.reserved-space`, and `SpillSpace` keeps enough of it free. The master sums the servers' memtable sizes in its heartbeats.
+A server rejects writes before that sum exceeds the space above an eighth of that setting, and flushes at half of an equal share.
+
+**Failed attempts.** Accepting spills was not enough, since the logs had taken the space. A fixed equal share per server rejected a lone writer that had room. The log's size is no measure, because it compresses across rows.
+
+**Cost.** Flushes are smaller once the free space is below twice the cluster's memtables. File servers on one host count as sharing a disk. Below `file-server.reserved-space`, writes stop earlier.
+
+**What remains.** If another program or an earlier release has taken the space, a replay that fits neither memory nor disk waits, with the regions that open with it. A purge of its table ends that.
 
 **Test.** `FullFileServersTest.servesReadsAfterRestartWithFullMemtables` failed before the fix.
+`servesReadsAfterRestartWithTooLittleMemtableMemory` and `recoversAllServersOnOneAfterWritesHaveFilledDisks` failed before the second.

@@ -7,6 +7,7 @@ import io.regionstore.metadata.RecentRegionIds;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.HeartbeatResponse;
+import io.regionstore.protocol.MemtableUsage;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.RegisterRequest;
@@ -68,6 +69,7 @@ final class ServerMonitor {
   private final FailureDetector detector;
   private final ConnectivityDetector connectivity;
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
+  private long totalMemtableBytes;
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
   private LongConsumer deathListener = _ -> {};
   private final Map<Address, ServerWeight> weightsByAddress = new HashMap<>();
@@ -426,6 +428,11 @@ final class ServerMonitor {
             .setIsClusterTimeLowerBound(!clock.isConfirmed())
             .setMaxClusterTimeLagMicros(clock.getMaxLagMicros())
             .setGrowthRestriction(growthLimiter.getRestriction())
+            .setMemtableUsage(
+                MemtableUsage.newBuilder()
+                    .setServerCount(sessionsById.size())
+                    .setTotalBytes(totalMemtableBytes)
+                    .setOwnBytes(session.memtableBytes))
             .setIsReportRequested(isReportRequested);
     // A server that has a map serves requests, so the first map goes with the cluster time.
     if (canSendTime(session)) {
@@ -476,6 +483,8 @@ final class ServerMonitor {
           session.getId(), Duration.ofMillis(response.getTimeoutExtensionMillis()));
     }
     session.isDraining |= response.getIsDraining();
+    totalMemtableBytes += response.getMemtableBytes() - session.memtableBytes;
+    session.memtableBytes = response.getMemtableBytes();
     session.isNewProcess = response.getIsNewProcess();
     session.isWarmingUp = response.getIsWarmingUp();
     session.isDisconnected = response.getIsDisconnected();
@@ -525,6 +534,7 @@ final class ServerMonitor {
       return;
     }
     LOGGER.info("{} with serverId={} is dead: {}", session.record.getName(), serverId, reason);
+    totalMemtableBytes -= session.memtableBytes;
     detector.removePeer(serverId);
     if (session.weight.getLostWeight() == 0) {
       weightsByAddress.remove(session.address, session.weight);

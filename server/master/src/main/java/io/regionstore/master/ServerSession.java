@@ -34,6 +34,10 @@ final class ServerSession {
   boolean isWarmingUp;
   boolean isDisconnected;
   int liveFileServerCount;
+
+  /** From the last heartbeat response. */
+  long memtableBytes;
+
   long mapVersion;
 
   /** The last version that changed this server's regions, in a cluster too large for broadcasts. */

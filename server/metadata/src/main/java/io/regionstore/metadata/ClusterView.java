@@ -3,6 +3,7 @@ package io.regionstore.metadata;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.GrowthRestriction;
+import io.regionstore.protocol.MemtableUsage;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.TableSchema;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ public interface ClusterView {
   /** Returns the restriction in the master's last heartbeat. */
   default GrowthRestriction getGrowthRestriction() {
     return GrowthRestriction.NO_RESTRICTION;
+  }
+
+  default MemtableUsage getMemtableUsage() {
+    return MemtableUsage.getDefaultInstance();
   }
 
   /** Returns how far an assigned timestamp can be behind. */

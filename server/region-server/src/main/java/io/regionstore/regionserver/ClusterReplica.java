@@ -10,6 +10,7 @@ import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
+import io.regionstore.protocol.MemtableUsage;
 import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.TableSchema;
@@ -32,6 +33,7 @@ final class ClusterReplica implements ClusterView {
   private CompletableFuture<Void> snapshotLoad = Futures.completedVoid();
   private long newestTerm;
   private long mapTerm;
+  private MemtableUsage memtableUsage = MemtableUsage.getDefaultInstance();
   private GrowthRestriction growthRestriction = GrowthRestriction.NO_RESTRICTION;
 
   /** The term of the initial schemas. Until {@link #mapTerm} is set, the map has their version. */
@@ -54,6 +56,7 @@ final class ClusterReplica implements ClusterView {
     }
     newestTerm = heartbeat.getMasterTerm();
     clock.applyHeartbeat(heartbeat);
+    memtableUsage = heartbeat.getMemtableUsage();
     growthRestriction = heartbeat.getGrowthRestriction();
     if (!snapshotLoad.isDone()) {
       return heartbeat.hasMapUpdate() ? snapshotLoad : Futures.completedVoid();
@@ -161,6 +164,11 @@ final class ClusterReplica implements ClusterView {
   @Override
   public GrowthRestriction getGrowthRestriction() {
     return growthRestriction;
+  }
+
+  @Override
+  public MemtableUsage getMemtableUsage() {
+    return memtableUsage;
   }
 
   @Override

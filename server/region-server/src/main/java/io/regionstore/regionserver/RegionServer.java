@@ -339,6 +339,7 @@ public final class RegionServer implements Service {
             Math.clamp(
                 incarnation.log.getStallDuration().toMillis() - graceMillis, 0, Integer.MAX_VALUE))
         .setTimeoutExtensionMillis((int) graceMillis)
+        .setMemtableBytes(incarnation.host.getUnflushedBytes())
         .setIsDraining(isDraining)
         .setIsDisconnected(
             !isDraining

@@ -49,11 +49,11 @@ final class CompactionScheduler {
 
   private long nextRegionNumber;
 
-  CompactionScheduler(HostContext host, Compactor compactor) {
+  CompactionScheduler(HostContext host, Compactor compactor, WriteAdmission writeAdmission) {
     this.host = host;
     this.compactor = compactor;
     cursor = new RegionCursor(host.regions());
-    writeAdmission = new WriteAdmission(host);
+    this.writeAdmission = writeAdmission;
     maxDeferredReferenceCount = host.settings().get(RegionSettings.MAX_DEFERRED_REFERENCES);
     maxConcurrentCompactions =
         host.settings().get(RegionSettings.AUTOMATIC_COMPACTION)

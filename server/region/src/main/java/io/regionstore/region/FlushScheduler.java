@@ -49,6 +49,7 @@ final class FlushScheduler {
 
   private final HostContext host;
   private final Flusher flusher;
+  private final SpillSpace spillSpace;
   private final long flushSizeBytes;
   private final long memoryThresholdBytes;
   private final long logMaxSizeBytes;
@@ -63,8 +64,9 @@ final class FlushScheduler {
   /** A check visits every region, so a host with thousands of them skips intervals. */
   private int intervalCountSinceCheck;
 
-  FlushScheduler(HostContext host, Flusher flusher) {
+  FlushScheduler(HostContext host, Flusher flusher, SpillSpace spillSpace) {
     this.host = host;
+    this.spillSpace = spillSpace;
     this.flusher = flusher;
     lastTableFlushNanos = host.environment().getEventLoop().getMonotonicNanos();
     long memoryBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
@@ -94,8 +96,17 @@ final class FlushScheduler {
     if (flusher.getRunningCount() > 0 || !host.regions().areAllOnline()) {
       return CheckTimer.WORK_PENDING;
     }
-    long minLimitBytes = Math.min(flushSizeBytes, Math.min(memoryThresholdBytes, logMaxSizeBytes));
+    long minLimitBytes =
+        Math.min(flushSizeBytes, Math.min(getFlushThresholdBytes(), logMaxSizeBytes));
     return Math.ceilDiv(minLimitBytes, CHECKS_PER_LIMIT);
+  }
+
+  /** As the disks fill, the memtables shrink with the host's share of the space for recovery. */
+  private long getFlushThresholdBytes() {
+    long diskThresholdBytes = spillSpace.getEqualShareBytes() / 2;
+    return diskThresholdBytes == 0
+        ? memoryThresholdBytes
+        : Math.min(memoryThresholdBytes, diskThresholdBytes);
   }
 
   /** Every region pins the log by itself, also while it is offline or lost. */
@@ -116,7 +127,7 @@ final class FlushScheduler {
             .filter(regions -> !regions.isEmpty())
             .toList();
     boolean isMemoryScarce =
-        runningBatchCount == 0 && host.engine().getMemtableBytes() > memoryThresholdBytes;
+        runningBatchCount == 0 && host.engine().getMemtableBytes() > getFlushThresholdBytes();
     List<TableFlush> largestTables = isMemoryScarce ? selectLargestTables(tables) : List.of();
     List<TableFlush> flushes = largestTables.isEmpty() ? selectDueFlushes(tables) : largestTables;
     for (List<TableFlush> batch : FlushBatches.partition(flushes, TableFlush::sumUnflushedBytes)) {
@@ -135,7 +146,7 @@ final class FlushScheduler {
             .sorted(Comparator.comparingLong(Candidate::memoryBytes).reversed())
             .toList();
     long totalBytes = candidates.stream().mapToLong(Candidate::memoryBytes).sum();
-    if (totalBytes < memoryThresholdBytes / 8) {
+    if (totalBytes < Math.max(1, getFlushThresholdBytes() / 8)) {
       return List.of(); // Replays hold the memory, and flushes would only write tiny files.
     }
     var flushes = new ArrayList<TableFlush>();
@@ -212,7 +223,7 @@ final class FlushScheduler {
   /** Writes are rejected at twice the memory threshold, and at four times the log size. */
   private boolean isFlushUrgent() {
     return flusher.hasWaiter()
-        || host.engine().getMemtableBytes() > memoryThresholdBytes * 3 / 2
+        || host.engine().getMemtableBytes() > getFlushThresholdBytes() * 3 / 2
         || host.log().getRetainedBytes() > 2 * logMaxSizeBytes;
   }
 

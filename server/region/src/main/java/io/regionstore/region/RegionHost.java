@@ -106,7 +106,8 @@ public final class RegionHost {
 
     var heldRejections = new HeldRejections(process.environment().getEventLoop());
     var router = new RequestRouter(host, process.address(), heldRejections);
-    var admission = new WriteAdmission(host);
+    var spillSpace = new SpillSpace(fileService, cluster);
+    var admission = new WriteAdmission(host, spillSpace);
     var applier = new RowApplier(host);
     scheduler =
         new RequestScheduler(
@@ -148,8 +149,8 @@ public final class RegionHost {
     acceptor = new RegionAcceptor(host, opener, commitQueue);
 
     Futures.logFailure(log.awaitFenced().thenRun(engine::releaseCache), "Freeing the cache");
-    new FlushScheduler(host, flusher).start();
-    compactionScheduler = new CompactionScheduler(host, compactor);
+    new FlushScheduler(host, flusher, spillSpace).start();
+    compactionScheduler = new CompactionScheduler(host, compactor, admission);
     compactionScheduler.start();
     new DeletedRowScheduler(host, flusher, compactor).start();
     new SizeSplitScheduler(host, splitter).start();
@@ -306,6 +307,10 @@ public final class RegionHost {
    */
   public Duration reportGracePeriod() {
     return announcer.reportGracePeriod();
+  }
+
+  public long getUnflushedBytes() {
+    return host.engine().getUnflushedBytes();
   }
 
   /** Returns the statistics of the requests since the previous call. */

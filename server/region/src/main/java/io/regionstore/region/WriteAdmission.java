@@ -20,13 +20,15 @@ final class WriteAdmission {
   private static final double YIELDING_LIMIT_SHARE = 0.85;
 
   private final HostContext host;
+  private final SpillSpace spillSpace;
   private final long maxPendingLogBytes;
   private final long maxMemtableBytes;
   private final long maxLogBytes;
   private final int maxFileCount;
 
-  WriteAdmission(HostContext host) {
+  WriteAdmission(HostContext host, SpillSpace spillSpace) {
     this.host = host;
+    this.spillSpace = spillSpace;
     this.maxPendingLogBytes = host.getShardLimitBytes(MAX_PENDING_LOG_BYTES);
     maxMemtableBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
     maxLogBytes = LOG_LIMIT_FACTOR * host.settings().get(RegionSettings.LOG_MAX_SIZE);
@@ -57,7 +59,8 @@ final class WriteAdmission {
   }
 
   private @Nullable Rejection checkLimits(double share) {
-    if (host.log().isOutOfSpace()) {
+    if (host.log().isOutOfSpace()
+        || host.engine().getUnflushedBytes() > spillSpace.getMaxMemtableBytes()) {
       return Rejections.createOverloaded(OverloadCause.DISK_FULL);
     }
     if (host.hasRestriction(GrowthRestriction.NO_WRITES)) {

@@ -276,19 +276,6 @@ public final class FileServiceClient implements FileService {
             .toList();
   }
 
-  /**
-   * Returns whether file servers respond, but no two have space for logs outside their reserves.
-   */
-  public boolean isLogSpaceNearlyExhausted() {
-    return directory.getServers().stream()
-                .filter(
-                    server ->
-                        server.isOperational() && !server.estimateLogSpace().isNearlyExhausted())
-                .count()
-            < FileRecords.WRITE_QUORUM
-        && getLiveFileServerCount() >= FileRecords.WRITE_QUORUM;
-  }
-
   /** Completes once {@link #listFileServers} has the address of every registered file server. */
   public CompletableFuture<Void> discoverFileServers() {
     return directory.discoverServers();

@@ -30,9 +30,4 @@ public record LogSpace(long freeBytes, long heldBytes, long reservedBytes) {
   public boolean acceptsAppends(boolean isMetadata) {
     return freeBytes >= getMetadataReserveBytes(reservedBytes) / (isMetadata ? 8 : 1) - heldBytes;
   }
-
-  /** Returns whether appends are about to use the reserve file, or to be rejected. */
-  public boolean isNearlyExhausted() {
-    return freeBytes < getMetadataReserveBytes(reservedBytes);
-  }
 }

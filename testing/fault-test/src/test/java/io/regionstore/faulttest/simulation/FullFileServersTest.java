@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.AsyncTable;
+import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.UndoMode;
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.region.RegionSettings;
-import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -105,24 +107,6 @@ class FullFileServersTest {
   }
 
   @Test
-  @Tag("expected-failure")
-  void servesReadOfRowWhoseAdmittedWriteExceedsReserve() {
-    setFreeBytes(0);
-    CompletableFuture<?> write =
-        Futures.awaitAll(
-            IntStream.range(0, 60)
-                .mapToObj(_ -> script.table.put("first", FAMILY, "q", createValue()))
-                .toList());
-    runWithoutFreeSpace(Duration.ofSeconds(5));
-
-    CompletableFuture<?> read = script.table.get("first");
-    runWithoutFreeSpace(Duration.ofSeconds(15));
-
-    assertThat(write).isNotDone();
-    assertThatThrownBy(() -> assertThat(read).isCompleted()).isInstanceOf(AssertionError.class);
-  }
-
-  @Test
   void servesReadsAndCheckWhileAdmittedWriteHasNoSpace() {
     for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
       node.getDisk().deleteFile("reserve");
@@ -158,6 +142,29 @@ class FullFileServersTest {
     assertCheckAndPurgeSucceed();
   }
 
+  /** A value that repeats in one batch takes far less space in the log than in a store file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversAllServersOnOneAfterWritesHaveFilledDisks(boolean repeatsValue) {
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    for (int index = 0; index < servers.size(); index++) {
+      script.splitAt("row-" + index);
+      script.moveRegion("row-" + index, servers.get(index));
+    }
+    setFreeBytes(15 << 20);
+    script.simulation.runFor(Duration.ofSeconds(2));
+    var expectedKeys = new ArrayList<String>();
+    for (int index = 0; index < servers.size(); index++) {
+      expectedKeys.addAll(writeUntilRejected("row-" + index, repeatsValue));
+    }
+
+    servers.forEach(node -> node.getProcess().kill());
+    servers.getFirst().overrideSetting(RegionSettings.MEMTABLE_MEMORY, "1MiB");
+    servers.getFirst().start();
+
+    assertThat(script.scanKeys(Scan.ALL)).hasSizeGreaterThan(100).containsAll(expectedKeys);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void servesReadOfWrittenRowAndPurgeWithoutAnyFreeSpace(boolean restartsCluster) {
@@ -176,6 +183,22 @@ class FullFileServersTest {
   }
 
   @Test
+  @Tag("expected-failure")
+  void keepsReserveForPurgeDuringLongPeriodWithoutFreeSpace() {
+    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
+      node.getProcess().kill();
+      node.overrideSetting(FileServiceSettings.RESERVED_SPACE, "4MiB");
+      node.start();
+      script.simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    runWithoutFreeSpace(Duration.ofMinutes(25));
+
+    assertThat(script.get("first")).contains("value");
+    assertThatThrownBy(this::assertCheckAndPurgeSucceed).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void freesUnflushedRowsAndRefillsReserveAfterPurgeWithoutFreeSpace() {
     for (int index = 0; index < 200; index++) {
       script.put("row-" + index, createValue());
@@ -190,6 +213,35 @@ class FullFileServersTest {
     assertThat(script.cluster.getNodes(Node.Role.FILE_SERVER))
         .extracting(node -> node.getDisk().getSizeBytes("reserve"))
         .containsOnly(4L << 20);
+  }
+
+  /** Returns the acknowledged keys. */
+  private List<String> writeUntilRejected(String prefix, boolean repeatsValue) {
+    var keys = new ArrayList<String>();
+    while (true) {
+      String value = createValue();
+      List<String> batchKeys =
+          IntStream.range(keys.size(), keys.size() + 20)
+              .mapToObj(index -> prefix + "-" + index)
+              .toList();
+      List<RowMutation> rows =
+          IntStream.range(0, batchKeys.size())
+              .mapToObj(
+                  index ->
+                      RowMutation.create(batchKeys.get(index))
+                          .setCell(
+                              FAMILY,
+                              "q",
+                              (repeatsValue ? value : createValue()).substring(0, 12_000)))
+              .toList();
+      CompletableFuture<?> write =
+          script.table.mutateBatch(rows).thenAccept(result -> result.throwIfFailed());
+      script.simulation.runUntil(write::isDone, Duration.ofMinutes(5));
+      if (write.isCompletedExceptionally()) {
+        return keys;
+      }
+      keys.addAll(batchKeys);
+    }
   }
 
   /** Takes all free space each second, as another program would. */

@@ -1,0 +1,28 @@
+package io.regionstore.region;
+
+import io.regionstore.fileservice.FileService;
+import io.regionstore.metadata.ClusterView;
+import io.regionstore.protocol.MemtableUsage;
+
+/**
+ * A host's share of the disk space that recovery can use. A replay may have to spill every
+ * unflushed row, and a row is no larger in a file than in a memtable. So while the memtables of all
+ * hosts fit that space, the regions of any host can reopen on any other.
+ */
+record SpillSpace(FileService fileService, ClusterView cluster) {
+  /** Returns the memtable size that all hosts can have at once. */
+  long getEqualShareBytes() {
+    return fileService.getSpillCapacityBytes() / getServerCount();
+  }
+
+  /** Returns the last reported memtable size, plus an equal part of the space that none uses. */
+  long getMaxMemtableBytes() {
+    MemtableUsage usage = cluster.getMemtableUsage();
+    return usage.getOwnBytes()
+        + (fileService.getSpillCapacityBytes() - usage.getTotalBytes()) / getServerCount();
+  }
+
+  private int getServerCount() {
+    return Math.max(1, cluster.getMemtableUsage().getServerCount());
+  }
+}
