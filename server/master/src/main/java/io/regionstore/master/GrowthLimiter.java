@@ -26,6 +26,12 @@ final class GrowthLimiter {
   private static final double WRITE_HEAP_FRACTION = 0.5;
   private static final double FLUSH_HEAP_FRACTION = 0.6;
 
+  /** The metadata region's memtables and block cache, and the buffers of commits in flight. */
+  private static final long RESERVED_BYTES = 160 << 20;
+
+  /** The share of any heap that is left for {@link #RESERVED_BYTES}. */
+  private static final double RESERVED_HEAP_FRACTION = 0.2;
+
   private final MetadataState state;
   private final long heapBytes;
 
@@ -40,6 +46,12 @@ final class GrowthLimiter {
   GrowthLimiter(long heapBytes, MetadataState state) {
     this.heapBytes = heapBytes;
     this.state = state;
+  }
+
+  /** Returns {@code jvmHeapBytes}, or less if a fifth of it is below {@link #RESERVED_BYTES}. */
+  static long computeUsableHeapBytes(long jvmHeapBytes) {
+    long usableBytes = (long) ((jvmHeapBytes - RESERVED_BYTES) / (1 - RESERVED_HEAP_FRACTION));
+    return Math.clamp(usableBytes, jvmHeapBytes / 4, jvmHeapBytes);
   }
 
   GrowthRestriction getRestriction() {
