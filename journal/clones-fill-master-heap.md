@@ -28,6 +28,10 @@ succeed after its sender had given it up. The newest undo snapshot is kept at an
 
 A class histogram of a master with 547,743 references and 30,012 regions had 317 MB, which agrees with the estimate of about 480 bytes for such a reference.
 
+**Failed attempt.** With the shares alone, both masters ran out of a real heap of 256 MiB, under 2,000 regions with row keys of 3 KB. The metadata region's memtables and cache, and the commits
+in flight, do not shrink with the heap. A small heap now reserves 160 MiB for them. The next run rejected writes after five flushes, served reads, and took writes again after a compaction, without a failover.
+Its bulk writer reported its last attempt's timeout instead of the cause, which `check` named.
+
 **Cost.** A cluster above 50% takes no write until it is compacted, or its masters get more heap. Above 60%, a region with unflushed rows cannot move, except for a requested merge,
 and its table can be dropped only without an undo snapshot. Its log also outlives the bound on [erasure](../docs/operations.md#erasing-deleted-data).
 
