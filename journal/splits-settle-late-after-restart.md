@@ -45,7 +45,7 @@ Each row is one start of all processes on 4 CPUs of a busy machine.
 **Cost.** A master that pauses within 30 s of a bulk takeover is replaced after 5 s instead of 1 s. A killed one is still replaced at once. Warm-ups end later after a start of the whole cluster.
 
 **Remains.** The master still loads every record, here 103 MB, before any takeover. In the last run it was active 32 s after the start command, and 17 s after the last process had started.
-The tester's script was not completed with these changes, and the standby's longer timeout ran only in the simulation.
+The tester's script was not completed with these changes. One start with all of them, after several interrupted recoveries, still had two failovers, and did not serve all regions within 2 minutes.
 A takeover before the end of the load would commit without the reference counts on which LIVE_FILES depends, and was not attempted.
 `ActivationTest.servesSplittingRangeWithin30SecondsAlthoughOtherRecordsLoadSlowly` is an expected failure.
 
