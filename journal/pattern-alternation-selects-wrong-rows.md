@@ -40,3 +40,19 @@ The best of three compilations in a new JVM, on a shared machine:
 A second model tester hung every region server with `(?ui)[a-z\x{0100}-\x{ffff}]+`. The guard against RE2/J's endless case folding relied on RE2/J rejecting
 the unknown flag first, and the translator compiled the class before that. The guard now accepts any flags before the `i`.
 `rejectsWideCodePointUnderCaseFlagBesideUnknownFlag` failed without that.
+
+## Legal patterns were "too complex"
+
+A third model tester found that two keys with a shared prefix of 4,000 upper-case letters were rejected, which 0.2.0 accepted. RE2/J factors a prefix of classes with one
+recursion per term. It also recurses over optional terms while it matches, so `((a?){1000}){5}`, of 15,005 terms, was rejected too.
+
+The depth is bounded by the limit on terms, so `DeepRecursion` repeats a compilation or a row after a stack overflow, on a thread whose stack suffices for that limit.
+The first attempt did so for each match. It was replaced before it was measured, since a row of many cells would start many threads from the event loop.
+**Cost:** such a pattern takes an overflow, a background task and a thread per row.
+`compilesAlternativesWithTheLongestSharedPrefix` and `RowFilterTest.matchesTheLongestRunOfOptionalTerms` failed without the fix.
+
+## A long class paused the event loop
+
+The same tester saw a pause of 2.8 s from a class of 10,000 `\W` under `(?i)`, which is one term. Patterns of over 256 bytes in all now compile in the background, and
+each compilation counts towards the work of its request. **Cost:** more patterns wait in the background queue on their first use.
+The second case of `RowFilterTest.compilesALargePatternInTheBackground` failed without that.

@@ -21,17 +21,17 @@ sealed interface BytePattern {
     }
 
     try {
-      return new Automaton(Pattern.compile(tokens.translateToRe2j()));
+      String translation = tokens.translateToRe2j();
+      return new Automaton(DeepRecursion.computeResult(() -> Pattern.compile(translation)));
     } catch (PatternSyntaxException malformed) {
       throw PatternTokens.createError(source.toString(ISO_8859_1), malformed.getDescription());
-    } catch (StackOverflowError overflow) {
-      throw PatternTokens.createError(source.toString(ISO_8859_1), "it is too complex");
     }
   }
 
   /** Returns an upper bound on the steps that matching {@code length} bytes takes. */
   long estimateSteps(int length);
 
+  /** May overflow the stack outside {@link DeepRecursion}. RE2/J then discards its machine. */
   boolean matches(byte[] array, int offset, int length);
 
   /** A pattern without an operator, which is how Cloud Bigtable's clients test for equality. */
@@ -56,12 +56,7 @@ sealed interface BytePattern {
 
     @Override
     public boolean matches(byte[] array, int offset, int length) {
-      try {
-        return pattern.matches(new String(array, offset, length, ISO_8859_1));
-      } catch (StackOverflowError overflow) {
-        // RE2/J recurses over consecutive optional terms, and discards the failed machine.
-        throw PatternTokens.createError(pattern.pattern(), "it is too complex");
-      }
+      return pattern.matches(new String(array, offset, length, ISO_8859_1));
     }
   }
 }

@@ -50,7 +50,7 @@ public final class FilterEvaluator {
       try {
         row.encodeCells(program.filterRow(row), cells, context);
         return;
-      } catch (FilterRow.StepLimitException _) {
+      } catch (FilterRow.StepLimitException | StackOverflowError _) {
         filtered = filterInBackground(program, key.toByteArray(), input, retention, context);
       } finally {
         context.addFilterCostBytes(row.getCostBytes());
@@ -82,7 +82,11 @@ public final class FilterEvaluator {
 
   private static List<FilterRow.Cell> computeOutput(FilterProgram program, FilterRow row) {
     try {
-      return program.filterRow(row);
+      return DeepRecursion.computeResult(
+          () -> {
+            row.resetEvaluation();
+            return program.filterRow(row);
+          });
     } catch (FilterRow.StepLimitException exceeded) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,

@@ -13,6 +13,7 @@ import io.regionstore.storage.read.RequestContext;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Compiles filters, and keeps the most recently used ones. It is confined to the event loop. */
 public final class FilterProgramCache {
@@ -22,6 +23,12 @@ public final class FilterProgramCache {
 
   /** A larger filter is compiled off the event loop. */
   private static final int MAX_INLINE_TERM_COUNT = 1_000;
+
+  /** The same for the source, since a character class is one term at any length. */
+  private static final int MAX_INLINE_PATTERN_BYTES = 256;
+
+  /** The case folding of {@code \W} takes about 35 microseconds per byte of the pattern. */
+  private static final int COST_BYTES_PER_PATTERN_BYTE = 1_000;
 
   private record CachedProgram(FilterProgram program, long termCount) {}
 
@@ -43,7 +50,15 @@ public final class FilterProgramCache {
       return cached.program;
     }
     FilterRules.checkExpression(expression);
-    long termCount = countTerms(expression);
+    long termCount = 0;
+    long patternBytes = 0;
+    for (ByteString pattern : streamPatterns(expression).toList()) {
+      var tokens = new PatternTokens(pattern.toString(StandardCharsets.ISO_8859_1));
+      if (tokens.findLiteral() == null) {
+        termCount += tokens.countTerms();
+        patternBytes += pattern.size();
+      }
+    }
     if (termCount > MAX_TERMS_PER_FILTER) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
@@ -51,9 +66,11 @@ public final class FilterProgramCache {
               .formatted(termCount, MAX_TERMS_PER_FILTER));
     }
     FilterProgram program =
-        termCount <= MAX_INLINE_TERM_COUNT
+        termCount <= MAX_INLINE_TERM_COUNT && patternBytes <= MAX_INLINE_PATTERN_BYTES
             ? new FilterProgram(expression)
             : compileInBackground(expression, context);
+    // This cost ends a request of many scans before their compilations block the event loop.
+    context.addFilterCostBytes(COST_BYTES_PER_PATTERN_BYTE * patternBytes);
     programs.put(expression, new CachedProgram(program, termCount));
     while (programs.size() > MAX_PROGRAM_COUNT
         || programs.values().stream().mapToLong(CachedProgram::termCount).sum()
@@ -75,28 +92,23 @@ public final class FilterProgramCache {
                         expression.getSerializedSize(), () -> new FilterProgram(expression))));
   }
 
-  private static long countTerms(FilterExpression expression) {
+  private static Stream<ByteString> streamPatterns(FilterExpression expression) {
     FilterCondition condition = expression.getCondition();
     return switch (expression.getKindCase()) {
-      case CHAIN -> sumTerms(expression.getChain().getOperandsList());
-      case INTERLEAVE -> sumTerms(expression.getInterleave().getOperandsList());
+      case CHAIN -> streamPatterns(expression.getChain().getOperandsList());
+      case INTERLEAVE -> streamPatterns(expression.getInterleave().getOperandsList());
       case CONDITION ->
-          sumTerms(
+          streamPatterns(
               List.of(condition.getPredicate(), condition.getIfTrue(), condition.getIfFalse()));
-      case KEY_PATTERN -> countPatternTerms(expression.getKeyPattern());
-      case FAMILY_PATTERN -> countPatternTerms(expression.getFamilyPattern());
-      case QUALIFIER_PATTERN -> countPatternTerms(expression.getQualifierPattern());
-      case VALUE_PATTERN -> countPatternTerms(expression.getValuePattern());
-      default -> 0;
+      case KEY_PATTERN -> Stream.of(expression.getKeyPattern());
+      case FAMILY_PATTERN -> Stream.of(expression.getFamilyPattern());
+      case QUALIFIER_PATTERN -> Stream.of(expression.getQualifierPattern());
+      case VALUE_PATTERN -> Stream.of(expression.getValuePattern());
+      default -> Stream.empty();
     };
   }
 
-  private static long sumTerms(List<FilterExpression> expressions) {
-    return expressions.stream().mapToLong(FilterProgramCache::countTerms).sum();
-  }
-
-  private static long countPatternTerms(ByteString pattern) {
-    var tokens = new PatternTokens(pattern.toString(StandardCharsets.ISO_8859_1));
-    return tokens.findLiteral() == null ? tokens.countTerms() : 0;
+  private static Stream<ByteString> streamPatterns(List<FilterExpression> expressions) {
+    return expressions.stream().flatMap(FilterProgramCache::streamPatterns);
   }
 }

@@ -94,6 +94,12 @@ public final class FilterRow {
     return cells;
   }
 
+  /** Discards the work and the output of an evaluation that did not complete. */
+  void resetEvaluation() {
+    stepCount = 0;
+    sunkCells.clear();
+  }
+
   List<Cell> decodeCells() {
     var cells = new ArrayList<Cell>();
     var cursor = new MutationCursor();

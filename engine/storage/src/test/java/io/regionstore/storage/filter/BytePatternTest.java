@@ -58,6 +58,16 @@ class BytePatternTest {
     assertThat(matchesInput(compilePattern(source), input)).isEqualTo(expectedMatch);
   }
 
+  @ParameterizedTest
+  @CsvSource({"A, A", "., A"})
+  void compilesAlternativesWithTheLongestSharedPrefix(String term, String character) {
+    String prefix = term.repeat(10_000);
+    BytePattern pattern = compilePattern(prefix + "x1|" + prefix + "y2");
+
+    assertThat(matchesInput(pattern, character.repeat(10_000) + "y2")).isTrue();
+    assertThat(matchesInput(pattern, character.repeat(10_000) + "y1")).isFalse();
+  }
+
   /** RE2/J's case folding does not terminate on such a range. */
   @Test
   void rejectsWideCodePointUnderCaseFlagBesideUnknownFlag() {

@@ -131,9 +131,10 @@ class RowFilterTest {
     assertRejected("value_pattern: '" + "\\\\pL|".repeat(1_000) + "'", "more than 25000 terms");
   }
 
-  @Test
-  void compilesALargePatternInTheBackground() throws Exception {
-    CellSelection selection = parseSelection("value_pattern: '(.{1000}){2}|b1'");
+  @ParameterizedTest
+  @CsvSource({"'(.{1000}){2}', 1", "'[:-@]', 60"})
+  void compilesALargePatternInTheBackground(String part, int partCount) throws Exception {
+    CellSelection selection = parseSelection("value_pattern: '" + part.repeat(partCount) + "|b1'");
     assertThatThrownBy(
             () ->
                 region
@@ -147,6 +148,14 @@ class RowFilterTest {
         .isInstanceOf(WouldBlockException.class);
     assertThat(formatCells(region.readRow("row", selection))).isEqualTo("b1");
     assertRejected("value_pattern: '(.{1000}){2}('", "invalid row filter");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"((a?){1000}){5}", "((a?){1000}){8}", "(?:(?:|a){1000}){8}"})
+  void matchesTheLongestRunOfOptionalTerms(String prefix) throws Exception {
+    CellSelection selection = parseSelection("value_pattern: '" + prefix + "b1'");
+
+    assertThat(formatCells(region.readRow("row", selection))).isEqualTo("b1");
   }
 
   @Test
