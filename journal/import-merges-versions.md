@@ -18,3 +18,8 @@ repeated records, so that many keys share each wait.
 **Cost.** One key gets at most 500 versions a second, and the import's pipeline drains after each 16 MiB of buffered keys and records. Other tables, exports and `--timestamp-column` are unaffected.
 
 **Test.** `TransferCommandsTest.everyRecordOfAKeyIsAVersionInAMillisecondTable` failed without the fix. `RepeatedKeyQueueTest` checks the order of writes and waits.
+
+**A regression.** Another model tester stopped the cluster during such an import. Each queued version of a key then waited for a whole timeout, whatever `--max-errors` was.
+Now a failed write rejects the queued records of its key, as a bulk writer does, and `--max-errors` failed writes reject all queued records. Each is reported with its line.
+A failure from before the drain rejects nothing, since its outage may have ended, so a lasting outage costs a drain two timeouts.
+`TransferCommandsTest.attemptsNoQueuedRecordOfAKeyAfterItsWriteHasFailed` failed without that.

@@ -8,9 +8,15 @@ import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
+import io.regionstore.importexport.ImportOptions;
+import io.regionstore.importexport.Importer;
+import io.regionstore.importexport.Progress;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.Signal;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -196,6 +202,46 @@ class TransferCommandsTest {
           .map(Cell::getValueAsString)
           .isEqualTo(values.reversed());
     }
+  }
+
+  /** During an outage, each attempt would take a whole timeout. */
+  @Test
+  void attemptsNoQueuedRecordOfAKeyAfterItsWriteHasFailed() throws IOException {
+    cluster.execute("table create dropped --family f --millisecond-timestamps").expectSuccess();
+    var input =
+        new ByteArrayInputStream(
+            ("k,v\n" + "key,1\n".repeat(50)).getBytes(StandardCharsets.UTF_8)) {
+          @Override
+          public synchronized int read(byte[] buffer, int offset, int length) {
+            if (pos == 0) {
+              cluster.execute("table drop dropped").expectSuccess();
+            }
+            return super.read(buffer, offset, length);
+          }
+
+          @Override
+          public synchronized int read() {
+            var buffer = new byte[1];
+            return read(buffer, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(buffer[0]);
+          }
+        };
+    var messages = new StringWriter();
+
+    try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
+      assertThat(
+              Importer.importRows(
+                  client,
+                  "dropped",
+                  input,
+                  new ImportOptions(List.of("k"), "", null, StandardCharsets.UTF_8, false, 100),
+                  new Progress(new PrintWriter(messages), false, () -> Double.NaN)))
+          .isEqualTo(new Importer.Result(0, 50, 0));
+    }
+
+    assertThat(messages.toString().lines())
+        .hasSize(50)
+        .filteredOn(message -> !message.contains("an earlier record of the same row failed"))
+        .hasSizeBetween(1, 2);
   }
 
   @Test

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Runs a barrier between any two writes of one key, and keeps their order. A key's first write runs
@@ -13,12 +15,16 @@ import java.util.Map;
 final class RepeatedKeyQueue {
   private static final int ENTRY_OVERHEAD_BYTES = 200;
 
+  private record QueuedWrite(ByteBuffer key, Runnable write, Consumer<String> rejection) {}
+
   private final long maxBufferedBytes;
   private final Runnable barrier;
   private final Map<ByteBuffer, Integer> writeCountsByKey = new HashMap<>();
 
   /** Element 0 has the second write of each key, element 1 the third, and so on. */
-  private final List<List<Runnable>> batches = new ArrayList<>();
+  private final List<List<QueuedWrite>> batches = new ArrayList<>();
+
+  private final Map<ByteBuffer, String> failureMessagesByKey = new ConcurrentHashMap<>();
 
   private long bufferedBytes;
 
@@ -27,7 +33,8 @@ final class RepeatedKeyQueue {
     this.barrier = barrier;
   }
 
-  void addWrite(byte[] key, long sizeBytes, Runnable write) {
+  /** {@code rejection} replaces a queued {@code write}, and receives its predecessor's failure. */
+  void addWrite(byte[] key, long sizeBytes, Runnable write, Consumer<String> rejection) {
     int batchIndex = writeCountsByKey.merge(ByteBuffer.wrap(key), 1, Integer::sum) - 2;
     bufferedBytes += ENTRY_OVERHEAD_BYTES + key.length;
     if (batchIndex < 0) {
@@ -36,7 +43,7 @@ final class RepeatedKeyQueue {
       if (batchIndex == batches.size()) {
         batches.add(new ArrayList<>());
       }
-      batches.get(batchIndex).add(write);
+      batches.get(batchIndex).add(new QueuedWrite(ByteBuffer.wrap(key), write, rejection));
       bufferedBytes += sizeBytes;
     }
     if (bufferedBytes >= maxBufferedBytes) {
@@ -47,11 +54,27 @@ final class RepeatedKeyQueue {
     }
   }
 
+  /**
+   * During a drain, rejects the queued writes of {@code key}, each of which could otherwise take a
+   * whole timeout. Thread-safe.
+   */
+  void recordFailure(byte[] key, String message) {
+    failureMessagesByKey.put(ByteBuffer.wrap(key), message);
+  }
+
   /** Runs the queued writes. Call it once, after the last {@link #addWrite}. */
   void drainWrites() {
-    for (List<Runnable> batch : batches) {
+    failureMessagesByKey.clear(); // The outage of an earlier failure may have ended.
+    for (List<QueuedWrite> batch : batches) {
       barrier.run();
-      batch.forEach(Runnable::run);
+      for (QueuedWrite queued : batch) {
+        String failureMessage = failureMessagesByKey.get(queued.key());
+        if (failureMessage == null) {
+          queued.write().run();
+        } else {
+          queued.rejection().accept(failureMessage);
+        }
+      }
     }
     batches.clear();
   }

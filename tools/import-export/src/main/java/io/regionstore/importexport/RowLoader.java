@@ -51,6 +51,7 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   private @Nullable PendingMutation pending;
   private long rowCount;
   private long stopLineNumber;
+  private boolean hasWriteSinceBarrier;
 
   private static final class PendingMutation {
     final long lineNumber;
@@ -158,7 +159,11 @@ final class RowLoader implements RowConsumer, AutoCloseable {
     row.cells().forEach(record::addCell);
     rowCount++;
     if (hasRoundedServerTimestamps) {
-      repeatedKeys.addWrite(row.key(), record.sizeBytes, () -> addToWriter(record));
+      repeatedKeys.addWrite(
+          row.key(),
+          record.sizeBytes,
+          () -> addUnlessStopped(record),
+          message -> rejectRecord(record, "an earlier record of the same row failed: " + message));
     } else {
       addToWriter(record);
     }
@@ -194,7 +199,25 @@ final class RowLoader implements RowConsumer, AutoCloseable {
     }
   }
 
+  /** Bad records stop only the reading, so they do not affect a {@code record} that is queued. */
+  private void addUnlessStopped(PendingMutation record) {
+    if (failedWriteCount.get() < maxErrorCount) {
+      addToWriter(record);
+    } else {
+      rejectRecord(record, "--max-errors stopped the import");
+    }
+  }
+
+  private void rejectRecord(PendingMutation record, String reason) {
+    reportError(
+        record.lineNumber,
+        "the row '%s' is not written: %s"
+            .formatted(ByteText.format(record.mutation.getKey()), reason));
+    failedWriteCount.incrementAndGet();
+  }
+
   private void addToWriter(PendingMutation submitted) {
+    hasWriteSinceBarrier = true;
     lines.addLine(submitted.lineNumber, writer::flushAsync);
     writer.add(submitted.mutation);
   }
@@ -222,6 +245,10 @@ final class RowLoader implements RowConsumer, AutoCloseable {
 
   /** Returns once a new write gets a later millisecond timestamp than every earlier one. */
   private void awaitNextTimestamp() {
+    if (!hasWriteSinceBarrier) {
+      return;
+    }
+    hasWriteSinceBarrier = false;
     writer.flush();
     try {
       Thread.sleep(VERSION_INTERVAL);
@@ -232,6 +259,9 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   }
 
   private void reportWriteFailure(RowFailure failure) {
+    if (hasRoundedServerTimestamps && failure.cause().getCode() != ErrorCode.INVALID_ARGUMENT) {
+      repeatedKeys.recordFailure(failure.key(), String.valueOf(failure.cause().getMessage()));
+    }
     reportError(
         lines.getLineNumber(failure.index()), describeWriteFailure(failure.key(), failure.cause()));
     failedWriteCount.incrementAndGet();

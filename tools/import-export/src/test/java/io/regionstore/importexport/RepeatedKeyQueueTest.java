@@ -16,7 +16,8 @@ class RepeatedKeyQueueTest {
     var queue = new RepeatedKeyQueue(maxBufferedBytes, () -> events.add("|"));
 
     for (String write : List.of("a1", "a2", "a3", "b1", "b2", "c1")) {
-      queue.addWrite(write.substring(0, 1).getBytes(UTF_8), 10_000, () -> events.add(write));
+      queue.addWrite(
+          write.substring(0, 1).getBytes(UTF_8), 10_000, () -> events.add(write), events::add);
     }
     queue.drainWrites();
 
