@@ -44,6 +44,26 @@ final class AddressRules {
     }
   }
 
+  /**
+   * Returns the name of a process without {@code server.name}. Gateways on different machines may
+   * have the same loopback address, and would confirm a change of rights for each other.
+   */
+  static String createDefaultName(Role role, Address address, Settings settings) {
+    if (role != Role.GATEWAY
+        || !ServerSettings.usesTls(settings)
+        || !isLoopback(address)
+        || !settings.values().containsKey(CoordinatorSettings.COORDINATORS.key())
+        || settings.get(CoordinatorSettings.COORDINATORS).stream()
+            .allMatch(AddressRules::isLoopback)) {
+      return address.toString();
+    }
+    try {
+      return address + "@" + Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    } catch (IOException unknownHostName) {
+      throw createError(address, "other machines have it too, so set " + ServerSettings.NAME.key());
+    }
+  }
+
   /** Identifies the processes that reach {@code address}. Empty unless it is a loopback address. */
   static String readLoopbackScope(Address address) {
     try {
@@ -70,6 +90,14 @@ final class AddressRules {
                     + " an address at which the cluster's other machines reach this one")
                 .formatted(loopbackAddress.getHostAddress(), coordinator));
       }
+    }
+  }
+
+  private static boolean isLoopback(Address address) {
+    try {
+      return InetAddress.getByName(address.host()).isLoopbackAddress();
+    } catch (UnknownHostException lookupFailure) {
+      return false;
     }
   }
 

@@ -44,7 +44,7 @@ public record ServerConfiguration(
     String name = settings.get(ServerSettings.NAME);
     return new ServerConfiguration(
         role,
-        name.isEmpty() ? address.toString() : name,
+        name.isEmpty() ? AddressRules.createDefaultName(role, address, settings) : name,
         address,
         file.toAbsolutePath().resolveSibling(dataDirectory),
         settings,

@@ -26,7 +26,8 @@ public final class ServerSettings {
           "server.name",
           "",
           "The name by which commands refer to the process. It must be unique in the cluster. If"
-              + " empty, it is the address. A file server's name must not contain `/`.");
+              + " empty, it is the address, and `ADDRESS@HOSTNAME` for a gateway with TLS on a loopback"
+              + " address whose coordinators are not all on one. A file server's name must not contain `/`.");
   public static final Setting<String> DATA_DIRECTORY =
       Setting.ofText(
           "server.data-directory",

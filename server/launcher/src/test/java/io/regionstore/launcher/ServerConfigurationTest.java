@@ -75,6 +75,18 @@ class ServerConfigurationTest {
   }
 
   @Test
+  void defaultNameOfSecureLoopbackGatewayHasItsHostName() throws IOException {
+    new SecurityDirectory(directory).initialize(List.of("127.0.0.1"), Duration.ofDays(1));
+    String security = "security.mode=tls\nsecurity.credential=servers/127.0.0.1\n";
+
+    assertThat(load(Role.GATEWAY, security + REMOTE_COORDINATOR_SETTING).name())
+        .isEqualTo(
+            "127.0.0.1:7400@" + Files.readString(Path.of("/proc/sys/kernel/hostname")).strip());
+    assertThat(load(Role.GATEWAY, security + "coordinators=127.0.0.1:9").name())
+        .isEqualTo("127.0.0.1:7400");
+  }
+
+  @Test
   void acceptsLoopbackAddressWithCoordinatorsOnAnyLocalInterface() throws IOException {
     String coordinators =
         NetworkInterface.networkInterfaces()
