@@ -19,7 +19,14 @@ The operations of a cancelled call can stay in the client's queues, so writes ar
 
 **Cost.** The estimates are conservative: of 30 simultaneous batches of 18 MiB, 24 were rejected.
 
-**What remains.** Writes to an unavailable region can fill the pools, and then other writes wait or are rejected too. The pools hold estimates, and the largest
+**What remains.** Writes that an overloaded or unresponsive server delays can fill the pools, and then other writes wait or are rejected too. The pools hold estimates, and the largest
 requests count as less than they use, so the largest write, row set and filtered rows all at once are not shown to fit.
 
 **Test.** `BoundedCallTest.boundsWriteBacklogAndServesOtherCalls` saw no rejection with the limits of the pools disabled.
+
+**One unavailable region.** Its writes filled the pools for up to 2 minutes, and blocked those of other regions. `WriteShedder` now refuses a write that has had no effect
+once its region has been unavailable for 250 ms and the pool of calls is three quarters full, or for 2 s and other writes wait for memory.
+**Cost:** under such a load, some writes that would have outlasted a failover get `UNAVAILABLE`. `UnavailableRegionTest` failed without the fix.
+
+**Every upload rejected.** `boundsWriteBacklogAndServesOtherCalls` once saw all of its 67 uploads rejected, on a busy machine. By the code, a rejected call kept the start of its
+request reserved until its stream had closed. It now releases that at the rejection, which `releasesUploadedBytesBeforeStreamCloses` checks.

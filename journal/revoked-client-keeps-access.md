@@ -22,4 +22,13 @@ Grants that expire without the coordinators were rejected: reads and writes must
 
 **A gap.** A second model tester paused a gateway on another machine's loopback address. The server probed its own loopback, and took the refusal for a stopped process.
 A process now registers the boot and network namespace of a loopback address, and only a process that shares them probes it.
-`refusedConnectionProvesNothingAboutLoopbackAddressOfAnotherMachine` failed without that. By the code, processes with equal names still confirm for each other.
+`refusedConnectionProvesNothingAboutLoopbackAddressOfAnotherMachine` failed without that.
+
+**Retries of a gateway.** A third model tester read that a gateway checked a call's rights once, and then retried it with its own credential for up to 2 minutes.
+`CallAuthorization` now repeats the check before each attempt, through the client's `AttemptGuard`. An attempt that was sent before the revocation may still apply.
+`GatewayRevocationTest` failed without that.
+
+**Equal default names.** Gateways on one machine have different ports, and so different names. Those on the same loopback address of different machines had one name,
+one record and one heartbeat. With TLS, the default name of such a gateway now ends in `@HOSTNAME`. This was found by reading, and not run on two machines.
+`ServerConfigurationTest.defaultNameOfSecureLoopbackGatewayHasItsHostName` failed without it. **Cost:** the record of the former name must be declared lost once.
+Processes that are given one name, or whose machines have one host name, still confirm for each other.

@@ -12,13 +12,18 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** How long a caller waits for its operations, within the client's operation timeout. */
-record CallerScope(OptionalLong deadlineNanos, BooleanSupplier cancellation) {
-  static final CallerScope UNLIMITED = new CallerScope(OptionalLong.empty(), () -> false);
+record CallerScope(OptionalLong deadlineNanos, BooleanSupplier cancellation, AttemptGuard guard) {
+  static final CallerScope UNLIMITED =
+      new CallerScope(OptionalLong.empty(), () -> false, AttemptGuard.NONE);
+
+  CallerScope withGuard(AttemptGuard newGuard) {
+    return new CallerScope(deadlineNanos, cancellation, newGuard);
+  }
 
   CallerScope withDeadlineAfter(Duration timeout, long nowNanos) {
     long newDeadlineNanos =
         nowNanos + Math.min(Long.MAX_VALUE / 2, Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
-    return new CallerScope(OptionalLong.of(limitDeadline(newDeadlineNanos)), cancellation);
+    return new CallerScope(OptionalLong.of(limitDeadline(newDeadlineNanos)), cancellation, guard);
   }
 
   /**
@@ -28,7 +33,8 @@ record CallerScope(OptionalLong deadlineNanos, BooleanSupplier cancellation) {
   <T> CompletableFuture<T> startCall(Function<CallerScope, CompletableFuture<T>> call) {
     var result = new CompletableFuture<T>();
     Futures.forward(
-        Futures.invoke(() -> call.apply(new CallerScope(deadlineNanos, result::isDone))), result);
+        Futures.invoke(() -> call.apply(new CallerScope(deadlineNanos, result::isDone, guard))),
+        result);
     return result;
   }
 

@@ -68,6 +68,10 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
     this.outstandingCalls = outstandingCalls;
   }
 
+  AsyncAdmin withGuard(AttemptGuard guard) {
+    return new DefaultAsyncAdmin(context, scope.withGuard(guard), outstandingCalls);
+  }
+
   @Override
   public AsyncAdmin withDeadlineAfter(Duration timeout) {
     return new DefaultAsyncAdmin(

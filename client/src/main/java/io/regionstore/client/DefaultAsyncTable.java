@@ -46,6 +46,10 @@ final class DefaultAsyncTable implements AsyncTable {
         this, tableScope.withDeadlineAfter(timeout, context.loop.getMonotonicNanos()));
   }
 
+  AsyncTable withGuard(AttemptGuard guard) {
+    return new DefaultAsyncTable(this, tableScope.withGuard(guard));
+  }
+
   @Override
   public String getName() {
     return router.tableName;

@@ -59,6 +59,16 @@ final class DefaultClient implements GatewayClient {
   }
 
   @Override
+  public AsyncTable getGuardedTable(String name, AttemptGuard guard) {
+    return ((DefaultAsyncTable) getAsyncTable(name)).withGuard(guard);
+  }
+
+  @Override
+  public AsyncAdmin getGuardedAdmin(AttemptGuard guard) {
+    return admin.withGuard(guard);
+  }
+
+  @Override
   public RowSetReader createRowSetReader(AsyncTable table) {
     return ((DefaultAsyncTable) table).createRowSetReader();
   }

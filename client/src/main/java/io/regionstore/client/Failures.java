@@ -1,6 +1,7 @@
 package io.regionstore.client;
 
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ErrorMessages;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 
@@ -36,6 +37,20 @@ final class Failures {
   static String getMessage(Throwable failure) {
     Throwable cause = Futures.unwrap(failure);
     return cause instanceof StoreException ? String.valueOf(cause.getMessage()) : cause.toString();
+  }
+
+  /** Returns {@code failure} with a bounded message, since a batch holds a failure per row. */
+  static RegionStoreException abbreviateFailure(RegionStoreException failure) {
+    String message = ErrorMessages.abbreviateText(getMessage(failure));
+    if (message.equals(failure.getMessage())) {
+      return failure;
+    }
+    if (failure instanceof InvalidRequestException invalid) {
+      return new InvalidRequestException(invalid.getCode(), invalid.getReason(), message, null);
+    }
+    return failure instanceof OutcomeUnknownException
+        ? new OutcomeUnknownException(message, null)
+        : new RequestRefusedException(failure.getCode(), message, null);
   }
 
   /**

@@ -12,6 +12,12 @@ public interface GatewayClient extends RegionStoreClient {
     return new DefaultClient(environment, transport, options, () -> {});
   }
 
+  /** Returns a view of a table whose operations consult {@code guard} before each attempt. */
+  AsyncTable getGuardedTable(String name, AttemptGuard guard);
+
+  /** As {@link #getGuardedTable}, for administrative calls. */
+  AsyncAdmin getGuardedAdmin(AttemptGuard guard);
+
   /** Returns a reader with the deadline of {@code table}, which must belong to this client. */
   RowSetReader createRowSetReader(AsyncTable table);
 

@@ -33,7 +33,7 @@ public final class InvalidRequestException extends RegionStoreException {
     this(code, Reason.OTHER, message, cause);
   }
 
-  private InvalidRequestException(
+  InvalidRequestException(
       ErrorCode code, Reason reason, String message, @Nullable Throwable cause) {
     super(code, message, cause);
     this.reason = reason;

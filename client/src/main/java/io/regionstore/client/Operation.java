@@ -3,6 +3,7 @@ package io.regionstore.client;
 import io.regionstore.client.OperationIdGenerator.OperationId;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.rpc.Address;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ abstract class Operation {
 
   /** Why the latest attempt or lookup failed. */
   @Nullable String retryCause;
+
+  /** Since when the operation has waited for an available region. Empty during an overload. */
+  OptionalLong unavailableSinceNanos = OptionalLong.empty();
 
   // The links of OperationList.
   @Nullable Operation older;

@@ -25,6 +25,9 @@ final class RequestGrouper<O extends Operation> {
   /** Below this size, a request's system calls cost more than its rows. */
   private static final int SMALL_REQUEST_BYTES = 4 << 10;
 
+  /** A write request expires with its earliest deadline, so only similar timeouts share one. */
+  private record GroupKey(Address server, int timeoutClass) {}
+
   private final class Group {
     final Schema schema;
     final List<O> operations = new ArrayList<>();
@@ -39,8 +42,8 @@ final class RequestGrouper<O extends Operation> {
   private final RequestSender<O> sender;
   private final ToLongFunction<Address> lingerNanosByServer;
   private final int maxRequestBytes;
-  private final Map<Address, Group> firstAttemptGroups = new LinkedHashMap<>();
-  private final Map<Address, Group> retryGroups = new LinkedHashMap<>();
+  private final Map<GroupKey, Group> firstAttemptGroups = new LinkedHashMap<>();
+  private final Map<GroupKey, Group> retryGroups = new LinkedHashMap<>();
 
   RequestGrouper(EventLoop loop, RequestSender<O> sender) {
     this(loop, sender, server -> 0);
@@ -65,35 +68,41 @@ final class RequestGrouper<O extends Operation> {
 
   @SuppressWarnings("ReferenceEquality") // Each schema version has one instance.
   void add(Schema schema, Address server, O operation, int sizeBytes) {
-    Map<Address, Group> openGroups =
+    Map<GroupKey, Group> openGroups =
         operation.retryCause == null ? firstAttemptGroups : retryGroups;
-    Group group = openGroups.get(server);
+    var key =
+        new GroupKey(
+            server,
+            operation.isWrite()
+                ? RetryTiming.classifyTimeout(operation.deadlineNanos - operation.startNanos)
+                : 0);
+    Group group = openGroups.get(key);
     if (group == null || group.schema != schema || group.sizeBytes + sizeBytes > maxRequestBytes) {
       var newGroup = new Group(schema);
-      openGroups.put(server, newGroup);
-      loop.execute(() -> sendOrLinger(openGroups, server, newGroup));
+      openGroups.put(key, newGroup);
+      loop.execute(() -> sendOrLinger(openGroups, key, newGroup));
       group = newGroup;
     }
     group.operations.add(operation);
     group.sizeBytes += sizeBytes;
   }
 
-  private void sendOrLinger(Map<Address, Group> openGroups, Address server, Group group) {
+  private void sendOrLinger(Map<GroupKey, Group> openGroups, GroupKey key, Group group) {
     long lingerNanos =
-        group.sizeBytes < SMALL_REQUEST_BYTES ? lingerNanosByServer.applyAsLong(server) : 0;
+        group.sizeBytes < SMALL_REQUEST_BYTES ? lingerNanosByServer.applyAsLong(key.server()) : 0;
     if (lingerNanos > 0) {
-      loop.schedule(Duration.ofNanos(lingerNanos), () -> sendGroup(openGroups, server, group));
+      loop.schedule(Duration.ofNanos(lingerNanos), () -> sendGroup(openGroups, key, group));
     } else {
-      sendGroup(openGroups, server, group);
+      sendGroup(openGroups, key, group);
     }
   }
 
-  private void sendGroup(Map<Address, Group> openGroups, Address server, Group group) {
-    openGroups.remove(server, group);
+  private void sendGroup(Map<GroupKey, Group> openGroups, GroupKey key, Group group) {
+    openGroups.remove(key, group);
     // An operation that has been reported as rejected meanwhile must not be sent.
     group.operations.removeIf(operation -> operation.isFinished);
     if (!group.operations.isEmpty()) {
-      sender.sendRequest(group.schema, server, group.operations, group.sizeBytes);
+      sender.sendRequest(group.schema, key.server(), group.operations, group.sizeBytes);
     }
   }
 }

@@ -2,11 +2,14 @@ package io.regionstore.client;
 
 import io.regionstore.protocol.Rejection;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ErrorMessages;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Decides what follows an attempt that was rejected or failed. */
 final class RetryPolicy {
@@ -23,13 +26,15 @@ final class RetryPolicy {
       router.locator.addLocation(rejection.getLocation());
     }
     List<? extends Operation> operations = call.releaseRejected(rejection);
-    String detail = rejection.getMessage().isEmpty() ? "" : " (" + rejection.getMessage() + ")";
+    String message = ErrorMessages.abbreviateText(rejection.getMessage());
+    String detail = message.isEmpty() ? "" : " (" + message + ")";
     String cause = call.server + " responded with " + rejection.getReason() + detail;
     operations.forEach(operation -> operation.retryCause = cause);
     switch (rejection.getReason()) {
       case NOT_SERVING -> operations.forEach(operation -> relocate(operation, call.server));
       case STALE_SCHEMA -> operations.forEach(router.locator::awaitLookup);
       case OVERLOADED -> {
+        operations.forEach(operation -> operation.unavailableSinceNanos = OptionalLong.empty());
         if (operations.size() == call.operations.size()) {
           call.overloadDelay = getStatedDelay(rejection);
         }
@@ -37,8 +42,7 @@ final class RetryPolicy {
       }
       case INVALID ->
           operations.forEach(
-              operation ->
-                  router.fail(operation, ErrorCode.INVALID_ARGUMENT, rejection.getMessage()));
+              operation -> router.fail(operation, ErrorCode.INVALID_ARGUMENT, message));
       case STALE_OPERATION_ID -> {
         operations.forEach(operation -> renewId(operation, rejection));
         backOff(operations, rejection, RetryTiming.MAX_BACKOFF_NANOS);
@@ -53,7 +57,9 @@ final class RetryPolicy {
   void handleCallFailure(Call<?> call, Throwable failure) {
     ErrorCode code = StoreException.getCode(failure);
     String cause = Failures.getMessage(failure);
-    if (code == ErrorCode.CONNECTION_REFUSED || code == ErrorCode.UNAVAILABLE) {
+    if (CurrentCaller.isExpiryError(failure)) {
+      router.unreachableServers.recordResponse(call.server);
+    } else if (code == ErrorCode.CONNECTION_REFUSED || code == ErrorCode.UNAVAILABLE) {
       router.unreachableServers.recordFailure(call.server, cause);
     }
     long nowNanos = context.loop.getMonotonicNanos();

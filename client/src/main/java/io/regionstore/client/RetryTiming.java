@@ -49,6 +49,14 @@ final class RetryTiming {
         Math.min(MAX_TARGET_LATENCY_NANOS, operationTimeoutNanos / TARGET_LATENCIES_PER_TIMEOUT));
   }
 
+  /**
+   * Returns a number that timeouts share only if they differ by less than a factor of 4, or are
+   * both about as long as an attempt, or longer.
+   */
+  static int classifyTimeout(long timeoutNanos) {
+    return Long.numberOfLeadingZeros(Math.min(timeoutNanos, MIN_ATTEMPT_TIMEOUT_NANOS)) / 2;
+  }
+
   long getElapsedNanos(long startNanos) {
     return loop.getMonotonicNanos() - startNanos;
   }

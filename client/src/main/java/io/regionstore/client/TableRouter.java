@@ -3,7 +3,11 @@ package io.regionstore.client;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries each {@link Operation} of one table from its start to exactly one outcome.
@@ -68,7 +72,7 @@ final class TableRouter {
 
   /** Makes the next attempt of {@code operation}, after a lookup if it needs one. */
   void route(Operation operation) {
-    if (operation.isFinished) {
+    if (operation.isFinished || failIfDenied(operation)) {
       return;
     }
     Schema schema = locator.getSchema();
@@ -80,6 +84,12 @@ final class TableRouter {
     } else if (operation.scope.deadlineNanos().isPresent()
         && context.timing.getElapsedNanos(operation.deadlineNanos) >= 0) {
       failAsExpired(operation);
+    } else if (shouldShed(operation, owner)) {
+      fail(
+          operation,
+          ErrorCode.UNAVAILABLE,
+          "the row's region is unavailable, and other writes need the memory of this one: "
+              + Objects.requireNonNullElse(operation.retryCause, "no owner of the key is known"));
     } else if (schema == null || owner == null) {
       locator.awaitLookup(operation);
     } else if (operation.attemptSchema != null
@@ -103,6 +113,7 @@ final class TableRouter {
     operation.retireId();
     operation.call = null;
     unfinishedOperations.remove(operation);
+    unreachableServers.releaseProbe(operation);
   }
 
   /** Ends {@code operation} with a failure, unless it has finished. */
@@ -132,7 +143,7 @@ final class TableRouter {
     } else if (nowNanos - operation.deadlineNanos >= 0) {
       failAsExpired(operation);
     }
-    return operation.isFinished;
+    return operation.isFinished || failIfDenied(operation);
   }
 
   /** Ends the unfinished {@code operation}, which cannot complete by its deadline. */
@@ -147,6 +158,28 @@ final class TableRouter {
     for (Operation oldest; (oldest = unfinishedOperations.getOldest()) != null; ) {
       fail(oldest, ErrorCode.UNAVAILABLE, ClientContext.CLOSED_MESSAGE);
     }
+  }
+
+  private boolean failIfDenied(Operation operation) {
+    StoreException denial = operation.scope.guard().findDenial();
+    if (denial != null) {
+      fail(operation, denial.getCode(), Failures.getMessage(denial));
+    }
+    return denial != null;
+  }
+
+  /** An ambiguous write continues, since only a retry can determine its outcome. */
+  private boolean shouldShed(Operation operation, @Nullable Address owner) {
+    if (!operation.isWrite()
+        || operation.isAmbiguous
+        || (owner != null && operation.retryCause == null)) {
+      operation.unavailableSinceNanos = OptionalLong.empty();
+      return false;
+    }
+    long nowNanos = context.loop.getMonotonicNanos();
+    long sinceNanos = operation.unavailableSinceNanos.orElse(nowNanos);
+    operation.unavailableSinceNanos = OptionalLong.of(sinceNanos);
+    return operation.scope.guard().shouldShedWrite(nowNanos - sinceNanos);
   }
 
   private void sendAttempt(Operation operation, Schema schema, Address owner) {

@@ -3,7 +3,6 @@ package io.regionstore.client;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.client.OperationIdGenerator.OperationId;
-import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.RowEntryCursor;
@@ -69,8 +68,7 @@ final class TableWriter {
     @Override
     void sendAttempt(Schema schema, Address owner) {
       if (mutation.length() == 0) {
-        throw new InvalidRequestException(
-            "the mutation of row '" + ByteText.format(key) + "' has no changes");
+        throw new InvalidRequestException("the row mutation has no changes");
       }
       long delayNanos =
           notBeforeNanos == null ? 0 : -router.context.timing.getElapsedNanos(notBeforeNanos);
@@ -85,7 +83,7 @@ final class TableWriter {
 
     @Override
     void reportFailure(RegionStoreException failure) {
-      listener.handleOutcome(this, failure);
+      listener.handleOutcome(this, Failures.abbreviateFailure(failure));
     }
   }
 

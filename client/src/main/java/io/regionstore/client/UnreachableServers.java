@@ -5,6 +5,7 @@ import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The servers whose last call failed without being handled. Such a server gets one operation at a
@@ -12,13 +13,13 @@ import java.util.Map;
  * saturates the client, and a server that is starting.
  */
 final class UnreachableServers {
-  /** A probe without an outcome, such as a cancelled one, ends the outage after this long. */
+  /** A probe without an outcome ends the outage after this long. */
   private static final long EXPIRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final class Outage {
     final String cause;
     final long lastFailureNanos;
-    boolean hasProbe;
+    @Nullable Operation probe;
 
     Outage(String cause, long lastFailureNanos) {
       this.cause = cause;
@@ -50,9 +51,22 @@ final class UnreachableServers {
       return true;
     }
     operation.retryCause = outage.cause;
-    boolean isProbe = !outage.hasProbe;
-    outage.hasProbe = true;
-    return isProbe;
+    if (outage.probe == null) {
+      outage.probe = operation;
+    }
+    return operation.equals(outage.probe);
+  }
+
+  /** Admits the next probe if the finished {@code operation} was one, such as an expired one. */
+  void releaseProbe(Operation operation) {
+    if (outagesByServer.isEmpty()) {
+      return;
+    }
+    for (Outage outage : outagesByServer.values()) {
+      if (operation.equals(outage.probe)) {
+        outage.probe = null;
+      }
+    }
   }
 
   void removeExpiredOutages() {

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.WriteResponse;
+import io.regionstore.rpc.CurrentCaller;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +40,85 @@ class RetryTest extends SimulatedClientTest {
     await(putValue("row", "later"));
     runForMillis(1000);
     assertThat(cluster.listValues("row")).containsExactly("later");
+  }
+
+  @Test
+  void boundsTheFailureOfEachRow() {
+    writeRows(1);
+    String longText = "x".repeat(10_000);
+    var rejection = Rejection.newBuilder().setReason(Rejection.Reason.INVALID).setMessage(longText);
+    firstServer.serve(
+        DataMethods.WRITE, _ -> WriteResponse.newBuilder().addRejections(rejection).build());
+
+    BatchResult result =
+        await(
+            table.mutateBatch(
+                List.of(
+                    RowMutation.create(new byte[1_000]),
+                    RowMutation.create("family").deleteFamily(longText),
+                    createMutation("rejected", "value"))));
+
+    assertThat(result.failures())
+        .hasSize(3)
+        .map(RowFailure::cause)
+        .allSatisfy(
+            failure -> {
+              assertThat(failure).isInstanceOf(InvalidRequestException.class).hasNoCause();
+              assertThat(failure.getMessage()).hasSizeLessThanOrEqualTo(500);
+            });
+  }
+
+  @Test
+  void sendsOtherOperationsAtOnceAfterRequestExpiresAtServer() {
+    writeRows(1);
+    firstServer.serve(
+        DataMethods.UPDATE,
+        _ -> {
+          throw CurrentCaller.createExpiryError();
+        });
+    var increment = table.withDeadlineAfter(Duration.ofMillis(20)).increment("row", "f", "q", 1);
+    assertThatThrownBy(() -> await(increment)).isInstanceOf(RegionStoreException.class);
+    runForMillis(100);
+    int lookupCount = cluster.lookupCount;
+
+    writeRows(10);
+
+    assertThat(cluster.lookupCount).isEqualTo(lookupCount);
+  }
+
+  @Test
+  void sendsWriteWithShortDeadlineInSeparateRequest() {
+    writeRows(1);
+    firstServer.writeRequests.clear();
+
+    await(
+        CompletableFuture.allOf(
+            putValue("first", "value"),
+            table.withDeadlineAfter(Duration.ofMillis(100)).put("short", "f", "q", "value"),
+            table.withDeadlineAfter(Duration.ofSeconds(20)).put("long", "f", "q", "value")));
+
+    assertThat(firstServer.writeRequests).hasSize(2);
+  }
+
+  @Test
+  void admitsNextProbeAfterProbeEndsWithoutBeingSent() {
+    writeRows(1);
+    firstServer.serve(
+        DataMethods.UPDATE,
+        _ -> {
+          throw new StoreException(ErrorCode.UNAVAILABLE, "injected");
+        });
+    CompletableFuture<Long> increment = table.increment("row", "f", "q", 1);
+    runForMillis(20);
+    increment.cancel(false);
+    runForMillis(100);
+    var invalidProbe = table.mutate(RowMutation.create("row"));
+    assertThatThrownBy(() -> awaitWithinMillis(invalidProbe, 100))
+        .isInstanceOf(InvalidRequestException.class);
+
+    awaitWithinMillis(putValue("row", "value"), 100);
+
+    assertThat(cluster.listValues("row")).containsExactly("value");
   }
 
   @Test

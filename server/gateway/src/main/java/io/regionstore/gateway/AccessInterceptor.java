@@ -27,11 +27,14 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerTransportFilter;
+import io.regionstore.client.AttemptGuard;
 import io.regionstore.security.AccessControl;
 import io.regionstore.security.Caller;
 import io.regionstore.security.ClientRights;
 import io.regionstore.security.Right;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
@@ -44,6 +47,10 @@ final class AccessInterceptor extends ServerTransportFilter implements ServerInt
   private static final Attributes.Key<Caller> CONNECTION_CALLER = Attributes.Key.create("caller");
   private static final Context.Key<Caller> CURRENT_CALLER = Context.key("caller");
 
+  /** The context of a call precedes its request, which determines the guard. */
+  private static final Context.Key<AtomicReference<AttemptGuard>> CURRENT_GUARD =
+      Context.key("guard");
+
   private final AccessControl accessControl;
 
   AccessInterceptor(AccessControl accessControl) {
@@ -54,6 +61,12 @@ final class AccessInterceptor extends ServerTransportFilter implements ServerInt
   static ClientRights getCurrentRights() {
     Caller caller = CURRENT_CALLER.get();
     return caller == null ? ClientRights.UNRESTRICTED : caller.getRights();
+  }
+
+  /** Returns the guard for the operations of the call whose handler is running. */
+  static AttemptGuard getCurrentGuard() {
+    AtomicReference<AttemptGuard> guardHolder = CURRENT_GUARD.get();
+    return guardHolder == null ? AttemptGuard.NONE : requireNonNull(guardHolder.get());
   }
 
   /** Returns the name of the authenticated client of {@code call}, or an empty string. */
@@ -81,47 +94,60 @@ final class AccessInterceptor extends ServerTransportFilter implements ServerInt
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     Caller caller = requireNonNull(call.getAttributes().get(CONNECTION_CALLER));
     var _ = caller.getRights(); // Denies a client without rights before its request is parsed.
+    var guardHolder = new AtomicReference<>(AttemptGuard.NONE);
     return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(
         Contexts.interceptCall(
-            Context.current().withValue(CURRENT_CALLER, caller), call, headers, next)) {
+            Context.current().withValues(CURRENT_CALLER, caller, CURRENT_GUARD, guardHolder),
+            call,
+            headers,
+            next)) {
       @Override
       public void onMessage(Q request) {
-        checkRequest(caller.getRights(), request); // RejectionInterceptor reports a denial.
+        var authorization = new CallAuthorization(caller, createRightsCheck(request));
+        authorization.checkRights(); // RejectionInterceptor reports a denial.
+        guardHolder.set(authorization);
         super.onMessage(request);
       }
     };
   }
 
-  private static void checkRequest(ClientRights rights, Object message) {
-    switch (message) {
-      case ReadRowsRequest request -> checkRights(rights, request.getTableName(), Right.READ);
-      case SampleRowKeysRequest request -> checkRights(rights, request.getTableName());
-      case MutateRowRequest request -> checkRights(rights, request.getTableName(), Right.WRITE);
-      case MutateRowsRequest request -> checkRights(rights, request.getTableName(), Right.WRITE);
+  /** The result does not refer to {@code message}, which may be large. */
+  private static Consumer<ClientRights> createRightsCheck(Object message) {
+    return switch (message) {
+      case ReadRowsRequest request -> createTableCheck(request.getTableName(), Right.READ);
+      case SampleRowKeysRequest request -> createTableCheck(request.getTableName());
+      case MutateRowRequest request -> createTableCheck(request.getTableName(), Right.WRITE);
+      case MutateRowsRequest request -> createTableCheck(request.getTableName(), Right.WRITE);
       case CheckAndMutateRowRequest request ->
-          checkRights(rights, request.getTableName(), Right.READ, Right.WRITE);
+          createTableCheck(request.getTableName(), Right.READ, Right.WRITE);
       case ReadModifyWriteRowRequest request ->
-          checkRights(rights, request.getTableName(), Right.READ, Right.WRITE);
-      case GetTableRequest request -> checkRights(rights, request.getName());
-      case GenerateConsistencyTokenRequest request -> checkRights(rights, request.getName());
-      case CheckConsistencyRequest request -> checkRights(rights, request.getName());
-      case ModifyColumnFamiliesRequest request ->
-          checkRights(rights, request.getName(), Right.ADMIN);
-      case DropRowRangeRequest request -> checkRights(rights, request.getName(), Right.ADMIN);
-      case DeleteTableRequest request -> checkRights(rights, request.getName(), Right.ADMIN);
-      case CreateTableRequest request -> rights.checkRight(Right.ADMIN, request.getTableId());
-      case ListTablesRequest _, PingAndWarmRequest _ -> {} // TableAdminService filters the list.
-      default -> rights.checkRight(Right.ADMIN, ClientRights.ALL_TABLES);
-    }
+          createTableCheck(request.getTableName(), Right.READ, Right.WRITE);
+      case GetTableRequest request -> createTableCheck(request.getName());
+      case GenerateConsistencyTokenRequest request -> createTableCheck(request.getName());
+      case CheckConsistencyRequest request -> createTableCheck(request.getName());
+      case ModifyColumnFamiliesRequest request -> createTableCheck(request.getName(), Right.ADMIN);
+      case DropRowRangeRequest request -> createTableCheck(request.getName(), Right.ADMIN);
+      case DeleteTableRequest request -> createTableCheck(request.getName(), Right.ADMIN);
+      case CreateTableRequest request -> createAdminCheck(request.getTableId());
+      case ListTablesRequest _, PingAndWarmRequest _ ->
+          _ -> {}; // TableAdminService filters the list.
+      default -> createAdminCheck(ClientRights.ALL_TABLES);
+    };
+  }
+
+  private static Consumer<ClientRights> createAdminCheck(String tableName) {
+    return rights -> rights.checkRight(Right.ADMIN, tableName);
   }
 
   /** With no {@code requiredRights}, any right on the table suffices. */
-  private static void checkRights(
-      ClientRights rights, String resourceName, Right... requiredRights) {
+  private static Consumer<ClientRights> createTableCheck(
+      String resourceName, Right... requiredRights) {
     String tableName = ResourceNames.parseTableName(resourceName);
-    rights.checkVisible(tableName);
-    for (Right right : requiredRights) {
-      rights.checkRight(right, tableName);
-    }
+    return rights -> {
+      rights.checkVisible(tableName);
+      for (Right right : requiredRights) {
+        rights.checkRight(right, tableName);
+      }
+    };
   }
 }

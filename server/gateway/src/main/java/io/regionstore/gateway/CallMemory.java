@@ -94,7 +94,9 @@ final class CallMemory {
     return (double) responsePool.getUsedBytes() / responsePool.getCapacityBytes();
   }
 
+  /** A rejected upload must not displace the others until its stream has closed. */
   void releaseRequest() {
+    baseReservation.tryResize(CALL_OVERHEAD_BYTES);
     largeRequestReservation.releaseBytes();
     parsedReservation.releaseBytes();
   }

@@ -117,7 +117,9 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
           Statuses.checkSupported(
               request.getUnknownFields().asMap().isEmpty(), "row_range, or an unknown field,");
           return Calls.cancelWithCall(
-                  Calls.applyDeadline(client.getAsyncAdmin(), AsyncAdmin::withDeadlineAfter)
+                  Calls.applyDeadline(
+                          client.getGuardedAdmin(AccessInterceptor.getCurrentGuard()),
+                          AsyncAdmin::withDeadlineAfter)
                       .listRegions(ResourceNames.parseTableName(request.getTableName())))
               .thenApply(DataMessages::encodeSamples);
         });
@@ -131,7 +133,10 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
 
   /** Returns a view with the deadline of the current gRPC call. */
   private AsyncTable getTable(String resourceName) {
-    AsyncTable table = client.getAsyncTable(ResourceNames.parseTableName(resourceName));
+    AsyncTable table =
+        client.getGuardedTable(
+            ResourceNames.parseTableName(resourceName),
+            new WriteShedder(readResources.memory(), AccessInterceptor.getCurrentGuard()));
     return Calls.applyDeadline(table, AsyncTable::withDeadlineAfter);
   }
 }

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ErrorMessages;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.concurrent.CancellationException;
@@ -14,29 +15,15 @@ import org.slf4j.LoggerFactory;
 final class Statuses {
   private static final Logger LOGGER = LoggerFactory.getLogger(Statuses.class);
 
-  /**
-   * A code point takes up to 12 bytes in a trailer, and gRPC's clients accept 8 KiB of trailers.
-   */
-  private static final int MAX_DESCRIPTION_CODE_POINTS = 500;
-
   private Statuses() {}
 
   /** {@code UNAVAILABLE} means no effect, and {@code DEADLINE_EXCEEDED} an unknown outcome. */
   static Status convertFailure(Throwable failure) {
     Status status = selectStatus(failure);
     String description = status.getDescription();
-    return description == null ? status : status.withDescription(abbreviateText(description));
-  }
-
-  /** Keeps both ends of {@code text}, since a long key or name is usually in its middle. */
-  private static String abbreviateText(String text) {
-    if (text.codePointCount(0, text.length()) <= MAX_DESCRIPTION_CODE_POINTS) {
-      return text;
-    }
-    int halfCount = MAX_DESCRIPTION_CODE_POINTS / 2;
-    return text.substring(0, text.offsetByCodePoints(0, halfCount))
-        + "..."
-        + text.substring(text.offsetByCodePoints(text.length(), -halfCount));
+    return description == null
+        ? status
+        : status.withDescription(ErrorMessages.abbreviateText(description));
   }
 
   private static Status selectStatus(Throwable failure) {

@@ -21,7 +21,7 @@ import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
-import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.GatewayClient;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.security.ClientRights;
 import java.util.List;
@@ -39,9 +39,9 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
    */
   private static final String CONSISTENCY_TOKEN_PREFIX = "consistent:";
 
-  private final RegionStoreClient client;
+  private final GatewayClient client;
 
-  TableAdminService(RegionStoreClient client) {
+  TableAdminService(GatewayClient client) {
     this.client = client;
   }
 
@@ -112,7 +112,9 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
               "expected a non-empty row_key_prefix, or delete_all_data_from_table");
           AsyncTable table =
               Calls.applyDeadline(
-                  client.getAsyncTable(ResourceNames.parseTableName(request.getName())),
+                  client.getGuardedTable(
+                      ResourceNames.parseTableName(request.getName()),
+                      AccessInterceptor.getCurrentGuard()),
                   AsyncTable::withDeadlineAfter);
           return Calls.cancelWithCall(table.deletePrefix(request.getRowKeyPrefix().toByteArray()))
               .thenApply(_ -> Empty.getDefaultInstance());
@@ -160,7 +162,10 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
    */
   private <T> CompletableFuture<T> callAdmin(Function<AsyncAdmin, CompletableFuture<T>> action) {
     return Calls.cancelWithCall(
-        action.apply(Calls.applyDeadline(client.getAsyncAdmin(), AsyncAdmin::withDeadlineAfter)));
+        action.apply(
+            Calls.applyDeadline(
+                client.getGuardedAdmin(AccessInterceptor.getCurrentGuard()),
+                AsyncAdmin::withDeadlineAfter)));
   }
 
   /** Responds with the result of {@code action}, which takes the name of the table. */

@@ -163,6 +163,20 @@ class BoundedCallTest {
   }
 
   @Test
+  void releasesUploadedBytesBeforeStreamCloses() {
+    var call =
+        new CallMemory(
+            memory,
+            RequestLimits.selectLimits(BigtableGrpc.getMutateRowMethod()),
+            new ConnectionUsage());
+    call.reserveUnparsedBytes(100_000);
+
+    call.releaseRequest();
+
+    assertThat(memory.writeCalls.getUsedBytes()).isEqualTo(CallMemory.CALL_OVERHEAD_BYTES);
+  }
+
+  @Test
   void appliesSizeLimitOfMethod() {
     assertThatThrownBy(() -> sendPing("x".repeat(3 << 20)))
         .hasMessageStartingWith("INVALID_ARGUMENT")

@@ -12,7 +12,7 @@ import io.grpc.Server;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.regionstore.client.AsyncAdmin;
-import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.GatewayClient;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,7 +41,7 @@ class TableAdminServiceTest {
   void passesDeadlineAndCancellationToClient(String methodName) throws Exception {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .addService(new TableAdminService(createMock(RegionStoreClient.class)))
+            .addService(new TableAdminService(createMock(GatewayClient.class)))
             .build()
             .start();
     ManagedChannel channel =

@@ -74,6 +74,27 @@ class GatewayMemoryTest {
   }
 
   @Test
+  void reportsMissingMutationInEveryEntryWithBinaryKey() {
+    String suffix = "\u20ac" + "\1".repeat(620);
+    MutateRowsRequest request =
+        createBatch(
+            100_000,
+            index ->
+                index == 0
+                    ? createEntry(0, "absent", ByteString.EMPTY)
+                    : MutateRowsRequest.Entry.newBuilder()
+                        .setRowKey(ByteString.copyFromUtf8(index + suffix))
+                        .build());
+
+    assertThat(GATEWAY.createStub().mutateRows(request))
+        .toIterable()
+        .flatMap(MutateRowsResponse::getEntriesList)
+        .filteredOn(
+            entry -> entry.getStatus().getMessage().equals("the row mutation has no changes"))
+        .hasSize(99_999);
+  }
+
+  @Test
   void keepsStatusCodeOfLongMessage() {
     var request = ReadRowsRequest.newBuilder().setTableName(TABLE_NAME);
     request
