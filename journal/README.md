@@ -207,6 +207,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [The scrubber verified the page cache instead of the disk](scrubber-reads-the-page-cache.md)
 - [A server whose certificate has expired stays ready, and fails the calls that choose it as a seed](server-with-expired-certificate-stays-ready.md)
 - [A server that reaches no coordinator keeps regions whose writes it rejects](server-without-coordinators-keeps-regions.md)
+- [One caller's short deadline stalled the other callers of a client](short-deadline-stalls-other-callers.md)
 - [Large values on a saturated link exhaust direct memory, and servers are declared dead in turn](slow-clients-exhaust-direct-memory.md)
 - [A restarted server confirms a flush that it never made, and a snapshot lacks its rows](snapshot-misses-rows-of-restarted-server.md)
 - [A coordinator never purged the snapshots that had filled its disk](snapshots-keep-coordinator-disk-full.md)
