@@ -16,6 +16,8 @@ The journal starts no relocation that would fill the disk.
 **Second fix.** `ReservingDisk` holds up to 64 MiB in a file. A log's write that finds the disk full shortens it by the write's size and is repeated at once, so a program that keeps writing gets little of it.
 Half is for admitted writes, and half for the master. Store files never use it.
 
+**Regression.** Three reserves on one disk of 700 MiB first left it below `file-server.reserved-space`, so nothing could flush. The file no longer grows across that level.
+
 **Measured.** On mounts of 128 MiB with a reserve of 16 MiB, `cat /dev/zero` filled the disks during an import. Reads, `check`, a restart of all processes and the purge worked, and 15.5 MiB of the reserve were left. With `cat` in a loop and no restart, 10.6 MiB were left.
 
 **Cost.** 64 MiB of each disk, written after the first start. 

@@ -24,14 +24,18 @@ public final class ReservingDisk implements Disk {
   private static final int ATTEMPTS_PER_STEP_SIZE = 4;
 
   private final Disk disk;
+  private final long reservedBytes;
   private final long targetBytes;
   private final long metadataReserveBytes;
 
   /** The size of the file, or 0 before its first access. Written under this object's monitor. */
   private volatile long heldBytes;
 
+  /** The largest size at which this process has left the file on a disk with space, or -1. */
+  private long affordableBytes = -1;
+
   public ReservingDisk(Disk disk, Settings settings) {
-    long reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);
+    this.reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);
     this.disk = disk;
     this.targetBytes = LogSpace.getReserveFileBytes(reservedBytes) / BLOCK_BYTES * BLOCK_BYTES;
     this.metadataReserveBytes = LogSpace.getMetadataReserveBytes(reservedBytes);
@@ -63,7 +67,7 @@ public final class ReservingDisk implements Disk {
 
   /** Brings the file to its full size, as far as that leaves free space. Blocks. */
   void replenishReserve() throws IOException {
-    if (disk.getFreeBytes() <= metadataReserveBytes) {
+    if (measureSpareBytes() < BLOCK_BYTES) {
       return;
     }
     disk.createFile(FILE_NAME);
@@ -119,13 +123,27 @@ public final class ReservingDisk implements Disk {
     return disk.getFreeBytes();
   }
 
+  /**
+   * Returns how far the file may grow. Its growth never makes a disk reject store files, also after
+   * a brief shortage has ended.
+   */
+  private synchronized long measureSpareBytes() throws IOException {
+    long freeBytes = disk.getFreeBytes();
+    long spareBytes = freeBytes - metadataReserveBytes;
+    if (freeBytes >= reservedBytes) {
+      affordableBytes = Math.max(affordableBytes, heldBytes);
+      return spareBytes - reservedBytes;
+    }
+    return affordableBytes < 0 ? spareBytes : Math.min(spareBytes, affordableBytes - heldBytes);
+  }
+
   /** Returns whether the file has grown. */
   private synchronized boolean resizeByOneStep(DiskFile file, byte[] content) throws IOException {
     if (heldBytes > targetBytes) {
       file.truncate(targetBytes);
       heldBytes = targetBytes;
     }
-    long spareBytes = Math.min(targetBytes - heldBytes, disk.getFreeBytes() - metadataReserveBytes);
+    long spareBytes = Math.min(targetBytes - heldBytes, measureSpareBytes());
     int length = Math.clamp(spareBytes, 0, content.length) / BLOCK_BYTES * BLOCK_BYTES;
     if (length > 0) {
       file.write(heldBytes, disk.getTransferBuffer().put(content, 0, length).flip());

@@ -126,6 +126,21 @@ class FullFileServersTest {
   }
 
   @Test
+  void acceptsStoreFilesOnDisksTooSmallForWholeReserve() {
+    script
+        .cluster
+        .getNodes(Node.Role.FILE_SERVER)
+        .forEach(node -> node.getDisk().deleteFile("reserve"));
+    setFreeBytes(19 << 20);
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.put("second", "value");
+
+    script.await(script.admin.flushTable(TABLE));
+
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first", "second");
+  }
+
+  @Test
   void servesReadsAfterRestartWithFullMemtables() {
     int rowCount = restartWithFullMemtables("4MiB");
 
