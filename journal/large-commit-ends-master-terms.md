@@ -27,4 +27,4 @@ The first version of the quicker test used long keys, and passed without the fix
 **Remains.** Each spill adds one reference. Hundreds of spills of one region with the largest references could exceed a commit. That was not reproduced.
 
 **Tests.** The three cases of `LargeCommitTest`, and `LargeClusterTest.rejectsOversizedRowAndKeepsTerm`, failed without the fix. The spill ended 165 terms in a simulated minute.
-`CompactionPolicyTest.mergesManySmallFilesOfOneJob` and `LargeCommitTest.acceptsWritesAfterFlushOfMoreBlocksThanFileLimit` failed without the second fix.
+`CompactionPolicyTest.mergesManySmallFilesOfOneJob` failed without the second fix. `LargeCommitTest.acceptsWritesAfterFlushOfMoreBlocksThanFileLimit` was stopped without a verdict there.

@@ -18,6 +18,7 @@ A server rejects writes before that sum exceeds the space above an eighth of tha
 **Cost.** Flushes are smaller once the free space is below twice the cluster's memtables. File servers on one host count as sharing a disk. Below `file-server.reserved-space`, writes stop earlier.
 
 **What remains.** If another program or an earlier release has taken the space, a replay that fits neither memory nor disk waits, with the regions that open with it. A purge of its table ends that.
+`servesReadsAfterRestartWithoutMemoryOrFreeSpace` is its expected failure.
 
 **Test.** `FullFileServersTest.servesReadsAfterRestartWithFullMemtables` failed before the fix.
 `servesReadsAfterRestartWithTooLittleMemtableMemory` and `recoversAllServersOnOneAfterWritesHaveFilledDisks` failed before the second.

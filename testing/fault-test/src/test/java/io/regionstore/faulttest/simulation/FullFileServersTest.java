@@ -157,6 +157,18 @@ class FullFileServersTest {
     assertCheckAndPurgeSucceed();
   }
 
+  @Test
+  @Tag("expected-failure")
+  void servesReadsAfterRestartWithoutMemoryOrFreeSpace() {
+    int rowCount = restartWithFullMemtables("2MiB");
+    runWithoutFreeSpace(Duration.ofSeconds(30));
+
+    assertThatThrownBy(() -> script.get("first")).hasMessageContaining("timeout");
+
+    setFreeBytes(1 << 30);
+    assertThat(script.scanKeys(Scan.ALL)).hasSize(rowCount);
+  }
+
   /** A value that repeats in one batch takes far less space in the log than in a store file. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -254,7 +254,10 @@ class ScriptedMergeTest {
     script.await(script.admin.flushTable(TABLE));
     List.of(otherServer, owner, otherServer).forEach(server -> script.moveRegion("n", server));
     AsyncTable staleTable = script.openTableWithLocationOf("n");
+    long upperEpoch = script.listRegions().get(1).epoch();
     script.await(startMerge());
+    // Released clients ignore a location whose epoch is below the cached one.
+    assertThat(script.listRegions().getFirst().epoch()).isGreaterThan(upperEpoch);
     assertThat(script.findOwner("n")).isEqualTo(owner);
     script.await(staleTable.put("o", FAMILY, "q", "value"));
     assertThat(script.await(staleTable.scanToList(Scan.ALL.withReverseOrder())))
