@@ -23,6 +23,11 @@ public interface Service {
     return List.of();
   }
 
+  /** Returns whether the process uses TLS with a certificate outside its validity period. */
+  default boolean hasInvalidCertificate() {
+    return false;
+  }
+
   /** Reports the role's own metrics. */
   default void reportMetrics(MetricSink sink) {}
 }

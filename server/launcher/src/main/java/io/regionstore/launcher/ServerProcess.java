@@ -6,6 +6,7 @@ import io.regionstore.monitoring.Monitoring;
 import io.regionstore.monitoring.node.NodeServices;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.regionserver.ShardSettings;
+import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
@@ -80,6 +81,11 @@ public final class ServerProcess {
         new RoleFactory(configuration, runtime, hooks).createRole(accessControl);
     EventLoop loop = target.loop();
     Service service = target.service();
+    Service checkedService =
+        CertificateCheckedService.wrapService(service, accessControl.orElse(null));
+    if (service instanceof ShardedRegionServer regionServer) {
+      regionServer.setCertificateCheck(() -> !checkedService.hasInvalidCertificate());
+    }
     if (configuration.role() != Role.COORDINATOR && configuration.role() != Role.GATEWAY) {
       Futures.handleOutcome(
           Futures.invokeOn(
@@ -102,7 +108,7 @@ public final class ServerProcess {
     loop.execute(
         () ->
             startNodeHeartbeats(
-                identity, configuration, loop, target.transport(), service, accessControl));
+                identity, configuration, loop, target.transport(), checkedService, accessControl));
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> stopService(service, loop, runtime, stopTimeout), "shutdown"));
@@ -156,7 +162,7 @@ public final class ServerProcess {
         loop,
         transport,
         identity,
-        CertificateCheckedService.wrapService(service, accessControl.orElse(null)),
+        service,
         () -> accessControl.map(AccessControl::getEnforcedVersion).orElse(OptionalLong.empty()),
         receivers);
   }

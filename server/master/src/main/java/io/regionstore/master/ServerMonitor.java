@@ -68,6 +68,7 @@ final class ServerMonitor {
   private final Duration heartbeatTimeout;
   private final FailureDetector detector;
   private final ConnectivityDetector connectivity;
+  private final InvalidCertificateDetector certificates = new InvalidCertificateDetector();
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
   private long totalMemtableBytes;
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
@@ -175,8 +176,13 @@ final class ServerMonitor {
         .values();
   }
 
-  /** Returns the joined servers that are healthy and whose process is not draining, in id order. */
+  /** Returns the healthy servers that new clients can reach, or all if there is none, by id. */
   List<ServerSession> listAssignableServers() {
+    return InvalidCertificateDetector.preferValidCertificates(listHealthyServers());
+  }
+
+  /** Returns the joined servers that are healthy and whose process is not draining, in id order. */
+  private List<ServerSession> listHealthyServers() {
     Set<String> drainingAddresses =
         sessionsById.values().stream()
             .filter(session -> session.isDraining)
@@ -404,6 +410,9 @@ final class ServerMonitor {
         .detectFailures(listJoinedServers())
         .forEach(
             serverId -> declareDead(serverId, "it cannot call the coordinators or the master"));
+    certificates
+        .detectFailures(listJoinedServers(), listHealthyServers(), store.getState(), nowNanos)
+        .forEach(serverId -> declareDead(serverId, "its certificate is not valid"));
     publisher.publishServers(
         sessionsById.values().stream().filter(this::mayBeServing).map(session -> session.record));
     for (ServerSession session : List.copyOf(sessionsById.values())) {
@@ -488,6 +497,7 @@ final class ServerMonitor {
     session.isNewProcess = response.getIsNewProcess();
     session.isWarmingUp = response.getIsWarmingUp();
     session.isDisconnected = response.getIsDisconnected();
+    session.hasInvalidCertificate = response.getHasInvalidCertificate();
     if (!MapPropagator.hasLargeUpdate(request)) {
       session.latency.recordRoundTrip(nowNanos - sendNanos);
     }

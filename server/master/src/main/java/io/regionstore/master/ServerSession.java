@@ -33,6 +33,7 @@ final class ServerSession {
   boolean isNewProcess;
   boolean isWarmingUp;
   boolean isDisconnected;
+  boolean hasInvalidCertificate;
   int liveFileServerCount;
 
   /** From the last heartbeat response. */

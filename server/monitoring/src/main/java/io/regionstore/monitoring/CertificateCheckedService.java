@@ -43,6 +43,11 @@ public record CertificateCheckedService(Service delegate, Credential credential)
   }
 
   @Override
+  public boolean hasInvalidCertificate() {
+    return credential.findValidityError().isPresent();
+  }
+
+  @Override
   public void reportMetrics(MetricSink sink) {
     delegate.reportMetrics(sink);
   }

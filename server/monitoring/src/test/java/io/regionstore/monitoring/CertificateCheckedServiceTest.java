@@ -42,6 +42,10 @@ class CertificateCheckedServiceTest {
     await().forever().until(() -> Instant.now().isAfter(expiry));
 
     assertThat(new CertificateCheckedService(READY_SERVICE, valid).findUnreadyReason()).isEmpty();
+    assertThat(new CertificateCheckedService(READY_SERVICE, valid).hasInvalidCertificate())
+        .isFalse();
+    assertThat(new CertificateCheckedService(READY_SERVICE, expiring).hasInvalidCertificate())
+        .isTrue();
     assertThat(new CertificateCheckedService(READY_SERVICE, expiring).findUnreadyReason())
         .hasValueSatisfying(reason -> assertThat(reason).contains("expired at " + expiry));
   }

@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,6 +105,7 @@ public final class RegionServer implements Service {
   private boolean isDraining;
   private volatile boolean isWarmingUp;
   private volatile boolean hasServedLoad;
+  private volatile BooleanSupplier hasValidCertificate = () -> true;
 
   public RegionServer(ProcessContext process) {
     this.process = process;
@@ -197,6 +199,11 @@ public final class RegionServer implements Service {
     RegionHost.warmUpReplay(process, fileService);
   }
 
+  /** Makes the heartbeats report {@code hasValidCertificate}. May be called from any thread. */
+  public void setCertificateCheck(BooleanSupplier hasValidCertificate) {
+    this.hasValidCertificate = hasValidCertificate;
+  }
+
   /** May be called from any thread. */
   void setWarmingUp(boolean isWarmingUp) {
     this.isWarmingUp = isWarmingUp;
@@ -229,6 +236,11 @@ public final class RegionServer implements Service {
     return membership instanceof Joined && cluster.getMapVersion() > 0
         ? Optional.empty()
         : Optional.of("it is joining the cluster");
+  }
+
+  @Override
+  public boolean hasInvalidCertificate() {
+    return !hasValidCertificate.getAsBoolean();
   }
 
   @Override
@@ -345,6 +357,7 @@ public final class RegionServer implements Service {
             !isDraining
                 && (coordinationProbe.hasOutageLongerThan(PROBE_TIMEOUT)
                     || masterProbe.hasOutageLongerThan(PROBE_TIMEOUT)))
+        .setHasInvalidCertificate(hasInvalidCertificate())
         .setLiveFileServerCount(
             request.getIsReportRequested() ? fileService.getLiveFileServerCount() : 0)
         .setIsNewProcess(isNewProcess)

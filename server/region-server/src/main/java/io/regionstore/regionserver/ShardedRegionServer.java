@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,11 @@ public final class ShardedRegionServer implements Service {
     } finally {
       shards.forEach(shard -> shard.server.setWarmingUp(false));
     }
+  }
+
+  /** See {@link RegionServer#setCertificateCheck}. Each shard calls the check on its own loop. */
+  public void setCertificateCheck(BooleanSupplier hasValidCertificate) {
+    shards.forEach(shard -> shard.server.setCertificateCheck(hasValidCertificate));
   }
 
   /** Returns whether a shard has had a substantial request rate. May be called from any thread. */

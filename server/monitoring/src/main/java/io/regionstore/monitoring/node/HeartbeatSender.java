@@ -74,6 +74,7 @@ final class HeartbeatSender {
             .setStartNanos(startNanos)
             .setSequenceNumber(lastHeartbeat.getSequenceNumber())
             .setUnreadyReason(NodeWaits.findUnreadyReason(service).orElse(""))
+            .setHasInvalidCertificate(service.hasInvalidCertificate())
             .addAllAwaitedNodeNames(service.getAwaitedNodeNames());
     policyVersion.get().ifPresent(heartbeat::setPolicyVersion);
     if (!heartbeat.build().equals(lastHeartbeat)

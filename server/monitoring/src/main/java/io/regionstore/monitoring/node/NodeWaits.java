@@ -3,6 +3,7 @@ package io.regionstore.monitoring.node;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
+import io.regionstore.protocol.NodeRole;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
@@ -42,7 +43,7 @@ public final class NodeWaits {
     }
   }
 
-  /** Returns one description per awaited node, and one if too few coordinators run for a quorum. */
+  /** Describes each awaited node, a lost quorum, and the lack of a reachable region server. */
   static List<String> describeWaits(Liveness liveness, List<NodeRecord> records) {
     var descriptions = new ArrayList<String>();
     if (!liveness.hasCoordinatorMajority()) {
@@ -57,7 +58,25 @@ public final class NodeWaits {
     liveness.getAwaitedNodes().values().stream()
         .filter(node -> !liveness.isReady(node.getName()))
         .forEach(node -> descriptions.add(describeWait(node, liveness)));
+    descriptions.addAll(describeInvalidCertificates(liveness));
     return descriptions;
+  }
+
+  /** Region servers with invalid certificates keep their regions if no other one runs. */
+  private static List<String> describeInvalidCertificates(Liveness liveness) {
+    List<NodeHeartbeat> regionServers =
+        liveness.heartbeatsByName().values().stream()
+            .filter(heartbeat -> heartbeat.getIdentity().getRole() == NodeRole.REGION_SERVER)
+            .toList();
+    if (!regionServers.stream().allMatch(NodeHeartbeat::getHasInvalidCertificate)) {
+      return List.of();
+    }
+    return regionServers.stream()
+        .map(
+            heartbeat ->
+                "no region server accepts new connections. %s is not ready: %s"
+                    .formatted(heartbeat.getIdentity().getName(), heartbeat.getUnreadyReason()))
+        .toList();
   }
 
   private static String describeWait(NodeIdentity node, Liveness liveness) {

@@ -23,10 +23,12 @@ import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -67,6 +69,7 @@ abstract class NodeClusterFixture {
   final Map<String, Master> mastersByName = new HashMap<>();
   final Map<String, ClusterHistory> historiesByName = new HashMap<>();
   final Map<String, Long> policyVersionsByName = new HashMap<>();
+  final Set<String> invalidCertificateNames = new HashSet<>();
   RegionStoreClient client;
   AsyncAdmin admin;
   private boolean hasQuorum = true;
@@ -109,6 +112,9 @@ abstract class NodeClusterFixture {
         };
     if (service instanceof Master master) {
       mastersByName.put(nodeName, master);
+    }
+    if (service instanceof RegionServer server) {
+      server.setCertificateCheck(() -> !invalidCertificateNames.contains(nodeName));
     }
     Futures.logFailure(service.start(), "starting " + nodeName);
     if (role == NodeRole.COORDINATOR) {

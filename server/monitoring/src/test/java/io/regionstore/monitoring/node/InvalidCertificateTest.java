@@ -1,0 +1,82 @@
+package io.regionstore.monitoring.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.RegionInfo;
+import io.regionstore.client.TableDefinition;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Region servers that keep their open connections, but whose certificates have expired. */
+class InvalidCertificateTest extends NodeClusterFixture {
+  private static final String TABLE = "table";
+  private static final List<String> SERVER_NAMES = List.of("region-server-1", "region-server-2");
+
+  private String ownerName;
+  private String otherName;
+
+  @BeforeEach
+  void createTable() {
+    await(admin.createTable(TableDefinition.create(TABLE).withFamily("f")));
+    await(client.getAsyncTable(TABLE).put("key", "f", "q", "value"));
+    ownerName = getOwnerName();
+    otherName = SERVER_NAMES.get(1 - SERVER_NAMES.indexOf(ownerName));
+  }
+
+  @Test
+  void reassignsRegionsAndAssignsNoneUntilCertificateIsValid() {
+    invalidCertificateNames.add(ownerName);
+    runForSeconds(10);
+
+    assertThat(getOwnerName()).isEqualTo(otherName);
+    assertRowIsReadable();
+    await(admin.createTable(TableDefinition.create("second").withFamily("f")));
+    assertThat(await(admin.listRegions("second")))
+        .extracting(RegionInfo::serverName)
+        .containsExactly(otherName);
+    assertThat(await(admin.checkCluster()).violations()).isEmpty();
+
+    invalidCertificateNames.clear();
+    runForSeconds(1);
+    await(admin.moveRegion(await(admin.listRegions(TABLE)).getFirst().id(), ownerName));
+    assertThat(getOwnerName()).isEqualTo(ownerName);
+  }
+
+  @Test
+  void keepsRegionsAndReportsViolationUntilServerWithValidCertificateJoins() {
+    invalidCertificateNames.addAll(SERVER_NAMES);
+    runForSeconds(60);
+
+    assertThat(getOwnerName()).isEqualTo(ownerName);
+    assertRowIsReadable();
+    assertThat(await(admin.checkCluster()).violations())
+        .hasSize(2)
+        .allMatch(violation -> violation.contains("no region server accepts new connections"));
+
+    startNode("region-server-3");
+    runForSeconds(15);
+    assertThat(getOwnerName()).isEqualTo("region-server-3");
+    assertThat(await(admin.checkCluster()).violations()).isEmpty();
+  }
+
+  @Test
+  void assignsRegionsToServerWithInvalidCertificateIfNoOtherRuns() {
+    invalidCertificateNames.add("region-server-1");
+    runForSeconds(10);
+
+    killNode("region-server-2");
+    runForSeconds(30);
+
+    assertThat(getOwnerName()).isEqualTo("region-server-1");
+    assertRowIsReadable();
+  }
+
+  private String getOwnerName() {
+    return await(admin.listRegions(TABLE)).getFirst().serverName();
+  }
+
+  private void assertRowIsReadable() {
+    assertThat(await(client.getAsyncTable(TABLE).get("key"))).isPresent();
+  }
+}
