@@ -68,6 +68,9 @@ final class MasterElection {
   /** After a pause of this process, the first check can precede the responses that have arrived. */
   private static final int MIN_FAILED_HEALTH_CHECKS = 2;
 
+  /** Longer than the next term needs to fail its first read from a paused file server. */
+  private static final Duration FORMER_WAIT_EXPIRY = Duration.ofSeconds(10);
+
   private sealed interface Role {}
 
   /** Knows the cluster only as far as the last leader has told it. */
@@ -94,6 +97,11 @@ final class MasterElection {
   private long lastResignationNanos;
   private long lastRegistryReadNanos;
   private Consumer<ActiveMaster> activationListener = _ -> {};
+
+  /** What the last activation waited for at its end. A gap between terms would reset the alert. */
+  private Set<String> formerAwaitedNames = Set.of();
+
+  private long lastActivationEndNanos;
 
   /** When the leader's last response stops showing that it holds its term. */
   private long leaderResponseExpiryNanos;
@@ -149,6 +157,15 @@ final class MasterElection {
 
   /** Returns the file servers that the activation, or a recovery in the present term, waits for. */
   Set<String> getAwaitedFileServerNames() {
+    Set<String> names = getAwaitedNamesOfTerm();
+    return names.isEmpty()
+            && !isActiveMasterKnown()
+            && !hasElapsed(lastActivationEndNanos, FORMER_WAIT_EXPIRY)
+        ? formerAwaitedNames
+        : names;
+  }
+
+  private Set<String> getAwaitedNamesOfTerm() {
     return switch (role) {
       case Activating activating -> activating.fileService().getAwaitedServerNames();
       case Active(var master) -> master.fileService.getAwaitedServerNames();
@@ -314,6 +331,10 @@ final class MasterElection {
   private boolean changeRole(Role newRole) {
     if (role instanceof Stopped) {
       return false;
+    }
+    if (role instanceof Activating) {
+      formerAwaitedNames = newRole instanceof Active ? Set.of() : getAwaitedNamesOfTerm();
+      lastActivationEndNanos = loop.getMonotonicNanos();
     }
     role = newRole;
     return true;

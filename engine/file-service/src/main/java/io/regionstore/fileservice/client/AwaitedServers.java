@@ -2,14 +2,20 @@ package io.regionstore.fileservice.client;
 
 import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The absent file servers that the seals of one process wait for. Owned by the event loop. */
+/**
+ * The absent file servers that the seals of one process, or the reads and first log of a master,
+ * wait for. Owned by the event loop.
+ */
 final class AwaitedServers {
   private static final Logger LOGGER = LoggerFactory.getLogger(AwaitedServers.class);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
@@ -19,6 +25,9 @@ final class AwaitedServers {
 
   /** A wait outlasts its last attempt by this long, so that it spans the caller's retries. */
   private static final Duration WAIT_EXPIRY = Duration.ofSeconds(10);
+
+  /** The key of the wait for a file that has no id yet. File ids are positive. */
+  static final long NEW_FILE_ID = 0;
 
   private record Wait(Set<String> serverNames, long startNanos, long lastAttemptNanos) {}
 
@@ -34,7 +43,7 @@ final class AwaitedServers {
     this.loop = loop;
   }
 
-  /** Records that an attempt to seal {@code fileId} lacked the responses of {@code serverNames}. */
+  /** Records that an attempt to use {@code fileId} lacked the responses of {@code serverNames}. */
   void recordWait(long fileId, Set<String> serverNames) {
     long nowNanos = loop.getMonotonicNanos();
     Wait previous = waitsByFileId.get(fileId);
@@ -48,14 +57,30 @@ final class AwaitedServers {
       if (lastWarningNanos == null || nowNanos - lastWarningNanos >= WARNING_INTERVAL.toNanos()) {
         lastWarningNanosByServerName.put(name, nowNanos);
         LOGGER.warn(
-            "waiting for file server {}, which may have the only copy of acknowledged writes to"
-                + " fileId={}. Start it. If its disk is lost, start it with an empty data"
+            "waiting for file server {}, which {}. Start it. If its disk is lost, start it with an empty data"
                 + " directory, or run `regionstore node declare-lost {} --yes`",
             name,
-            fileId,
+            fileId == NEW_FILE_ID
+                ? "may be needed for the quorum of a new log"
+                : "may have the only copy of acknowledged writes to fileId=" + fileId,
             name);
       }
     }
+  }
+
+  /**
+   * Records a wait for those of {@code servers} that are not operational. One that is declared lost
+   * is named only if no other is absent.
+   */
+  void recordWaitForAbsentServers(long fileId, Collection<RemoteServer> servers) {
+    List<RemoteServer> absentServers = servers.stream().filter(it -> !it.isOperational()).toList();
+    boolean areAllLost = absentServers.stream().allMatch(RemoteServer::isDeclaredLost);
+    recordWait(
+        fileId,
+        absentServers.stream()
+            .filter(server -> areAllLost || !server.isDeclaredLost())
+            .map(RemoteServer::getName)
+            .collect(Collectors.toCollection(TreeSet::new)));
   }
 
   /**

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -60,6 +61,10 @@ public final class FileServiceClient implements FileService {
   private final HedgedReader reader;
   private final FinalLengthRecorder finalLengthRecorder;
   private final AwaitedServers awaitedServers;
+
+  /** A master's reads and first log. A repeated seal of a file must not end a wait to read it. */
+  private final AwaitedServers metadataWaits;
+
   private final DeferredDeletions deferredDeletions;
   private final Map<Long, ReplicatedFileWriter> openWriters = new TreeMap<>();
 
@@ -67,6 +72,9 @@ public final class FileServiceClient implements FileService {
   private final LinkedHashMap<Long, Long> finalLengthsByFileId = new LinkedHashMap<>();
 
   private final Map<Long, CompletableFuture<FileRecord>> recoveriesByFileId = new HashMap<>();
+
+  /** Each term of a master has its own client, whose first file is the log of the activation. */
+  private boolean hasChosenReplicaSet;
 
   /** Starts to look for file servers. May be called on any thread. */
   public FileServiceClient(ProcessContext context) {
@@ -85,6 +93,7 @@ public final class FileServiceClient implements FileService {
     this.reader = new HedgedReader(context, directory, cache);
     this.finalLengthRecorder = new FinalLengthRecorder(environment, catalog);
     this.awaitedServers = new AwaitedServers(environment.getEventLoop());
+    this.metadataWaits = new AwaitedServers(environment.getEventLoop());
     this.deferredDeletions = new DeferredDeletions(environment.getEventLoop(), this::deleteFile);
     environment.getEventLoop().execute(directory::start);
   }
@@ -242,7 +251,9 @@ public final class FileServiceClient implements FileService {
 
   @Override
   public Set<String> getAwaitedServerNames() {
-    return awaitedServers.getServerNames();
+    var names = new TreeSet<>(awaitedServers.getServerNames());
+    names.addAll(metadataWaits.getServerNames());
+    return names;
   }
 
   /** Returns every file server that has registered and is not declared lost, sorted by name. */
@@ -298,6 +309,11 @@ public final class FileServiceClient implements FileService {
     List<ServerStatus> servers =
         isSpill ? directory.chooseSpillReplicaSet() : directory.chooseReplicaSet(kind);
     if (servers.size() < FileRecords.WRITE_QUORUM) {
+      if (isMetadata && !hasChosenReplicaSet) {
+        metadataWaits.recordWaitForAbsentServers(
+            AwaitedServers.NEW_FILE_ID,
+            directory.getServers().stream().filter(server -> !server.isDeclaredLost()).toList());
+      }
       String message =
           ("a new file needs file servers with free space in 2 failure domains, but there are %d"
                   + " such domains among %d responsive file servers; see %s")
@@ -307,6 +323,8 @@ public final class FileServiceClient implements FileService {
                   FileServiceSettings.FAILURE_DOMAIN.key());
       return Futures.fail(ErrorCode.UNAVAILABLE, message);
     }
+    hasChosenReplicaSet = true;
+    metadataWaits.endWait(AwaitedServers.NEW_FILE_ID);
     long fileId = environment.getRandom().nextLong(1, Long.MAX_VALUE);
     FileRecord file =
         FileRecord.newBuilder()
@@ -439,8 +457,24 @@ public final class FileServiceClient implements FileService {
                     .formatted(offset, length, fileId, file.getSealedLength()));
           }
           return length > 0 && length <= RangeRequest.MAX_LENGTH
-              ? reader.read(file, new RangeRequest(fileId, offset, length))
+              ? readFromReplicas(file, new RangeRequest(fileId, offset, length))
               : readInPieces(file, fileId, offset, new byte[length]);
+        });
+  }
+
+  /** The check names the servers of other unreadable files, but it needs the metadata to run. */
+  private CompletableFuture<byte[]> readFromReplicas(FileRecord file, RangeRequest range) {
+    CompletableFuture<byte[]> content = reader.read(file, range);
+    if (!isMetadata) {
+      return content;
+    }
+    return content.whenComplete(
+        (_, failure) -> {
+          if (failure == null) {
+            metadataWaits.endWait(range.fileId());
+          } else {
+            metadataWaits.recordWaitForAbsentServers(range.fileId(), directory.getServers(file));
+          }
         });
   }
 
@@ -452,8 +486,8 @@ public final class FileServiceClient implements FileService {
             target::hasRemaining,
             () -> {
               int length = Math.min(target.remaining(), RangeRequest.MAX_LENGTH);
-              return reader
-                  .read(file, new RangeRequest(fileId, offset + target.position(), length))
+              return readFromReplicas(
+                      file, new RangeRequest(fileId, offset + target.position(), length))
                   .thenAccept(target::put);
             })
         .thenApply(_ -> content);
