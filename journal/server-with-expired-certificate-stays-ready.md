@@ -8,7 +8,19 @@
 
 **Cost.** A client with a rejected certificate tries every seed before it reports that.
 
-**Remaining.** Such a server keeps its regions, which only open connections reach. It does not exit, because a cluster's certificates usually expire together,
-and because a step of its clock would then stop it.
-
 **Tests.** `CertificateCheckedServiceTest`, and `HandshakeFailureTest#usesOtherSeedIfOneHasExpiredCertificate`.
+
+## It kept its regions
+
+**Found by** another independent model tester. New clients could not read the regions, while `check` was ok. The master's open connection still carried the heartbeats.
+
+**Fix.** The heartbeats report the invalid certificate. While a healthy server has a valid one, the master assigns such a server nothing, and fences it after 6 s if it owns regions.
+It registers again, and is the last choice. If no region server has a valid certificate, the regions stay, and `check` reports that.
+
+**Rejected.** An exit, because a cluster's certificates usually expire together, and a step of the clock would stop the process. A drain, because a move may need a new connection.
+
+**Cost.** A log replay.
+
+**Remaining.** An active master with an expired certificate keeps its term, and repair does not replace the replicas of such a file server. Both are not ready.
+
+**Test.** `InvalidCertificateTest`.
