@@ -111,6 +111,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [Without a write quorum, `check` hung and the master ran out of heap](check-hangs-without-write-quorum.md)
 - [`check` is ok while an upgraded cluster waits for absent hosts](check-is-ok-while-cluster-waits-for-clocks.md)
 - [`check` passed while a log segment had no copy, or a referenced file was not sealed](check-misses-lost-segments-and-unsealed-files.md)
+- [`check` named every file server as a source of an unavailable file](check-names-servers-without-the-file.md)
 - [`check` reports 0 under-replicated files without counting](check-reports-zero-without-counting.md)
 - [An open client never finds the owner after a cluster returns to a copy of its directories](client-never-finds-owner-after-rollback.md)
 - [A client of an upgraded copy overwrites rows of the original](client-of-upgraded-copy-writes-to-original.md)
@@ -132,6 +133,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A denied undrop, clone or snapshot drop said that the snapshot did not exist](denial-reported-as-missing-snapshot.md)
 - [A deposed server's lookup makes valid writes fail as invalid](deposed-server-lookup-reports-existing-family-as-unknown.md)
 - [One start of the coordinators on empty directories deleted all replicas](empty-coordinators-delete-replicas.md)
+- [A value that a table and its clone had both erased stayed on disk](erasure-misses-file-shared-with-clone.md)
 - [The gateway retries an expired drop, and drops the recreated table](expired-drop-deletes-recreated-table.md)
 - [A failed start kept its raised process counts](failed-start-keeps-process-counts.md)
 - [A file server whose name had a slash ended repair and `check` permanently](file-server-name-with-slash-stops-repair.md)
@@ -171,6 +173,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [Mounting the data and journal devices in two steps made intact disks count as lost](mounting-in-two-steps-loses-disks.md)
 - [A coordinator that was declared lost and moved was listed as down](moved-coordinator-is-listed-as-down.md)
 - [No critical alert fires with two of three file servers down](no-critical-alert-without-file-server-quorum.md)
+- [No tool named the file servers for which a master's activation waited](no-tool-names-servers-that-activation-reads.md)
 - [Google's Node client read corrupt text from values above 1 MiB](node-client-reads-corrupt-text.md)
 - [A read of Google's Node client that reached its deadline succeeded with rows missing](node-read-at-deadline-succeeds-without-rows.md)
 - [A server of an old release joins an upgraded cluster and loses writes](old-server-joins-upgraded-cluster.md)
@@ -219,6 +222,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [After a downtime, puts during a step back expire at the correction](step-back-after-restart-loses-new-puts.md)
 - [A scan of stored keys ignored its filter, columns and time range](stored-keys-ignore-their-filter.md)
 - [A server compacts under an old schema, and deletes rows that a relaxed age limit keeps](takeover-under-stale-schema-deletes-rows.md)
+- [The tarball lacked the upgrade steps](tarball-lacks-changelog.md)
 - [With TLS, a client gives up on a paused seed after 2 s instead of `connectTimeout`](tls-client-ignores-connect-timeout.md)
 - [An undo snapshot is dropped while a file server restarts](undo-snapshot-is-evicted-while-a-file-server-restarts.md)
 - [Undo snapshots filled the quota, and backups, restores and snapshots were rejected](undo-snapshots-block-backups.md)
