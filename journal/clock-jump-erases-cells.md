@@ -43,7 +43,7 @@ has the same content in both cases, so every rule acts the same in both.
 - An update of a hidden cell either overwrites it in the second case, or is rejected in the first.
 - The first case requires that the space is reclaimed at some time. An error that outlasts that time erases cells.
 - A cluster whose clocks have been wrong since its first start has no other time to compare with.
-- Clocks that fall behind by a recent downtime [look like a correction](step-back-after-restart-loses-new-puts.md), and those that start behind by less look like a shorter downtime. So their timestamps are behind by their error. If they fall further behind during a downtime, its length
+- Clocks that start behind by less than the downtime [look like a shorter one](ambiguous-clock-errors.md). So their timestamps are behind by their error. If they fall further behind during a downtime, its length
   is unknown. It is taken as the size of the step, up to 24 hours: an unbounded value would stop every table with an age limit after a real correction.
 
 ## What remains

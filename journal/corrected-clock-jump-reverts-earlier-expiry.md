@@ -10,8 +10,6 @@ Bounding the time by cluster time alone would be simpler, but would expire the c
 
 The cost is one more schema version per jump for a table with a provisional time.
 
-What remains: clocks that fall behind look like the correction of an error since the restart, so they still return such rows. Keeping data has priority.
-A jump that is corrected during a longer downtime shows no step back, so a rule change during it keeps its wrong time.
+Clocks that fell behind still returned such rows, and a jump that was corrected during a longer downtime left its wrong time, until [a later fix](ambiguous-clock-errors.md).
 
-Tests: `ClockCorrectionTest.correctedJumpRevertsNoExpiryDuringEarlierDowntime`, which failed before the fix. `clocksThatFallBehindRevertNoExpiryDuringEarlierDowntime` and
-`ruleChangeKeepsCellIfJumpIsCorrectedDuringLongerDowntime` are expected to fail.
+Test: `ClockCorrectionTest.correctedJumpRevertsNoExpiryDuringEarlierDowntime`, which failed before the fix.

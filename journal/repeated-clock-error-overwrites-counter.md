@@ -9,8 +9,6 @@ would block every expired counter and lock for 24 hours, since it has the same t
 
 The cost: for 24 hours after such steps, an update of an absent cell reads its row once more.
 
-What remains: the counter is unprotected if the clocks were also behind between the two errors, because the correct time is then neither of the two. An explicit timestamp that is later than
-the last step is unprotected too. Protecting it would reject updates at every expiry in the 24 hours after a restart.
+The counter was still unprotected if the clocks were also behind between the two errors, or if its explicit timestamp was later than the last jump, until [a later fix](ambiguous-clock-errors.md).
 
 Tests: `ClockCorrectionTest.repeatedClockErrorOverwritesNoCounter`, which failed before the fix, and `restartsExpiredCounterAfterClocksWereBehind`.
-`clockErrorsInAlternatingDirectionsOverwriteNoCounter` and `overwritesNoCounterWithExplicitTimestampFromClockError` are expected to fail.

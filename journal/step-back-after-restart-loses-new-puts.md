@@ -12,7 +12,6 @@ Two designs were rejected by reasoning. Rejecting the writes would stop tables f
 The cost: if a correction leaves over 1% of the step, timestamps stay ahead by the error, and their cells expire late. If it happens during a second downtime, tables with a short age limit
 get no assigned timestamp for the size of the error, at most 24 hours.
 
-What remains: a new error that matches the downtime, or repeats an error that had lasted over 24 hours or since the first start, looks like a correction. Its timestamps are behind.
+A new error that matched the downtime still gave timestamps that were behind, until [a later fix](ambiguous-clock-errors.md). One that repeats an error that had lasted over 24 hours or since a start still does.
 
-Tests: `ClockCorrectionTest.keepsPutDuringStepBackAfterDowntime`, which failed before the fix, and `assignsCorrectTimestampsAfterCorrectionOfErrorSinceRestart`.
-`keepsPutDuringStepBackThatMatchesDowntime` and `keepsPutWhenClocksFallBehindAgainAfterLongError` are expected to fail.
+Test: `ClockCorrectionTest.keepsPutDuringStepBackAfterDowntime`, which failed before the fix. `keepsPutWhenClocksFallBehindAgainAfterLongError` is expected to fail.

@@ -10,9 +10,16 @@ A client that kept its ids ahead was rejected: its first operation would still b
 
 The cost: after a downtime, records stay longer by its length, for at most 24 hours.
 
-By the code, the symptom remains in a region that did discard an id from the future. That takes an earlier release, an error of over 24 hours, or, more than
-`storage.receipt-retention` into the error, the erasure of an increment's or append's result by `table compact` or a range delete. The deadline for erasure has priority there.
-So do range deletes beyond the 16 KiB of ids that a region keeps. No operation is lost or repeated in these cases.
+The erasure of an increment's or append's result, by `table compact` or a range delete, still discarded ids from the future. It now keeps the record with an empty result.
+A retry of that one operation gets an unknown outcome, and the deadline for erasure is unchanged.
 
-Tests: `ClockCorrectionTest.retriesIncrementWithLostResponseAfterCorrection` and `retriesRangeDeleteWithLostResponseAfterCorrection`, which failed before the fix.
+## What remains
+
+The symptom remains in a region that did discard an id from the future. That takes an earlier release, an error of over 24 hours, or range deletes beyond the 16 KiB of ids that a region keeps.
+No operation is lost or repeated in these cases.
+
+A rule could prevent most of it, and was not built: a region would store the intervals of its discarded ids, and not only their end, through every split, merge and move.
+Lowering that end after a correction was rejected, because a delayed copy of a request could then be applied twice.
+
+Tests: `ClockCorrectionTest.retriesIncrementWithLostResponseAfterCorrection`, `retriesRangeDeleteWithLostResponseAfterCorrection` and `retriesIncrementWithLostResponseAfterErasureOfResultsDuringError`, which failed before their fixes.
 `retriesIncrementWithLostResponseAfterErrorBeyondStepDelay` shows what remains, and is expected to fail.

@@ -308,7 +308,7 @@ public final class LsmStorageEngine implements StorageEngine {
         !plan.includesOldestFile()
             || ((LsmRegionStore) store).getMinRetentionVersionAbove(plan.inputs())
                 < RetentionVersions.getCurrent(schema);
-    long minOperationTimeNanos = selectMinOperationTimeNanos(plan.inputs(), times);
+    long minOperationTimeNanos = getMinOperationTimeNanos(times.getEarlierTimeMicros());
     Retention retention =
         new ReclaimPolicy(new Retention(schema, times.erasureMicros()), minOperationTimeNanos)
             .selectRetention(plan.olderFiles());
@@ -354,6 +354,8 @@ public final class LsmStorageEngine implements StorageEngine {
                   CellFilter.forRewrite(schema, retention.nowMicros()),
                   keepsDeletes,
                   minOperationTimeNanos,
+                  selectMinResultTimeNanos(plan.inputs(), times),
+                  selectMaxResultTimeNanos(plan.inputs(), times),
                   FileHistory.ofMerge(files, times.nowMicros()));
           var job =
               new MergeJob(
@@ -451,14 +453,21 @@ public final class LsmStorageEngine implements StorageEngine {
 
   /**
    * A region rejects the ids up to the newest one that it has discarded, so a pending forward step
-   * discards none, except those whose results hold cells that must be erased.
+   * discards none. It only empties the results that hold cells which must be erased.
    */
-  private long selectMinOperationTimeNanos(List<FileReference> files, ClusterTimes times) {
+  private long selectMinResultTimeNanos(List<FileReference> files, ClusterTimes times) {
     long maxTimeNanos = getMinOperationTimeNanos(times.nowMicros());
     return files.stream()
         .filter(FileReference::hasErasableOperationTimeNanos)
         .mapToLong(file -> Math.min(file.getErasableOperationTimeNanos() + 1, maxTimeNanos))
         .reduce(getMinOperationTimeNanos(times.getEarlierTimeMicros()), Math::max);
+  }
+
+  /** A time far in the future came from a wrong clock, and must not delay an erasure. */
+  private long selectMaxResultTimeNanos(List<FileReference> files, ClusterTimes times) {
+    return files.stream().anyMatch(FileReference::hasErasableOperationTimeNanos)
+        ? TimeUnit.MICROSECONDS.toNanos(times.nowMicros()) + deduplicationRetention.toNanos()
+        : Long.MAX_VALUE;
   }
 
   private long getMinOperationTimeNanos(long nowMicros) {

@@ -158,7 +158,7 @@ final class BackupAdmin {
                     .setTableName(tableName)
                     .setCause(SnapshotSummary.Cause.RESTORE)
                     .setCreationTimeMicros(clock.estimateTimeMicros()))
-            .setSchema(request.getSchema())
+            .setSchema(clock.importSchema(request.getSchema()))
             .setFileCreatorId(counters.getLastServerId())
             .setIsLoading(true)
             .build();

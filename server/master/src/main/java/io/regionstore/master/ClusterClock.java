@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
@@ -61,6 +62,7 @@ final class ClusterClock {
   private long lastVoteMicros;
   private long lastSequence;
   private boolean hadTablesAtStart;
+  private boolean hasStoredTime;
   private boolean hasConfirmationTimedOut;
 
   ClusterClock(MasterTerm term, MetadataStore store, ClockVoters voters) {
@@ -128,12 +130,17 @@ final class ClusterClock {
     if (!isConfirmed()) {
       throw new StoreException(ErrorCode.UNAVAILABLE, describeMissingMajority());
     }
-    return computeTimes(getTimeMicros());
+    return pendingSteps.computeTimes(getTimeMicros());
   }
 
   /** Returns the cluster time, or the stored one unless {@link #isAvailable}. It is for display. */
   long estimateTimeMicros() {
     return isAvailable() ? getTimeMicros() : store.getState().getClusterTimeMicros();
+  }
+
+  /** See {@link RetirementTimes#importSchema}. */
+  TableSchema importSchema(TableSchema schema) {
+    return createRetirementTimes(estimateTimeMicros(), /* stepMicros= */ 0).importSchema(schema);
   }
 
   /**
@@ -142,24 +149,20 @@ final class ClusterClock {
    * @param maxMonotonicLeadMicros bounds this process's monotonic clock minus the receiver's
    */
   void attachTimes(HeartbeatRequest.Builder heartbeat, long maxMonotonicLeadMicros) {
-    ClusterTimes times = computeTimes(getTimeMicros());
+    ClusterTimes times = pendingSteps.computeTimes(getTimeMicros());
     heartbeat
         .setClockSequence(++lastSequence)
         .setClusterTimeMicros(times.nowMicros())
         .setStableTimeMicros(times.stableMicros())
         .setMaxStableTimeLagMicros(
             Math.min(pendingSteps.computeStableTimeLagMicros(), getStepDelayMicros()))
-        .setErasureTimeMicros(times.erasureMicros());
+        .setErasureTimeMicros(times.erasureMicros())
+        .setLatestTimeMicros(times.latestMicros())
+        .setJumpMicros(times.jumpMicros())
+        .addAllFormerTimeLagsMicros(times.formerTimeLagsMicros());
     if (isConfirmed()) {
       heartbeat.setMaxClockOffsetMicros(offsetMicros + uncertaintyMicros + maxMonotonicLeadMicros);
     }
-  }
-
-  private ClusterTimes computeTimes(long timeMicros) {
-    return new ClusterTimes(
-        timeMicros,
-        pendingSteps.computeStableTimeMicros(timeMicros),
-        pendingSteps.computeErasureTimeMicros(timeMicros));
   }
 
   private boolean isBlockingTables() {
@@ -226,8 +229,9 @@ final class ClusterClock {
     long stepMicros = offsetMicros - recordedOffsetMicros;
     if (ClusterTimes.isStep(stepMicros)) {
       recordedOffsetMicros = offsetMicros;
-      pendingSteps.recordStep(stepMicros, /* includesDowntime= */ !isConfirmed());
-      ClusterTimes times = computeTimes(lastVoteMicros + offsetMicros);
+      pendingSteps.recordStep(
+          stepMicros, /* includesDowntime= */ !isConfirmed(), getStepDelayMicros());
+      ClusterTimes times = pendingSteps.computeTimes(lastVoteMicros + offsetMicros);
       LOGGER
           .atLevel(isConfirmed() ? Level.WARN : Level.INFO)
           .log(
@@ -248,18 +252,15 @@ final class ClusterClock {
   private void storeTimeIfDue(long stepMicros) {
     long timeMicros = getMonotonicMicros() + offsetMicros;
     MetadataState metadata = store.getState();
+    // The first vote of a term always counts: a correction can cancel its downtime exactly.
     if (stepMicros == 0
+        && hasStoredTime
         && Math.abs(timeMicros - metadata.getClusterTimeMicros()) < STORE_INTERVAL_MICROS) {
       return;
     }
+    hasStoredTime = true;
     ClockSteps steps = pendingSteps.toMessage();
-    var retirementTimes =
-        new RetirementTimes(
-            computeTimes(timeMicros),
-            stepMicros,
-            /* includesDowntime= */ !isConfirmed(),
-            pendingSteps.hasForwardJump(),
-            getStepDelayMicros());
+    RetirementTimes retirementTimes = createRetirementTimes(timeMicros, stepMicros);
     term.runInBackground(
         store.update(
             edit -> {
@@ -270,6 +271,15 @@ final class ClusterClock {
               retirementTimes.reviseSchemas(metadata, edit);
             }),
         "storing the cluster time");
+  }
+
+  private RetirementTimes createRetirementTimes(long timeMicros, long stepMicros) {
+    return new RetirementTimes(
+        pendingSteps.computeTimes(timeMicros),
+        stepMicros,
+        /* includesDowntime= */ !isConfirmed(),
+        pendingSteps.hasForwardJump(),
+        getStepDelayMicros());
   }
 
   private long getStepDelayMicros() {

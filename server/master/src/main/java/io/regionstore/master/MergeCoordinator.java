@@ -69,7 +69,9 @@ final class MergeCoordinator {
           PLAN_INTERVAL,
           () -> {
             if (clock.isConfirmed()) {
-              planner.findNextPairs(clock.getTimeMicros()).forEach(this::startAutomaticMerge);
+              planner
+                  .findNextPairs(clock.getConfirmedTimes().erasureMicros())
+                  .forEach(this::startAutomaticMerge);
             }
           });
     }

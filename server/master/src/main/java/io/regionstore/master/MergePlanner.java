@@ -83,7 +83,7 @@ final class MergePlanner {
   }
 
   /** Examines the next regions, and returns the pairs that are due. Two may share a region. */
-  List<RegionPair> findNextPairs(long clusterTimeMicros) {
+  List<RegionPair> findNextPairs(long erasureTimeMicros) {
     if (remainingTableNames.isEmpty()) {
       state.getTables().forEach(table -> remainingTableNames.add(table.getSchema().getName()));
       previousObservations = observations;
@@ -99,7 +99,7 @@ final class MergePlanner {
         continue;
       }
       nextKey = pair.upper().getStartKey();
-      if (isDue(pair, table.getSchema(), clusterTimeMicros)) {
+      if (isDue(pair, table.getSchema(), erasureTimeMicros)) {
         duePairs.add(pair);
       }
     }
@@ -115,7 +115,7 @@ final class MergePlanner {
     return upper == null ? null : new RegionPair(lower, upper);
   }
 
-  private boolean isDue(RegionPair pair, TableSchema schema, long clusterTimeMicros) {
+  private boolean isDue(RegionPair pair, TableSchema schema, long erasureTimeMicros) {
     RegionLoad lower = findOnlineLoad(pair.lower());
     RegionLoad upper = findOnlineLoad(pair.upper());
     if (lower == null || upper == null) {
@@ -124,7 +124,7 @@ final class MergePlanner {
     long lowerBytes = lower.report().getSizeBytes();
     long upperBytes = upper.report().getSizeBytes();
     boolean hasEmptyRegion = Math.min(lowerBytes, upperBytes) == 0;
-    return !isProtected(pair.upper().getStartBoundary(), hasEmptyRegion, clusterTimeMicros)
+    return !isProtected(pair.upper().getStartBoundary(), hasEmptyRegion, erasureTimeMicros)
         && lowerBytes + upperBytes <= schema.getMaxRegionSizeBytes() / MIN_GROWTH_FACTOR
         && pair.sumValues(RegionRecord::getFilesCount) <= maxFileCount
         && lower.operationsPerSecond() + upper.operationsPerSecond()
@@ -139,12 +139,12 @@ final class MergePlanner {
   }
 
   private boolean isProtected(
-      RegionBoundary boundary, boolean hasEmptyRegion, long clusterTimeMicros) {
+      RegionBoundary boundary, boolean hasEmptyRegion, long erasureTimeMicros) {
     // Without a stored time, the age counts from the start of this term.
     long ageMicros =
         boundary.getCreationTimeMicros() == 0
             ? TimeUnit.NANOSECONDS.toMicros(nanoClock.getAsLong() - creationNanos)
-            : clusterTimeMicros - boundary.getCreationTimeMicros();
+            : erasureTimeMicros - boundary.getCreationTimeMicros();
     boolean isRecent = ageMicros < TimeUnit.MICROSECONDS.convert(minBoundaryAge);
     return switch (boundary.getCause()) {
       case SIZE -> false; // The quiet time begins after the split.

@@ -13,6 +13,9 @@ import java.util.List;
  * <p>The <b>stable time</b> excludes the pending steps of both directions. The <b>erasure time</b>
  * follows a step back at once, so it is the lowest time that any recent cluster time implies. It is
  * not ahead if the clocks were correct at any moment within the delay.
+ *
+ * <p>The stable time assumes the likelier cause of an ambiguous step. The <b>latest time</b> does
+ * not: it includes every downtime, and is not behind during an error that began with a jump back.
  */
 final class PendingClockSteps {
   /** Bounds the metadata row. A further step is merged with the newest, whose age restarts. */
@@ -25,9 +28,31 @@ final class PendingClockSteps {
   private final List<ClockStep> stableTimeSteps;
   private final List<ClockStep> erasureTimeSteps;
 
+  private final FormerTimelines formerTimelines;
+  private final FormerTimelines laterTimelines;
+
   PendingClockSteps(ClockSteps storedSteps) {
+    formerTimelines = new FormerTimelines(storedSteps.getFormerTimelinesList());
+    laterTimelines = new FormerTimelines(storedSteps.getLaterTimelinesList());
     stableTimeSteps = new ArrayList<>(storedSteps.getStableTimeStepsList());
     erasureTimeSteps = new ArrayList<>(storedSteps.getErasureTimeStepsList());
+  }
+
+  ClusterTimes computeTimes(long clusterTimeMicros) {
+    long stableMicros = computeStableTimeMicros(clusterTimeMicros);
+    long latestMicros =
+        laterTimelines.listLagsMicros().stream()
+            .mapToLong(lagMicros -> clusterTimeMicros - lagMicros)
+            .reduce(Math.max(clusterTimeMicros, stableMicros), Math::max);
+    return new ClusterTimes(
+        clusterTimeMicros,
+        stableMicros,
+        computeErasureTimeMicros(clusterTimeMicros),
+        latestMicros,
+        computeJumpMicros(),
+        formerTimelines.listLagsMicros().stream()
+            .filter(lagMicros -> lagMicros > 0 && ClusterTimes.isStep(lagMicros))
+            .toList());
   }
 
   long computeStableTimeMicros(long clusterTimeMicros) {
@@ -53,9 +78,16 @@ final class PendingClockSteps {
    * Records a step of cluster time.
    *
    * @param includesDowntime whether the step starts from the time that an earlier term stored
+   * @param delayMicros the longest clock error
    */
-  void recordStep(long sizeMicros, boolean includesDowntime) {
+  void recordStep(long sizeMicros, boolean includesDowntime, long delayMicros) {
+    recordTimelines(sizeMicros, includesDowntime, delayMicros);
     ClockStep.Builder step = ClockStep.newBuilder().setIncludesDowntime(includesDowntime);
+    // The newest steps are reverted first, so what remains of a corrected jump is a later downtime.
+    if (sizeMicros < 0
+        && !ClusterTimes.isStep(Math.max(0, sumJumpSizes(erasureTimeSteps) + sizeMicros))) {
+      erasureTimeSteps.replaceAll(pending -> pending.toBuilder().setIncludesDowntime(true).build());
+    }
     appendStep(
         erasureTimeSteps,
         step.setSizeMicros(Math.max(0, revertSteps(erasureTimeSteps, sizeMicros))).build());
@@ -77,6 +109,12 @@ final class PendingClockSteps {
     return ClusterTimes.isStep(sumJumpSizes(erasureTimeSteps));
   }
 
+  /** Returns the sum of the forward jumps that have reverted no step back, or 0 for drift. */
+  long computeJumpMicros() {
+    long sumMicros = sumJumpSizes(stableTimeSteps);
+    return sumMicros > 0 && ClusterTimes.isStep(sumMicros) ? sumMicros : 0;
+  }
+
   /** Restarts the erasure time from 0, for cells that precede the first stored cluster time. */
   void suspendErasure(long clusterTimeMicros) {
     appendStep(
@@ -88,7 +126,12 @@ final class PendingClockSteps {
    * Adds {@code elapsedMicros} to each age, and removes the steps that reach {@code delayMicros}.
    */
   void advanceAges(long elapsedMicros, long delayMicros) {
-    for (List<ClockStep> steps : List.of(stableTimeSteps, erasureTimeSteps)) {
+    for (List<ClockStep> steps :
+        List.of(
+            stableTimeSteps,
+            erasureTimeSteps,
+            formerTimelines.getSteps(),
+            laterTimelines.getSteps())) {
       steps.replaceAll(
           step -> step.toBuilder().setAgeMicros(step.getAgeMicros() + elapsedMicros).build());
       steps.removeIf(step -> step.getAgeMicros() >= delayMicros);
@@ -99,13 +142,31 @@ final class PendingClockSteps {
     return ClockSteps.newBuilder()
         .addAllStableTimeSteps(stableTimeSteps)
         .addAllErasureTimeSteps(erasureTimeSteps)
+        .addAllFormerTimelines(formerTimelines.getSteps())
+        .addAllLaterTimelines(laterTimelines.getSteps())
         .build();
+  }
+
+  /** A downtime advances the timelines too, and a jump or a step back does not. */
+  private void recordTimelines(long sizeMicros, boolean includesDowntime, long delayMicros) {
+    if (!includesDowntime || sizeMicros < 0) {
+      formerTimelines.updateLags(lagMicros -> lagMicros + sizeMicros);
+      laterTimelines.updateLags(lagMicros -> lagMicros + sizeMicros);
+    } else if (sizeMicros > delayMicros) {
+      // No error outlasts such a downtime, so the clocks have been corrected.
+      laterTimelines.updateLags(lagMicros -> Math.max(0, lagMicros));
+    }
+    formerTimelines.addTimeline(sizeMicros);
+    long remainderMicros = sizeMicros + computeJumpMicros();
+    if (remainderMicros < 0 && ClusterTimes.isStep(remainderMicros)) {
+      laterTimelines.addTimeline(remainderMicros);
+    }
   }
 
   /**
    * Cancels the negative {@code sizeMicros} against the jumps, and returns the remainder. It also
-   * reverts a downtime that it matches. Otherwise it may be a new error, which must not lower the
-   * assigned timestamps, so the stable time adopts the downtimes.
+   * reverts a downtime that it matches. Otherwise it is probably a new error, so the stable time
+   * adopts the downtimes.
    */
   private long revertForwardStableTimeSteps(long sizeMicros) {
     long remainderMicros = Math.min(0, sizeMicros + sumJumpSizes(stableTimeSteps));

@@ -116,9 +116,13 @@ final class SchemaRules {
     checkRetiredRulesSize(next);
   }
 
+  /** Counts nothing that the master adds later, so an accepted history can always be restored. */
   static void checkRetiredRulesSize(TableSchemaOrBuilder schema) {
     checkArgument(
-        schema.getRetiredRulesList().stream().mapToInt(RetiredRules::getSerializedSize).sum()
+        schema.getRetiredRulesList().stream()
+                .mapToInt(
+                    rules -> RetirementTimes.clearRevisionState(rules).build().getSerializedSize())
+                .sum()
             <= MAX_RETIRED_RULES_BYTES,
         "the former retention rules of table '%s' would exceed %d bytes: copy it to a new table"
             .formatted(schema.getName(), MAX_RETIRED_RULES_BYTES));

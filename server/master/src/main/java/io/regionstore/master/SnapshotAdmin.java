@@ -68,7 +68,10 @@ final class SnapshotAdmin {
     return store.read(
         () ->
             SnapshotPage.newBuilder()
-                .setSchema(snapshots.getByHandle(request.getSnapshot()).getSchema())
+                .setSchema(
+                    RetirementTimes.exportSchema(
+                        snapshots.getByHandle(request.getSnapshot()).getSchema(),
+                        state.getClockSteps()))
                 .addAllRegions(
                     snapshots
                         .streamRegionRecords(

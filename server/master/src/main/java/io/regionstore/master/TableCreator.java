@@ -144,7 +144,27 @@ final class TableCreator {
     return new Creation(
         creation.table,
         creation.remainingRegions,
-        creation.commitAction.andThen(_ -> snapshots.unpinRegions(snapshotId)));
+        creation.commitAction.andThen(
+            lastEdit -> {
+              copyRetirementTimes(snapshotId, creation.table, lastEdit);
+              snapshots.unpinRegions(snapshotId);
+            }));
+  }
+
+  /** A step of cluster time between two batches revises the snapshot, and not yet its clone. */
+  private void copyRetirementTimes(long snapshotId, TableRecord table, MetadataEdit edit) {
+    state
+        .getSnapshots()
+        .findById(snapshotId)
+        .ifPresent(
+            snapshot -> {
+              TableRecord.Builder revised = table.toBuilder();
+              revised
+                  .getSchemaBuilder()
+                  .clearRetiredRules()
+                  .addAllRetiredRules(snapshot.getSchema().getRetiredRulesList());
+              edit.putRow(MetadataRows.of(revised.build()));
+            });
   }
 
   /**
@@ -171,7 +191,8 @@ final class TableCreator {
     RegionBoundary boundary =
         RegionBoundary.newBuilder()
             .setCause(RegionBoundary.Cause.REQUEST)
-            .setCreationTimeMicros(clock.isConfirmed() ? clock.getTimeMicros() : 0)
+            .setCreationTimeMicros(
+                clock.isConfirmed() ? clock.getConfirmedTimes().latestMicros() : 0)
             .build();
     // No server ever gets this incarnation id, so no daughter can get one of these region ids.
     long reservedId = counters.getLastServerId() + 1;

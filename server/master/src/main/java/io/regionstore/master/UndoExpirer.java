@@ -53,7 +53,7 @@ final class UndoExpirer {
   /** Returns the end of an undo period that starts now, or 0 while cluster time may be behind. */
   long computeExpiryTimeMicros() {
     return clock.isConfirmed()
-        ? clock.getConfirmedTimes().getLaterTimeMicros()
+        ? clock.getConfirmedTimes().latestMicros()
             + TimeUnit.MICROSECONDS.convert(term.getSetting(MasterSettings.UNDO_PERIOD))
         : 0;
   }

@@ -19,7 +19,7 @@ class PendingClockStepsTest {
     var recentTimes = new ArrayList<>(Collections.nCopies(DELAY_MICROS, START_MICROS));
     for (int index = 0; index < 1000; index++) {
       long timeMicros = START_MICROS + random.nextInt(-50, 50);
-      steps.recordStep(timeMicros - recentTimes.getLast(), random.nextBoolean());
+      steps.recordStep(timeMicros - recentTimes.getLast(), random.nextBoolean(), DELAY_MICROS);
       steps.advanceAges(1, DELAY_MICROS);
       steps = new PendingClockSteps(steps.toMessage());
       recentTimes.removeFirst();
@@ -31,9 +31,18 @@ class PendingClockStepsTest {
   }
 
   @Test
+  void correctionAfterFailoverLeavesNoJump() {
+    steps.recordStep(60_000_000, /* includesDowntime= */ false, DELAY_MICROS);
+    steps.recordStep(5_000_000, /* includesDowntime= */ true, DELAY_MICROS);
+    steps.recordStep(-60_000_000, /* includesDowntime= */ false, DELAY_MICROS);
+
+    assertThat(steps.hasForwardJump()).isFalse();
+  }
+
+  @Test
   void boundsStepCountAndKeepsSum() {
     for (int index = 0; index < 1000; index++) {
-      steps.recordStep(1, /* includesDowntime= */ false);
+      steps.recordStep(1, /* includesDowntime= */ false, DELAY_MICROS);
     }
 
     assertThat(steps.toMessage().getErasureTimeStepsCount()).isEqualTo(64);
@@ -42,11 +51,11 @@ class PendingClockStepsTest {
 
   @Test
   void stableTimeIncludesDowntimeWhileClocksAreBehind() {
-    steps.recordStep(-1000, /* includesDowntime= */ false);
-    steps.recordStep(10, /* includesDowntime= */ true);
+    steps.recordStep(-1000, /* includesDowntime= */ false, DELAY_MICROS);
+    steps.recordStep(10, /* includesDowntime= */ true, DELAY_MICROS);
     assertThat(steps.computeStableTimeMicros(START_MICROS - 990)).isEqualTo(START_MICROS + 10);
 
-    steps.recordStep(1000, /* includesDowntime= */ false);
+    steps.recordStep(1000, /* includesDowntime= */ false, DELAY_MICROS);
     assertThat(steps.computeStableTimeMicros(START_MICROS + 10)).isEqualTo(START_MICROS + 10);
   }
 }

@@ -12,6 +12,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,26 @@ class SchemaRulesTest {
   private static final FamilySchema FAMILY = FamilySchema.newBuilder().setName("f").build();
   private static final TableSchema REQUESTED =
       TableSchema.newBuilder().setName("t").addFamilies(FAMILY).build();
+
+  @Test
+  void restoresRuleHistoryAtSizeLimitAfterRevisionOfItsTimes() {
+    RetiredRules rules =
+        RetiredRules.newBuilder().setRetiredAtMicros(2).setMinRetiredAtMicros(1).build();
+    int ruleCount = (256 << 10) / rules.getSerializedSize();
+    RetiredRules revised =
+        rules.toBuilder().setLaterJumpMicros(1).setIsFinalForWrites(true).build();
+    TableSchema.Builder schema =
+        TableSchema.newBuilder()
+            .setName("table")
+            .setLastFamilyId(1)
+            .addFamilies(FamilySchema.newBuilder().setFamilyId(1).setName("family"))
+            .addAllRetiredRules(Collections.nCopies(ruleCount, revised));
+
+    RestoreRules.checkSchema(schema.build());
+
+    assertThatThrownBy(() -> RestoreRules.checkSchema(schema.addRetiredRules(rules).build()))
+        .hasMessageContaining("former retention rules");
+  }
 
   @Test
   void appliesDefaultRegionSizeAndNeverReusesFamilyId() {

@@ -2,6 +2,7 @@ package io.regionstore.regionserver;
 
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,6 +19,9 @@ final class ClockReplica {
   private long offsetMicros = NO_OFFSET;
   private long stableOffsetMicros;
   private long erasureOffsetMicros;
+  private long latestOffsetMicros;
+  private long jumpMicros;
+  private List<Long> formerTimeLagsMicros = List.of();
   private long lastStepOffsetMicros;
   private long lastStepTimeMicros;
   private long lastMasterTerm;
@@ -48,7 +52,12 @@ final class ClockReplica {
     }
     long nowMicros = getMonotonicMicros();
     return new ClusterTimes(
-        nowMicros + offsetMicros, nowMicros + stableOffsetMicros, nowMicros + erasureOffsetMicros);
+        nowMicros + offsetMicros,
+        nowMicros + stableOffsetMicros,
+        nowMicros + erasureOffsetMicros,
+        nowMicros + latestOffsetMicros,
+        jumpMicros,
+        formerTimeLagsMicros);
   }
 
   /** Returns the cluster time after its last step, or else the first one that was received. */
@@ -77,6 +86,12 @@ final class ClockReplica {
         heartbeat.getIsClusterTimeLowerBound() ? 0 : offsetMicros - receivedOffsetMicros;
     stableOffsetMicros = heartbeat.getStableTimeMicros() + delayMicros - nowMicros;
     erasureOffsetMicros = heartbeat.getErasureTimeMicros() - nowMicros;
+    latestOffsetMicros =
+        Math.max(
+            Math.max(offsetMicros, stableOffsetMicros),
+            heartbeat.getLatestTimeMicros() + delayMicros - nowMicros);
+    jumpMicros = heartbeat.getJumpMicros();
+    formerTimeLagsMicros = List.copyOf(heartbeat.getFormerTimeLagsMicrosList());
     if (ClusterTimes.isStep(offsetMicros - lastStepOffsetMicros)) {
       lastStepOffsetMicros = offsetMicros;
       lastStepTimeMicros = nowMicros + offsetMicros;

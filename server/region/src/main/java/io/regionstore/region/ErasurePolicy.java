@@ -6,6 +6,7 @@ import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.storage.CompactionPlan;
+import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -77,7 +78,8 @@ final class ErasurePolicy {
         erasesRows
             ? Long.MAX_VALUE
             : plan.inputs().stream()
-                .mapToLong(FileReference::getErasableOperationTimeNanos)
+                .mapToLong(
+                    file -> Math.min(file.getErasableOperationTimeNanos(), getMaxResultTimeNanos()))
                 .reduce(0, Math::max);
     boolean keepsErasableResults = erasableTimeNanos >= host.getMinOperationTimeNanos();
     return file -> {
@@ -117,7 +119,14 @@ final class ErasurePolicy {
 
   private boolean hasOverdueResults(FileReference file) {
     return file.hasErasableOperationTimeNanos()
-        && file.getErasableOperationTimeNanos() < host.getMinOperationTimeNanos();
+        && (file.getErasableOperationTimeNanos() < host.getMinOperationTimeNanos()
+            || file.getErasableOperationTimeNanos() > getMaxResultTimeNanos());
+  }
+
+  /** A rewrite erases the results of later operations at once, since a wrong clock dated them. */
+  private long getMaxResultTimeNanos() {
+    return TimeUnit.MICROSECONDS.toNanos(host.cluster().getClusterTimeMicros())
+        + host.settings().get(StorageSettings.DEDUPLICATION_RETENTION).toNanos();
   }
 
   /** A time far in the future came from a wrong clock, and must not delay a rewrite. */

@@ -19,10 +19,10 @@ import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.row.MutationSorter;
 import io.regionstore.storage.row.Retention;
 import io.regionstore.storage.row.RowMerger;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Validates a row entry, and removes what depends on the moment at which it is applied, so that a
@@ -113,7 +113,10 @@ final class MutationResolver {
       }
 
       seekEntry(output, entryOffset);
-      replaceMutations(output, rewriteColumns(partlyDeletedColumns, region, schema, context));
+      ByteWriter rewritten = rewriteColumns(partlyDeletedColumns, region, schema, context);
+      if (rewritten != null) {
+        replaceMutations(output, rewritten);
+      }
     }
     if (schema.getRetiredRulesCount() > 0 && entry.getMutationsLength() > 0) {
       seekEntry(output, entryOffset);
@@ -231,18 +234,14 @@ final class MutationResolver {
 
   /**
    * Returns the mutations of {@link #copy}, with those of {@code columns} replaced by the whole new
-   * content of these columns.
+   * content of these columns, or null if they are to be stored unchanged.
    */
-  private ByteWriter rewriteColumns(
+  private @Nullable ByteWriter rewriteColumns(
       Set<ColumnSelector> columns, Region region, TableSchema schema, ReadContext context) {
     ClusterTimes times = host.cluster().getClusterTimes();
     long erasureMicros = times.erasureMicros();
     CellSelection selection = CellSelection.newBuilder().addAllColumns(columns).build();
     byte[] key = copy.copyKey();
-    if (region.getStore().hasProvisionalExpiry(key, selection, schema, erasureMicros, context)) {
-      throw ClusterTimes.createPendingStepError("the delete of a time range would also erase");
-    }
-    byte[] oldCells = region.getStore().readRow(key, selection, schema, erasureMicros, context);
     var columnMutations = new ByteWriter(0);
     var rewritten = new ByteWriter(0);
     mutations.reset(copy.getArray(), copy.getMutationsOffset(), copy.getMutationsLength());
@@ -258,7 +257,16 @@ final class MutationResolver {
         rewritten.writeBytes(copy.getArray(), mutations.getOffset(), mutations.getLength());
       }
     }
-    byte[] newCells = applyToColumns(oldCells, columnMutations.toByteArray(), schema, times);
+    byte[] packedMutations = columnMutations.toByteArray();
+    if (new TimeRangeDeleteCheck(packedMutations, schema, times)
+        .canOmitRewrite(region.getStore(), key, selection, context)) {
+      return null;
+    }
+    if (region.getStore().hasProvisionalExpiry(key, selection, schema, erasureMicros, context)) {
+      throw ClusterTimes.createPendingStepError("the delete of a time range would also erase");
+    }
+    byte[] oldCells = region.getStore().readRow(key, selection, schema, erasureMicros, context);
+    byte[] newCells = applyToColumns(oldCells, packedMutations, schema, times);
     for (ColumnSelector column : columns) {
       PackedMutations.writeDeleteColumn(
           rewritten,
@@ -284,17 +292,14 @@ final class MutationResolver {
    */
   private static byte[] applyToColumns(
       byte[] oldCells, byte[] columnMutations, TableSchema schema, ClusterTimes times) {
-    byte[] expectedCells =
-        RowMerger.applyMutations(oldCells, columnMutations, schema, times.nowMicros());
     if (!ClusterTimes.isStep(times.nowMicros() - times.erasureMicros())
         || !Retention.hasAgeLimit(schema)) {
-      return expectedCells;
+      return RowMerger.applyMutations(oldCells, columnMutations, schema, times.nowMicros());
     }
     byte[] storedCells =
         RowMerger.applyMutations(oldCells, columnMutations, schema, times.erasureMicros());
-    byte[] visibleCells =
-        RowMerger.applyMutations(storedCells, new byte[0], schema, times.nowMicros());
-    if (!Arrays.equals(visibleCells, expectedCells)) {
+    if (new TimeRangeDeleteCheck(columnMutations, schema, times)
+        .revealsVersion(oldCells, storedCells)) {
       throw ClusterTimes.createPendingStepError("the delete of a time range would reveal");
     }
     return storedCells;

@@ -240,7 +240,7 @@ final class Splitter {
   private RegionBoundary createBoundary(Cause cause) {
     return RegionBoundary.newBuilder()
         .setCause(cause)
-        .setCreationTimeMicros(host.cluster().getClusterTimeMicros())
+        .setCreationTimeMicros(host.cluster().getClusterTimes().latestMicros())
         .build();
   }
 

@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import io.regionstore.metadata.ClusterView;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
@@ -41,9 +42,7 @@ final class TimestampSource {
    */
   long assignTimestampMicros(TableSchema schema) {
     long lagMicros = cluster.getMaxTimeLagMicros();
-    if (lagMicros > 0
-        && schema.getFamiliesList().stream()
-            .anyMatch(family -> exceedsLagLimit(family.getRetention(), lagMicros))) {
+    if (exceedsLagLimit(schema, lagMicros)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
           "table '%s' has an age limit, so no timestamp is assigned until the hosts confirm cluster time: correct their clocks, and start the processes that are down or declare them lost"
@@ -58,7 +57,11 @@ final class TimestampSource {
               .formatted(schema.getName(), lastMicros));
     }
     // A pending step back would make the cell expire early once the clocks are corrected.
-    long nowMicros = cluster.getClusterTimes().getLaterTimeMicros();
+    ClusterTimes times = cluster.getClusterTimes();
+    long nowMicros =
+        exceedsLagLimit(schema, times.latestMicros() - times.getLaterTimeMicros())
+            ? times.latestMicros()
+            : times.getLaterTimeMicros();
     long clockMicros = nowMicros - getExcessMicros(schema, nowMicros);
     // Writes in different milliseconds are different versions, also while the sequence is ahead.
     long incrementMicros =
@@ -93,6 +96,12 @@ final class TimestampSource {
 
   private Sequence getSequence(long tableId) {
     return sequencesByTableId.computeIfAbsent(tableId, _ -> new Sequence());
+  }
+
+  private static boolean exceedsLagLimit(TableSchema schema, long lagMicros) {
+    return lagMicros > 0
+        && schema.getFamiliesList().stream()
+            .anyMatch(family -> exceedsLagLimit(family.getRetention(), lagMicros));
   }
 
   private static boolean exceedsLagLimit(RetentionRule rule, long lagMicros) {

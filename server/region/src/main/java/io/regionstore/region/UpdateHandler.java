@@ -112,6 +112,12 @@ final class UpdateHandler {
           context.announceLongStep();
         }
         result = applyUpdate(request, key, region, routes.getSchema(), context);
+      } else if (result.length == 0) {
+        // The operation has been applied, and a compaction has erased its result.
+        return completedFuture(
+            response
+                .setRejection(Rejections.createStaleOperationId(request.getOperationTimeNanos()))
+                .build());
       }
       int resultBytes = result.length;
       heldBytes += resultBytes;

@@ -44,14 +44,28 @@ record UpdateReader(
     if (hasCellAtTime(selection, earlierMicros, isProtected)) {
       return true;
     }
-    // If a step back was reverted, the erasure time may be the correct one. A cell in its future
-    // was dated by the stable time, and has really reached its age.
-    long maxTimestampMicros = times.erasureMicros() + MAX_CLIENT_CLOCK_LEAD_MICROS;
-    return ClusterTimes.isStep(earlierMicros - times.erasureMicros())
-        && hasCellAtTime(
-            selection,
-            times.erasureMicros(),
-            isProtected.and(cell -> cell.getTimestampMicros() <= maxTimestampMicros));
+    // Unless a jump was a correction, the explicit timestamps since then do not contain it.
+    if (times.jumpMicros() > 0
+        && hasPastCellAtTime(selection, times.nowMicros() - times.jumpMicros(), isMatch)) {
+      return true;
+    }
+    // If a step back was reverted, an earlier time may be the correct one.
+    return times
+        .streamCandidateTimesMicros()
+        .filter(
+            timeMicros ->
+                timeMicros < earlierMicros && ClusterTimes.isStep(earlierMicros - timeMicros))
+        .anyMatch(timeMicros -> hasPastCellAtTime(selection, timeMicros, isProtected));
+  }
+
+  /** A cell in the future of {@code timeMicros} was dated by a later time, and has really aged. */
+  private boolean hasPastCellAtTime(
+      CellSelection selection, long timeMicros, Predicate<MutationCursor> isMatch) {
+    long maxTimestampMicros = timeMicros + MAX_CLIENT_CLOCK_LEAD_MICROS;
+    return hasCellAtTime(
+        selection,
+        timeMicros,
+        isMatch.and(cell -> cell.getTimestampMicros() <= maxTimestampMicros));
   }
 
   private boolean hasCellAtTime(

@@ -75,8 +75,8 @@ public final class FileStatistics {
 
   /** Adds a deduplication record. Deduplication records arrive by ascending operation time. */
   void addDeduplicationRecord(Slice deduplicationKey, Slice result) {
-    // A write has no result, and a check-and-mutate has one byte.
-    reference.setHasResultCells(reference.getHasResultCells() || result.getLength() > 1);
+    reference.setHasResultCells(
+        reference.getHasResultCells() || DeduplicationKeys.hasResultCells(result));
     rowKeys.addValue(DeduplicationKeys.getRowKey(deduplicationKey));
     reference.setMaxOperationTimeNanos(DeduplicationKeys.getOperationTimeNanos(deduplicationKey));
   }

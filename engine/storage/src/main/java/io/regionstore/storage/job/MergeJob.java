@@ -100,6 +100,8 @@ public final class MergeJob {
    * @param deduplicationRecords opens the cursors again for each output file
    * @param bounds the keys whose deduplication records belong to the output
    * @param minOperationTimeNanos older deduplication records are discarded
+   * @param minResultTimeNanos older deduplication records that hold cells get an empty result
+   * @param maxResultTimeNanos so do the later ones
    */
   public record Input(
       List<SourceCursor> rows,
@@ -108,6 +110,8 @@ public final class MergeJob {
       CellFilter filter,
       boolean keepsDeletes,
       long minOperationTimeNanos,
+      long minResultTimeNanos,
+      long maxResultTimeNanos,
       FileHistory history) {}
 
   private final Resources resources;
@@ -392,6 +396,13 @@ public final class MergeJob {
         return;
       }
       deduplicationRecords.emitValues(recordedResult);
+      if ((operationTimeNanos < input.minResultTimeNanos()
+              || operationTimeNanos > input.maxResultTimeNanos())
+          && (recordedResult.isExternal
+              || DeduplicationKeys.hasResultCells(recordedResult.value))) {
+        writer.addDeduplicationRecord(deduplicationKey, new Slice());
+        return;
+      }
       if (!recordedResult.isExternal && recordedResult.value.getLength() <= maxInlineBytes) {
         writer.addDeduplicationRecord(deduplicationKey, recordedResult.value);
         return;

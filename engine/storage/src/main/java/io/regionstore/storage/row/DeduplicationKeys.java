@@ -40,4 +40,9 @@ public final class DeduplicationKeys {
         deduplicationKey.getLength() - ROW_KEY_OFFSET);
     return rowKey;
   }
+
+  /** A write has no result, and a check-and-mutate has one byte. */
+  public static boolean hasResultCells(Slice result) {
+    return result.getLength() > 1;
+  }
 }

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cause of each boundary reaches the master's planner, and outlives a failover. */
 class AutomaticMergeTest {
@@ -61,6 +63,20 @@ class AutomaticMergeTest {
     assertThat(script.listRegions())
         .map(RegionInfo::startKey)
         .containsExactly(new byte[0], boundary);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, -8})
+  void keepsRequestedBoundaryDuringClockError(int errorDays) {
+    script.splitAt("g");
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofDays(errorDays)));
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.splitAt("m");
+    script.simulation.runFor(Duration.ofSeconds(15));
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ZERO));
+    script.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(script.listRegions()).hasSize(3);
   }
 
   @Test

@@ -2,25 +2,32 @@ package io.regionstore.faulttest.simulation;
 
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.AsyncTable;
+import io.regionstore.client.BackupOptions;
 import io.regionstore.client.Condition;
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.client.UndoMode;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.rpc.Address;
 import io.regionstore.simulation.NetworkRule;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -117,10 +124,19 @@ class ClockCorrectionTest {
     stepClocks(CLOCK_ERROR);
     script.await(deleteEarliestTimestamp());
     setRetention(Retention.keepVersions(3));
-    assertRefused(deleteEarliestTimestamp());
+    script.await(deleteEarliestTimestamp());
     stepClocks(Duration.ZERO);
 
     assertThat(script.get("row")).contains("value");
+  }
+
+  @Test
+  void rejectsDeleteThatWouldRevealHiddenVersionAfterCorrection() {
+    script.put("row", "hidden");
+    stepClocks(CLOCK_ERROR);
+    setRetention(Retention.keepVersions(1));
+
+    assertRefused(deleteVersion(assignTimestamp(script.table)));
   }
 
   @ParameterizedTest
@@ -239,6 +255,35 @@ class ClockCorrectionTest {
     stepClocks(Duration.ZERO);
 
     assertThat(script.await(incrementWithLostResponse())).isEqualTo(1);
+  }
+
+  @Test
+  void retriesIncrementWithLostResponseAfterErasureOfResultsDuringError() {
+    stepClocks(Duration.ofDays(1));
+    script.await(script.createClient().getAsyncTable(TABLE).increment("row", FAMILY, "q", 1));
+    compactTable();
+    stepClocks(Duration.ofDays(2));
+    compactTable();
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.await(incrementWithLostResponse())).isEqualTo(1);
+  }
+
+  @Test
+  void repeatsNoIncrementWhoseResultWasErased() {
+    AsyncTable table = script.openTableWithLocationOf("counter");
+    NetworkRule lostResponses =
+        script.simulation.getNetwork().dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE));
+    CompletableFuture<Long> increment = table.increment("counter", FAMILY, "q", 1);
+    script.simulation.runFor(Duration.ofSeconds(1));
+    compactTable();
+    stepClocks(Duration.ofDays(1));
+    compactTable();
+    lostResponses.remove();
+
+    assertThat(script.simulation.awaitFailure(increment, Duration.ofMinutes(1)))
+        .hasMessageContaining("no longer has deduplication records");
+    assertThat(script.await(incrementCounter("counter"))).isEqualTo(2);
   }
 
   @Test
@@ -361,6 +406,22 @@ class ClockCorrectionTest {
     assertThat(script.readVersions("row")).containsExactly("value");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctedErrorSinceLaterRestartRevertsNoExpiry(boolean isCorrectedWhileDown) {
+    expireOlderVersionDuringDowntime();
+    setRetention(Retention.KEEP_ALL);
+
+    restartCluster(Duration.ofDays(1));
+    if (isCorrectedWhileDown) {
+      restartCluster(Duration.ZERO);
+    } else {
+      stepClocks(Duration.ZERO);
+    }
+
+    assertThat(script.readVersions("row")).containsExactly("value");
+  }
+
   /** Only the true times of the rule changes expire the first version and keep the second. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -379,7 +440,7 @@ class ClockCorrectionTest {
     setRetention(Retention.keepVersions(3));
 
     if (deletesTimeRange) {
-      assertRefused(deleteEarliestTimestamp());
+      script.await(deleteEarliestTimestamp());
     } else {
       compactTable();
     }
@@ -419,7 +480,8 @@ class ClockCorrectionTest {
   }
 
   @Test
-  void assignsCorrectTimestampsAfterCorrectionOfErrorSinceRestart() {
+  void assignsCorrectTimestampsWithoutAgeLimitAfterCorrectionOfErrorSinceRestart() {
+    setRetention(Retention.keepVersions(3));
     long startMicros = assignTimestamp(script.table);
 
     restartCluster(CLOCK_ERROR);
@@ -430,33 +492,40 @@ class ClockCorrectionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void keepsPutDuringStepBackThatMatchesDowntime() {
     putDuringStepBackAfterDowntime(Duration.ofDays(3), Duration.ofDays(3));
 
-    assertExpectedFailure(script.scanValues(TABLE), List.of("value"));
+    assertThat(script.scanValues(TABLE)).containsExactly("value");
   }
 
   @Test
-  @Tag("expected-failure")
+  void keepsPutAfterDowntimeThatExceedsStepBack() {
+    setRetention(SHORT_AGE_LIMIT);
+    stepClocks(Duration.ofSeconds(-55));
+    restartCluster(Duration.ofSeconds(-55));
+
+    script.put("row", "value");
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.scanValues(TABLE)).containsExactly("value");
+  }
+
+  @Test
   void clocksThatFallBehindRevertNoExpiryDuringEarlierDowntime() {
     expireOlderVersionDuringDowntime();
     setRetention(Retention.KEEP_ALL);
 
     stepClocks(CLOCK_ERROR.negated());
+    compactTable();
     stepClocks(Duration.ZERO);
 
-    assertExpectedFailure(script.readVersions("row"), List.of("value"));
+    assertThat(script.readVersions("row")).containsExactly("value");
   }
 
   @Test
   @Tag("expected-failure")
   void ruleChangeDuringErrorSinceRestartKeepsCounter() {
-    relaxRuleWhileCounterIsHidden(
-        () -> {
-          script.cluster.getNodes().forEach(Node::losePower);
-          startCluster(Duration.ofMinutes(1));
-        });
+    relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
 
     script.await(incrementCounter("row"));
     stepClocks(Duration.ZERO);
@@ -465,16 +534,15 @@ class ClockCorrectionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void clockErrorsInAlternatingDirectionsOverwriteNoCounter() {
     writeCounterAfterLongClockError();
 
     stepClocks(CLOCK_ERROR.negated());
     stepClocks(CLOCK_ERROR);
-    script.await(incrementCounter("row"));
+    assertRefused(incrementCounter("row"));
     stepClocks(Duration.ZERO);
 
-    assertExpectedFailure(script.await(incrementCounter("row")), 9L);
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(8);
   }
 
   @Test
@@ -498,13 +566,12 @@ class ClockCorrectionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void ruleChangeKeepsCellIfJumpIsCorrectedDuringLongerDowntime() {
     relaxRuleWhileCounterIsHidden(() -> stepClocks(Duration.ofSeconds(50)));
 
     restartCluster(Duration.ZERO);
 
-    assertExpectedFailure(script.get("row").isPresent(), true);
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(2);
   }
 
   @Test
@@ -523,12 +590,19 @@ class ClockCorrectionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void overwritesNoCounterWithExplicitTimestampFromClockError() {
-    setRetention(SHORT_AGE_LIMIT);
-    stepClocks(Duration.ofMinutes(1));
-    script.simulation.runFor(Duration.ofSeconds(70));
-    putCounter(assignTimestamp(script.table) - 60_000_000, "counter");
+    putCounterWithTrueTimestampDuringError(() -> stepClocks(Duration.ofMinutes(1)));
+
+    assertRefused(incrementCounter("counter"));
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.await(incrementCounter("counter"))).isEqualTo(8);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void overwritesNoCounterWithExplicitTimestampFromErrorSinceRestart() {
+    putCounterWithTrueTimestampDuringError(this::restartOneMinuteAhead);
 
     script.await(incrementCounter("counter"));
     stepClocks(Duration.ZERO);
@@ -538,6 +612,150 @@ class ClockCorrectionTest {
 
   @Test
   @Tag("expected-failure")
+  void keepsPutWhenClocksStartBehindByLessThanDowntime() {
+    setRetention(SHORT_AGE_LIMIT);
+    restartCluster(Duration.ofSeconds(-55));
+
+    script.put("row", "value");
+    stepClocks(Duration.ZERO);
+
+    assertExpectedFailure(script.scanValues(TABLE), List.of("value"));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void ruleChangeKeepsCellIfErrorStartsAndEndsDuringDowntimes() {
+    relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
+
+    restartCluster(Duration.ZERO);
+
+    assertExpectedFailure(script.get("row").isPresent(), true);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void failoverRevertsNoExpiryAfterCorrectionOfErrorSinceRestart() {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "expired");
+    restartCluster(Duration.ofSeconds(-55));
+    stepClocks(Duration.ZERO);
+    setRetention(Retention.KEEP_ALL);
+
+    script.cluster.getActiveMaster().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(20));
+
+    assertExpectedFailure(script.scanValues(TABLE), List.of());
+  }
+
+  @Test
+  void restoreKeepsCellThatRuleChangeDuringJumpExpired(@TempDir Path directory) {
+    relaxRuleWhileCounterIsHidden(() -> stepClocks(Duration.ofMinutes(1)));
+
+    assertThat(restoreAfterCorrection(directory)).hasSize(1);
+  }
+
+  @Test
+  void restoreKeepsCellIfRuleChangeIsStillInFuture(@TempDir Path directory) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "value");
+    restartCluster(Duration.ofMinutes(10));
+    setRetention(Retention.KEEP_ALL);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    stepClocks(Duration.ZERO);
+    script.simulation.runFor(Duration.ofMinutes(7));
+
+    assertThat(restoreAndScan(directory)).containsExactly("value");
+  }
+
+  @Test
+  void restoreReturnsNoCellThatExpiredDuringDowntime(@TempDir Path directory) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "expired");
+    restartCluster(Duration.ZERO);
+    setRetention(Retention.KEEP_ALL);
+
+    assertThat(restoreAfterCorrection(directory)).isEmpty();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void restoreKeepsCellThatRuleChangeDuringErrorSinceRestartExpired(@TempDir Path directory) {
+    relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
+
+    assertExpectedFailure(restoreAfterCorrection(directory).size(), 1);
+  }
+
+  @Test
+  void cloneFollowsCorrectionBetweenItsTransactions() {
+    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
+    script.await(
+        script.admin.createTable(
+            TableDefinition.create(TABLE).withFamily(FAMILY),
+            IntStream.range(1, 6_000)
+                .mapToObj(index -> "%05d".formatted(index).getBytes(UTF_8))
+                .toList()));
+    relaxRuleWhileCounterIsHidden(() -> stepClocks(Duration.ofMinutes(1)));
+    script.await(script.admin.createSnapshot(TABLE, "snapshot"));
+    Address master = script.cluster.getActiveMaster().getAddress();
+    NetworkRule slowLog =
+        script
+            .simulation
+            .getNetwork()
+            .delayMessages(
+                message ->
+                    message.source().equals(master) && message.method().name().contains("Append"),
+                Duration.ofMillis(700));
+
+    CompletableFuture<TableDefinition> clone = script.admin.cloneSnapshot("snapshot", "clone");
+    script.simulation.runFor(Duration.ofMillis(20));
+    stepClocks(Duration.ZERO);
+    slowLog.remove();
+    script.await(clone);
+
+    assertThat(script.await(script.createClient().getAsyncTable("clone").get("row"))).isPresent();
+  }
+
+  @Test
+  void deletesVersionAtOnceAfterDowntimeAndRuleChange() {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "expired");
+    restartCluster(Duration.ofDays(1));
+    setRetention(Retention.keepVersions(3));
+    script.put("row", "live");
+
+    script.await(deleteVersion(assignTimestamp(script.table)));
+    compactTable();
+
+    assertThat(script.readVersions("row")).containsExactly("live");
+  }
+
+  @Test
+  void timeRangeDeleteLongAfterRuleChangeDuringErrorSinceRestartKeepsCell() {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "hidden");
+    restartOneMinuteAhead();
+    setRetention(Retention.keepVersions(3));
+    script.simulation.runFor(Duration.ofSeconds(90));
+
+    script.await(deleteVersion(assignTimestamp(script.table)));
+    compactTable();
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.readVersions("row")).containsExactly("hidden");
+  }
+
+  @Test
+  void deleteRevealsNoVersionBeyondLimitWhileRuleChangeIsProvisional() {
+    restartCluster(Duration.ZERO);
+    setRetention(Retention.keepVersions(1));
+    script.put("row", "older");
+
+    script.await(deleteVersion(assignTimestamp(script.table)));
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
   void deleteDuringJumpRevealsNoVersionUnderTwoAgeLimits() {
     setRetention(Retention.expireOnAny(NEWEST_OR_RECENT, Retention.keepFor(Duration.ofDays(100))));
     script.put("row", "expired");
@@ -545,10 +763,12 @@ class ClockCorrectionTest {
     restartCluster(Duration.ZERO);
 
     stepClocks(CLOCK_ERROR);
-    script.await(deleteVersion(newestMicros));
+    assertRefused(deleteVersion(newestMicros));
     stepClocks(Duration.ZERO);
+    script.simulation.runFor(Duration.ofSeconds(25));
+    script.await(deleteVersion(newestMicros));
 
-    assertExpectedFailure(script.scanValues(TABLE), List.of());
+    assertThat(script.scanValues(TABLE)).isEmpty();
   }
 
   private static <T> void assertExpectedFailure(T actual, T expected) {
@@ -572,6 +792,29 @@ class ClockCorrectionTest {
     startClockError.run();
     setRetention(Retention.KEEP_ALL);
     script.simulation.runFor(Duration.ofSeconds(90));
+  }
+
+  private void putCounterWithTrueTimestampDuringError(Runnable startClockError) {
+    setRetention(SHORT_AGE_LIMIT);
+    startClockError.run();
+    script.simulation.runFor(Duration.ofSeconds(70));
+    putCounter(assignTimestamp(script.table) - 60_000_000, "counter");
+  }
+
+  private List<String> restoreAfterCorrection(Path directory) {
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    stepClocks(Duration.ZERO);
+    return restoreAndScan(directory);
+  }
+
+  private List<String> restoreAndScan(Path directory) {
+    script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+    return script.scanValues("restored");
+  }
+
+  private void restartOneMinuteAhead() {
+    script.cluster.getNodes().forEach(Node::losePower);
+    startCluster(Duration.ofMinutes(1));
   }
 
   /** Writes 7 with an explicit, correct timestamp, while the stable time is still ahead. */

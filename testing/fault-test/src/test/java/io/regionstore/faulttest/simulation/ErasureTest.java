@@ -106,6 +106,19 @@ class ErasureTest {
   }
 
   @Test
+  void erasesResultOfAppendDuringCorrectedClockJump() {
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofDays(30)));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.put("a", "value");
+    script.await(script.table.append(KEY, FAMILY, QUALIFIER, erasedValue));
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ZERO));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.await(script.table.deleteRow(KEY));
+
+    assertErasedAfterCompaction();
+  }
+
+  @Test
   void erasesSmallRangeWithoutRequestAfterOneDay() {
     script.await(script.table.put(KEY, FAMILY, QUALIFIER, erasedValue));
     putRows("z", 100);

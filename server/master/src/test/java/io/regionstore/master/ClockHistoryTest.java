@@ -1,0 +1,196 @@
+package io.regionstore.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.RetiredRules;
+import io.regionstore.protocol.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Compares the step logic with the true time, in random histories of one step delay. */
+class ClockHistoryTest {
+  private static final long MINUTE_MICROS = 60_000_000;
+  private static final long DELAY_MICROS = 24 * 60 * MINUTE_MICROS;
+  private static final int HISTORY_COUNT = 2_000;
+  private static final int EVENT_COUNT = 12;
+
+  /** One cluster, and the true time, which it cannot observe. */
+  private static final class History {
+    final SplittableRandom random;
+    final List<Long> trueRetirementTimesMicros = new ArrayList<>();
+    PendingClockSteps steps = new PendingClockSteps(ClockSteps.getDefaultInstance());
+    TableSchema schema = TableSchema.getDefaultInstance();
+    long trueMicros = 1_000 * DELAY_MICROS;
+    long errorMicros;
+
+    History(int seed) {
+      random = new SplittableRandom(seed);
+    }
+
+    ClusterTimes computeTimes() {
+      return steps.computeTimes(trueMicros + errorMicros);
+    }
+
+    long chooseDurationMicros() {
+      return random.nextLong(1, 60) * MINUTE_MICROS;
+    }
+
+    long chooseErrorMicros() {
+      return chooseDurationMicros() * (random.nextBoolean() ? 1 : 5_000);
+    }
+
+    void advanceTime(long elapsedMicros) {
+      trueMicros += elapsedMicros;
+      steps.advanceAges(elapsedMicros, DELAY_MICROS);
+      applyStep(0, /* includesDowntime= */ false);
+    }
+
+    void setError(long newErrorMicros) {
+      long stepMicros = newErrorMicros - errorMicros;
+      errorMicros = newErrorMicros;
+      applyStep(stepMicros, /* includesDowntime= */ false);
+    }
+
+    void restartWithError(long newErrorMicros) {
+      long downtimeMicros = chooseDurationMicros();
+      long stepMicros = downtimeMicros + newErrorMicros - errorMicros;
+      trueMicros += downtimeMicros;
+      errorMicros = newErrorMicros;
+      steps = new PendingClockSteps(steps.toMessage());
+      applyStep(stepMicros, /* includesDowntime= */ true);
+    }
+
+    void retireRule() {
+      ClusterTimes times = computeTimes();
+      RetiredRules.Builder rules = RetiredRules.newBuilder().setRetiredAtMicros(times.nowMicros());
+      if (times.erasureMicros() < times.nowMicros()) {
+        rules.setMinRetiredAtMicros(times.erasureMicros());
+      }
+      schema = schema.toBuilder().addRetiredRules(rules).build();
+      trueRetirementTimesMicros.add(trueMicros);
+    }
+
+    /** Runs events that leave the clock error unchanged. */
+    void runOrdinaryEvents(boolean includesDowntimes) {
+      for (int count = random.nextInt(3); count > 0; count--) {
+        advanceTime(chooseDurationMicros() / EVENT_COUNT);
+        if (includesDowntimes && random.nextBoolean()) {
+          restartWithError(errorMicros);
+        } else {
+          retireRule();
+        }
+      }
+    }
+
+    /** Returns how far the final time of each rule change is ahead of its true time. */
+    List<Long> finalizeRetirementErrors() {
+      advanceTime(2 * DELAY_MICROS);
+      var errorsMicros = new ArrayList<Long>();
+      for (RetiredRules rules : schema.getRetiredRulesList()) {
+        assertThat(rules.hasMinRetiredAtMicros()).isFalse();
+        errorsMicros.add(
+            rules.getRetiredAtMicros() - trueRetirementTimesMicros.get(errorsMicros.size()));
+      }
+      return errorsMicros;
+    }
+
+    private void applyStep(long stepMicros, boolean includesDowntime) {
+      if (stepMicros != 0) {
+        steps.recordStep(stepMicros, includesDowntime, DELAY_MICROS);
+      }
+      schema =
+          new RetirementTimes(
+                  computeTimes(),
+                  stepMicros,
+                  includesDowntime,
+                  steps.hasForwardJump(),
+                  DELAY_MICROS)
+              .reviseSchema(schema)
+              .orElse(schema);
+      assertThat(computeTimes().erasureMicros()).isLessThanOrEqualTo(trueMicros);
+    }
+  }
+
+  @Test
+  void downtimesChangeNoTimeOfTimestampsOrRuleChanges() {
+    runHistories(
+        history -> {
+          for (int index = 0; index < EVENT_COUNT; index++) {
+            history.runOrdinaryEvents(/* includesDowntimes= */ true);
+            assertThat(history.computeTimes().latestMicros()).isEqualTo(history.trueMicros);
+            assertThat(history.computeTimes().jumpMicros()).isZero();
+          }
+          assertThat(history.finalizeRetirementErrors()).allMatch(error -> error == 0);
+        });
+  }
+
+  @Test
+  void trueTimeIsKnownDuringAnyJumpsAfterDowntimes() {
+    runHistories(
+        history -> {
+          history.runOrdinaryEvents(/* includesDowntimes= */ true);
+          int earlierRuleCount = history.schema.getRetiredRulesCount();
+          for (int index = 0; index < EVENT_COUNT; index++) {
+            history.setError(history.random.nextInt(-1, 2) * history.chooseErrorMicros() / 10);
+            history.runOrdinaryEvents(/* includesDowntimes= */ false);
+            ClusterTimes times = history.computeTimes();
+            assertThat(times.latestMicros()).isGreaterThanOrEqualTo(history.trueMicros);
+            if (history.errorMicros > 0) {
+              assertThat(times.streamCandidateTimesMicros()).contains(history.trueMicros);
+            }
+          }
+          history.setError(0);
+          List<Long> errorsMicros = history.finalizeRetirementErrors();
+          assertThat(errorsMicros).allMatch(error -> error <= 0);
+          assertThat(errorsMicros.subList(0, earlierRuleCount)).allMatch(error -> error == 0);
+        });
+  }
+
+  @Test
+  void latestTimeIsNotBehindAcrossDowntimesAfterJumpBack() {
+    runHistories(
+        history -> {
+          history.runOrdinaryEvents(/* includesDowntimes= */ true);
+          history.setError(-history.chooseErrorMicros());
+          history.runOrdinaryEvents(/* includesDowntimes= */ true);
+          assertThat(history.computeTimes().latestMicros()).isEqualTo(history.trueMicros);
+        });
+  }
+
+  /** An error that starts in one downtime and ends in another is invisible. */
+  @Test
+  void noRuleChangeIsLateIfMasterObservesStartOrEndOfError() {
+    runHistories(
+        history -> {
+          history.runOrdinaryEvents(/* includesDowntimes= */ true);
+          boolean startsWithJump = history.random.nextBoolean();
+          if (startsWithJump) {
+            history.setError(history.chooseErrorMicros());
+          } else {
+            history.restartWithError(history.chooseErrorMicros());
+          }
+          history.runOrdinaryEvents(/* includesDowntimes= */ true);
+          if (startsWithJump && history.random.nextBoolean()) {
+            history.restartWithError(0);
+          } else {
+            history.setError(0);
+          }
+          history.runOrdinaryEvents(/* includesDowntimes= */ true);
+          assertThat(history.finalizeRetirementErrors()).allMatch(error -> error <= 0);
+        });
+  }
+
+  private static void runHistories(Consumer<History> check) {
+    for (int seed = 0; seed < HISTORY_COUNT; seed++) {
+      try {
+        check.accept(new History(seed));
+      } catch (AssertionError error) {
+        throw new AssertionError("the history with seed=" + seed + " failed", error);
+      }
+    }
+  }
+}
