@@ -102,6 +102,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measured together.
 
 - [After a power loss, one absent process stops service until an operator acts](absent-process-stops-service-after-power-loss.md)
+- [Ambiguous clock errors lose cells](ambiguous-clock-errors.md)
 - [The audit log omitted denied requests](audit-log-omits-denials.md)
 - [A write's backoff outlasts a range delete's lock](backoff-outlasts-range-lock.md)
 - [Backup and restore fail on a healthy link of 8 Mbit/s](backup-fails-on-slow-link.md)
@@ -116,6 +117,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [An open client never finds the owner after a cluster returns to a copy of its directories](client-never-finds-owner-after-rollback.md)
 - [A client of an upgraded copy overwrites rows of the original](client-of-upgraded-copy-writes-to-original.md)
 - [A clock jump of 20 s erases every cell with an age limit](clock-jump-erases-cells.md)
+- [A corrected clock jump merges protected split keys](clock-jump-merges-split-keys.md)
 - [After a clock steps back, a millisecond table merges versions](clock-step-back-merges-versions.md)
 - [Clones of a large table made the masters fail over repeatedly](clones-fill-master-heap.md)
 - [A start replaced the authorities of an existing cluster](cluster-start-replaces-authorities.md)
@@ -199,9 +201,11 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](restart-on-full-disks-stops-reads.md)
 - [A restore failed in an outage that was shorter than its timeout](restore-fails-within-its-timeout.md)
 - [A restore moves or overflows the timestamps of other tables](restore-moves-timestamps-of-other-tables.md)
+- [A counter that was written during a clock jump is not erased](result-from-clock-jump-is-not-erased.md)
 - [After many retention changes, one scan gets servers declared dead](retention-changes-make-a-scan-stall-servers.md)
 - [A retried `createSnapshot` recreated a snapshot that was dropped during the call](retried-snapshot-returns-after-drop.md)
 - [An old coordinator that returns during its move stops the quorum](returning-coordinator-stops-its-move.md)
+- [A verified backup cannot be restored, because the master has grown its schema](revised-rule-history-blocks-restore.md)
 - [A revoked client kept its access through a paused or cut-off process](revoked-client-keeps-access.md)
 - [A lowered row size limit rejects a time-range delete](row-limit-rejects-time-range-delete.md)
 - [After a restart and a rule change, absent rows reject increments](rule-change-after-restart-blocks-increments.md)
