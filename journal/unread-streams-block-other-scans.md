@@ -18,6 +18,14 @@ the transport until its caller read it, since gRPC queues the status behind the 
 **Rejected designs.** A page that fits could bypass the queue, but unread pages of 1 MB leave no gap. Round-robin alone makes a scan wait 30 s for each of its pages, because
 the page that it releases goes to the stalled connection. A cap per connection would halve what one client can read, and could deadlock with prefetched pages.
 
+**Second round.** Another independent model tester broke the first fix in three ways.
+
+- The last eighth of the permits was a threshold, so a backlog of connections with few permits starved one that held three. Spare permits are now counted separately, and the regular ones go round-robin to all.
+- Waiting pages counted against their connection's share of the spare pool, and never tried it again, so 16 concurrent scans all waited. Only held pages count now, and each release retries.
+- 900 unread row sets filled the pool of calls, which has no queue. Row sets now get half of it and then wait. A nearly full pool of calls or responses counts in the stall check.
+
+Each has a test in `ReadPermitsTest` or `UnreadStreamStarvationTest` that failed first. Resets also logged a stack trace per unsent frame, which is now filtered.
+
 **Wrong guess.** The first test waited for the client to see the reset. gRPC's client reports it only after the caller has asked for the buffered messages.
 
 **Cost.** The gateway can use 1/32 of its heap more, and one connection gets seven eighths of a shard's permits. A reset stream reports `INTERNAL` in place of its status.

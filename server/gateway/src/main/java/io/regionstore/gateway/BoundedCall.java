@@ -34,11 +34,9 @@ final class BoundedCall extends SimpleForwardingServerCall<InputStream, InputStr
   /** The responses of running reads may need the rest of the pool. */
   private static final double MAX_POOL_USAGE_AFTER_FAILURE = 0.125;
 
-  /** One call takes at most half of the pool, so it never causes its own reset. */
-  private static final double MAX_POOL_USAGE_AFTER_TIMEOUT = 0.75;
-
   private final RequestLimits limits;
   private final CallMemory memory;
+  private final GatewayMemory gatewayMemory;
   private final ScheduledExecutorService loop;
   private final Duration clientTimeout;
   private final RequestTracer tracer = RequestTracer.getCurrentTracer();
@@ -61,6 +59,7 @@ final class BoundedCall extends SimpleForwardingServerCall<InputStream, InputStr
       Runnable admissionCheck) {
     super(call);
     this.limits = limits;
+    this.gatewayMemory = gatewayMemory;
     this.memory = new CallMemory(gatewayMemory, limits, tracer.getConnectionUsage());
     this.clientTimeout = clientTimeout;
     this.loop = loop;
@@ -108,21 +107,23 @@ final class BoundedCall extends SimpleForwardingServerCall<InputStream, InputStr
         long timeoutNanos = clientTimeout.toNanos();
         unreadResponseCheck =
             loop.scheduleWithFixedDelay(
-                () -> resetStreamIfPoolExceeds(MAX_POOL_USAGE_AFTER_TIMEOUT),
+                this::resetStreamIfMemoryIsScarce,
                 timeoutNanos,
                 timeoutNanos,
                 TimeUnit.NANOSECONDS);
       }
       boolean isBlocked = unsentBytes > 0 && !isReady();
       super.close(status, trailers);
-      if (isBlocked && !status.isOk()) {
-        resetStreamIfPoolExceeds(MAX_POOL_USAGE_AFTER_FAILURE);
+      if (isBlocked
+          && !status.isOk()
+          && gatewayMemory.unsentResponses.getUsedFraction() > MAX_POOL_USAGE_AFTER_FAILURE) {
+        tracer.resetStream();
       }
     }
   }
 
-  private void resetStreamIfPoolExceeds(double maxPoolUsage) {
-    if (memory.getResponsePoolUsage() > maxPoolUsage) {
+  private void resetStreamIfMemoryIsScarce() {
+    if (gatewayMemory.isNearlyExhausted()) {
       tracer.resetStream();
     }
   }

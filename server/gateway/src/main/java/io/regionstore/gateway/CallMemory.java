@@ -11,6 +11,7 @@ final class CallMemory {
   static final int CALL_OVERHEAD_BYTES = 4 << 10;
 
   private static final int MAX_SMALL_MESSAGE_BYTES = 128 << 10;
+  private static final int MAX_POINT_READ_BYTES = 16 << 10;
 
   /** A parsed request, its packed mutations, and their copy with the ids of the schema. */
   private static final int PARSED_COPY_COUNT = 3;
@@ -22,7 +23,7 @@ final class CallMemory {
 
   private final RequestLimits limits;
   private final long largeRequestCapacityBytes;
-  private final MemoryPool responsePool;
+  private final long readCallCapacityBytes;
   private final MemoryPool.Reservation baseReservation;
   private final MemoryPool.Reservation largeRequestReservation;
   private final MemoryPool.Reservation parsedReservation;
@@ -38,8 +39,8 @@ final class CallMemory {
         limits.isRowWrite()
             ? memory.parsedWrites.createReservation()
             : memory.parsedReads.createReservation(usage);
-    responsePool = memory.unsentResponses;
-    responseReservation = responsePool.createReservation();
+    readCallCapacityBytes = memory.readCalls.getCapacityBytes();
+    responseReservation = memory.unsentResponses.createReservation();
   }
 
   /**
@@ -66,8 +67,7 @@ final class CallMemory {
     long parsedBytes =
         PARSED_COPY_COUNT * sizeBytes
             + fieldCount * (limits.isRowWrite() ? WRITE_FIELD_BYTES : PARSED_FIELD_BYTES);
-    if (!limits.isRowWrite() && parsedBytes <= MAX_SMALL_MESSAGE_BYTES) {
-      resizeBaseReservation(parsedBytes);
+    if (!limits.isRowWrite() && tryReserveSmallRead(parsedBytes)) {
       callback.run();
       return;
     }
@@ -89,11 +89,6 @@ final class CallMemory {
     }
   }
 
-  /** Returns the fraction of the pool of unsent responses that all calls use. */
-  double getResponsePoolUsage() {
-    return (double) responsePool.getUsedBytes() / responsePool.getCapacityBytes();
-  }
-
   /** A rejected upload must not displace the others until its stream has closed. */
   void releaseRequest() {
     baseReservation.tryResize(CALL_OVERHEAD_BYTES);
@@ -105,6 +100,16 @@ final class CallMemory {
     releaseRequest();
     baseReservation.releaseBytes();
     responseReservation.releaseBytes();
+  }
+
+  /** Row sets get half of the pool, and wait in that of large reads beyond it. */
+  private boolean tryReserveSmallRead(long parsedBytes) {
+    if (parsedBytes <= MAX_POINT_READ_BYTES) {
+      resizeBaseReservation(parsedBytes);
+      return true;
+    }
+    return parsedBytes <= MAX_SMALL_MESSAGE_BYTES
+        && baseReservation.tryResize(CALL_OVERHEAD_BYTES + parsedBytes, readCallCapacityBytes / 2);
   }
 
   private void resizeBaseReservation(long requestBytes) {

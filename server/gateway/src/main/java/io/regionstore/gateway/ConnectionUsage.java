@@ -2,6 +2,8 @@ package io.regionstore.gateway;
 
 import io.grpc.Attributes;
 import io.grpc.ServerTransportFilter;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 /**
  * What the reads of one connection use. The gateway keeps memory and permits for connections that
@@ -18,8 +20,14 @@ final class ConnectionUsage {
         }
       };
 
-  /** The pages that its reads hold or wait for. */
+  /** The pages that wait for their regular pool, and may move to the spare one. */
+  final SequencedSet<PageReservation> waitingPages = new LinkedHashSet<>();
+
+  /** The pages that its reads hold. */
   long pageBytes;
+
+  /** The part of {@link #permitCount} that is from the spare permits. */
+  int sparePermitCount;
 
   int permitCount;
 }

@@ -8,6 +8,8 @@ import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,18 @@ public final class Gateway implements Service {
   private static final long MIN_PING_INTERVAL_SECONDS = 10;
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  /** A strong reference, since java.util.logging would discard the logger with its filter. */
+  private static final Logger TRANSPORT_LOGGER =
+      Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
+  static {
+    // gRPC logs a stack trace for each unsent frame of a stream that is reset.
+    TRANSPORT_LOGGER.setFilter(
+        record ->
+            !(record.getThrown() instanceof Http2Exception failure
+                && failure.error() == Http2Error.STREAM_CLOSED));
+  }
 
   private final Address address;
   private final Executor blockingExecutor;

@@ -44,7 +44,17 @@ final class GatewayMemory {
     maxPendingBytes = heapBytes / 5;
   }
 
+  /** Also returns true if a pool that has no queue is about to reject reads. */
   boolean hasWaitingReads() {
-    return largePages.hasWaiters() || smallPages.hasWaiters() || parsedReads.hasWaiters();
+    return isNearlyExhausted()
+        || largePages.hasWaiters()
+        || smallPages.hasWaiters()
+        || parsedReads.hasWaiters();
+  }
+
+  /** Covers the pools that a call uses until its caller has read its status. */
+  boolean isNearlyExhausted() {
+    // One call takes at most half of a pool, so it never causes this alone.
+    return readCalls.getUsedFraction() > 0.75 || unsentResponses.getUsedFraction() > 0.75;
   }
 }

@@ -29,6 +29,10 @@ final class MemoryPool {
     return usedBytes;
   }
 
+  synchronized double getUsedFraction() {
+    return (double) usedBytes / capacityBytes;
+  }
+
   synchronized boolean hasWaiters() {
     return waiters.getElementCount() > 0;
   }

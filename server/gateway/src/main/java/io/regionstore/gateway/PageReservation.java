@@ -2,7 +2,9 @@ package io.regionstore.gateway;
 
 import io.regionstore.client.ScanPage;
 import io.regionstore.protocol.Limits;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The memory of one page of a {@code ReadRows} call, in the pool for its size. */
 final class PageReservation {
@@ -11,11 +13,14 @@ final class PageReservation {
   /** The value that is being sent is a copy, which matters only in a page above this size. */
   private static final int MAX_ORDINARY_PAGE_BYTES = 1 << 20;
 
+  private record PendingRequest(long sizeBytes, Executor loop, Runnable callback) {}
+
   private final GatewayMemory memory;
   private final ConnectionUsage usage;
   private MemoryPool pool;
   private MemoryPool.Reservation reservation;
   private long reservedBytes;
+  private @Nullable PendingRequest pendingRequest;
 
   PageReservation(GatewayMemory memory, ConnectionUsage usage) {
     this.memory = memory;
@@ -50,14 +55,43 @@ final class PageReservation {
       callback.run();
     } else {
       selectPool(sizeBytes);
-      setReservedBytes(sizeBytes);
-      reservation.acquireBytes(sizeBytes, loop, callback);
+      pendingRequest = new PendingRequest(sizeBytes, loop, callback);
+      usage.waitingPages.add(this);
+      reservation.acquireBytes(sizeBytes, loop, this::completePendingRequest);
     }
   }
 
   void releaseBytes() {
+    usage.waitingPages.remove(this);
+    pendingRequest = null;
+    releaseReservation();
+  }
+
+  private void releaseReservation() {
     reservation.releaseBytes();
     setReservedBytes(0);
+  }
+
+  private void moveWaitersToSparePool() {
+    while (!usage.waitingPages.isEmpty()) {
+      PageReservation page = usage.waitingPages.getFirst();
+      if (!page.tryResizeInSparePool(page.getPendingRequest().sizeBytes)) {
+        return;
+      }
+      page.completePendingRequest();
+    }
+  }
+
+  private PendingRequest getPendingRequest() {
+    return Objects.requireNonNull(pendingRequest);
+  }
+
+  private void completePendingRequest() {
+    PendingRequest request = getPendingRequest();
+    pendingRequest = null;
+    usage.waitingPages.remove(this);
+    setReservedBytes(request.sizeBytes);
+    request.callback.run();
   }
 
   private boolean tryResizeInRegularPool(long sizeBytes, boolean isPrefetch) {
@@ -70,26 +104,34 @@ final class PageReservation {
     return reservation.tryResize(sizeBytes, pool.getCapacityBytes() / (isPrefetch ? 2 : 1));
   }
 
+  /** A failure has no effect, so a waiting page keeps its position in its regular pool. */
   private boolean tryResizeInSparePool(long sizeBytes) {
     if (usage.pageBytes - reservedBytes > memory.sparePages.getCapacityBytes() / 8) {
       return false;
     }
-    setPool(memory.sparePages);
-    return reservation.tryResize(sizeBytes);
+    MemoryPool.Reservation spareReservation = memory.sparePages.createReservation(usage);
+    if (!spareReservation.tryResize(sizeBytes)) {
+      return false;
+    }
+    releaseReservation();
+    pool = memory.sparePages;
+    reservation = spareReservation;
+    return true;
   }
 
   private void setReservedBytes(long sizeBytes) {
-    usage.pageBytes += sizeBytes - reservedBytes;
+    long addedBytes = sizeBytes - reservedBytes;
+    usage.pageBytes += addedBytes;
     reservedBytes = sizeBytes;
+    if (addedBytes < 0 && !usage.waitingPages.isEmpty()) {
+      usage.waitingPages.getFirst().getPendingRequest().loop.execute(this::moveWaitersToSparePool);
+    }
   }
 
   private void selectPool(long sizeBytes) {
-    setPool(sizeBytes <= MAX_SMALL_PAGE_BYTES ? memory.smallPages : memory.largePages);
-  }
-
-  private void setPool(MemoryPool newPool) {
+    MemoryPool newPool = sizeBytes <= MAX_SMALL_PAGE_BYTES ? memory.smallPages : memory.largePages;
     if (!newPool.equals(pool)) {
-      releaseBytes();
+      releaseReservation();
       pool = newPool;
       reservation = newPool.createReservation(usage);
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 /**
  * Bounds the pages that a shard's {@code ReadRows} calls hold. A call needs one permit per open
  * reader. It waits for its first permit, round-robin by connection, and never for a further one, so
- * calls cannot deadlock. The last eighth of the permits is for connections that hold few.
+ * calls cannot deadlock. An eighth of the permits is spare, for connections that hold few.
  */
 final class ReadPermits {
   static final int MAX_WAITER_COUNT = 10_000;
@@ -15,7 +15,8 @@ final class ReadPermits {
   private final Executor loop;
   private final int permitCount;
   private final WaiterQueue<ConnectionUsage, Runnable> waiters = new WaiterQueue<>();
-  private int usedCount;
+  private int regularUsedCount;
+  private int spareUsedCount;
 
   ReadPermits(Executor loop, int permitCount) {
     this.loop = loop;
@@ -29,7 +30,7 @@ final class ReadPermits {
    */
   void acquirePermit(ConnectionUsage usage, Runnable waiter) {
     if (canAcquirePermit(usage)) {
-      addPermits(usage, 1);
+      addPermit(usage);
       waiter.run();
     } else if (waiters.getElementCount() < MAX_WAITER_COUNT) {
       waiters.addElement(usage, waiter);
@@ -44,10 +45,10 @@ final class ReadPermits {
 
   /** Takes a permit for reading ahead. Half of the permits are reserved for first permits. */
   boolean tryAcquireExtraPermit(ConnectionUsage usage) {
-    if (usedCount >= permitCount / 2) {
+    if (regularUsedCount + spareUsedCount >= permitCount / 2) {
       return false;
     }
-    addPermits(usage, 1);
+    addPermit(usage);
     return true;
   }
 
@@ -61,24 +62,37 @@ final class ReadPermits {
   }
 
   void releasePermits(ConnectionUsage usage, int releasedCount) {
-    addPermits(usage, -releasedCount);
-    while (usedCount < permitCount) {
+    int releasedSpareCount = Math.min(releasedCount, usage.sparePermitCount);
+    usage.permitCount -= releasedCount;
+    usage.sparePermitCount -= releasedSpareCount;
+    spareUsedCount -= releasedSpareCount;
+    regularUsedCount -= releasedCount - releasedSpareCount;
+    while (regularUsedCount + spareUsedCount < permitCount) {
       ConnectionUsage nextUsage = waiters.findOwner(this::canAcquirePermit);
       if (nextUsage == null) {
         return;
       }
-      addPermits(nextUsage, 1);
+      addPermit(nextUsage);
       loop.execute(waiters.takeFirstElement(nextUsage));
     }
   }
 
-  private boolean canAcquirePermit(ConnectionUsage usage) {
-    boolean holdsFewPermits = usage.permitCount <= permitCount / 64;
-    return usedCount < permitCount - (holdsFewPermits ? 0 : permitCount / 8);
+  private boolean hasRegularPermit() {
+    return regularUsedCount < permitCount - permitCount / 8;
   }
 
-  private void addPermits(ConnectionUsage usage, int addedCount) {
-    usedCount += addedCount;
-    usage.permitCount += addedCount;
+  private boolean canAcquirePermit(ConnectionUsage usage) {
+    return hasRegularPermit()
+        || (spareUsedCount < permitCount / 8 && usage.permitCount <= permitCount / 64);
+  }
+
+  private void addPermit(ConnectionUsage usage) {
+    if (hasRegularPermit()) {
+      regularUsedCount++;
+    } else {
+      spareUsedCount++;
+      usage.sparePermitCount++;
+    }
+    usage.permitCount++;
   }
 }

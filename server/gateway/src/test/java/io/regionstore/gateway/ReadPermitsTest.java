@@ -3,6 +3,7 @@ package io.regionstore.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -55,6 +56,27 @@ class ReadPermitsTest {
     IntStream.range(0, 1_000).forEach(_ -> shardPermits.acquirePermit(usage, () -> {}));
 
     shardPermits.acquirePermit(new ConnectionUsage(), () -> admittedIndexes.add(-1));
+
+    assertThat(admittedIndexes).containsExactly(-1);
+  }
+
+  @Test
+  void servesConnectionThatHoldsManyBesideBacklogOfOthers() {
+    var shardPermits = new ReadPermits(Runnable::run, 128);
+    IntStream.range(0, 3).forEach(_ -> shardPermits.acquirePermit(usage, () -> {}));
+    var holders = new ArrayDeque<ConnectionUsage>();
+    Runnable startOtherRead =
+        () -> {
+          var otherUsage = new ConnectionUsage();
+          shardPermits.acquirePermit(otherUsage, () -> holders.add(otherUsage));
+        };
+    IntStream.range(0, 200).forEach(_ -> startOtherRead.run());
+    shardPermits.acquirePermit(usage, () -> admittedIndexes.add(-1));
+
+    for (int releaseIndex = 0; releaseIndex < 200; releaseIndex++) {
+      shardPermits.releasePermits(holders.remove(), 1);
+      startOtherRead.run();
+    }
 
     assertThat(admittedIndexes).containsExactly(-1);
   }

@@ -2,6 +2,7 @@ package io.regionstore.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.bigtable.v2.BigtableGrpc;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -42,6 +43,54 @@ class UnreadStreamStarvationTest {
     unreadPages.subList(0, 2).forEach(PageReservation::releaseBytes);
 
     assertThat(grantCount).hasValue(1);
+  }
+
+  @Test
+  void passesSparePagesOnAmongConcurrentScansOfConnection() {
+    List<PageReservation> pages =
+        Stream.generate(() -> acquirePage(scanUsage, 1_000_000, grantCount::incrementAndGet))
+            .limit(32)
+            .toList();
+
+    for (int index = 0; index < pages.size(); index++) {
+      assertThat(grantCount).hasValueGreaterThan(index);
+      pages.get(index).releaseBytes();
+    }
+
+    assertThat(grantCount).hasValue(32);
+    assertThat(memory.sparePages.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void admitsPointReadBesideUnreadRowSets() {
+    unreadPages.forEach(PageReservation::releaseBytes);
+    for (int callIndex = 0; callIndex < 200; callIndex++) {
+      createScanMemory(stalledUsage).acquireParsedBytes(6_000, 600, Runnable::run, () -> {});
+    }
+
+    createScanMemory(scanUsage)
+        .acquireParsedBytes(100, 3, Runnable::run, grantCount::incrementAndGet);
+
+    assertThat(grantCount).hasValue(1);
+    assertThat(memory.hasWaitingReads()).isTrue();
+  }
+
+  @Test
+  void reportsExhaustedResponsePoolToStallCheck() {
+    unreadPages.forEach(PageReservation::releaseBytes);
+    assertThat(memory.hasWaitingReads()).isFalse();
+
+    while (memory.unsentResponses.getUsedBytes() + 100_000
+        <= memory.unsentResponses.getCapacityBytes()) {
+      createScanMemory(stalledUsage).reserveUnsentBytes(100_000);
+    }
+
+    assertThat(memory.hasWaitingReads()).isTrue();
+  }
+
+  private CallMemory createScanMemory(ConnectionUsage usage) {
+    return new CallMemory(
+        memory, RequestLimits.selectLimits(BigtableGrpc.getReadRowsMethod()), usage);
   }
 
   private PageReservation acquirePage(ConnectionUsage usage, int sizeBytes, Runnable callback) {

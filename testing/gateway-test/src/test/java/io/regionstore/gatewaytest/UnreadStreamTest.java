@@ -15,6 +15,7 @@ import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -67,7 +68,13 @@ class UnreadStreamTest {
     }
     await().until(() -> startedStreamCount.get() >= minStartedCount);
 
-    assertScanCompletes(100_000);
+    IntStream.range(0, 32)
+        .mapToObj(
+            _ ->
+                CompletableFuture.runAsync(
+                    () -> assertScanCompletes(100_000), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
     assertScanCompletes(10_000_000);
   }
 
