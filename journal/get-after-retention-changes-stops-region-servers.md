@@ -18,6 +18,8 @@ Yielding between retention versions was rejected by reasoning: the work would st
 A compaction of both rows took 3.0 s, and no server was declared dead. The machine was overloaded during that run.
 
 **Cost.** A column under retired rules takes 21 bytes per version while it is merged, and up to 8 more as its array grows. The effect on reads of small rows has not been measured.
+After a version limit is tightened on a column of 2,000,000 versions, a get takes 518 to 695 ms in place of 197 ms, until a compaction. With 64 concurrent readers on 3 CPUs,
+40% then reached their timeout of 30 s, and none before the fix. An independent model tester measured that, in two runs of each.
 
 **Tests.** In `InterleavedRetentionChangesTest`, the read of a row of 200 KB allocated 308 MB without the fix. `RetiredRulesDifferentialTest` compares reads, merges
 and compactions of 2,000 random rows each with a reference that applies one rule at a time. The former algorithm passes it too.
