@@ -10,6 +10,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.ProcessStatus;
@@ -46,6 +47,10 @@ class UnavailableRegionTest {
       client
           .getAdmin()
           .createTable(TableDefinition.create("t").withFamily("f"), List.of(new byte[] {'m'}));
+      // The initial placement can use one server, and a move fails until its target has registered.
+      await()
+          .ignoreExceptionsInstanceOf(RegionStoreException.class)
+          .untilAsserted(() -> distributeRegions(client));
       regions = client.getAdmin().listRegions("t");
     }
     assertThat(regions).map(RegionInfo::serverName).doesNotHaveDuplicates();
@@ -58,6 +63,13 @@ class UnavailableRegionTest {
       if (process.name().equals(regions.getFirst().serverName())) {
         cluster.signalProcess(process.name(), Signal.KILL);
       }
+    }
+  }
+
+  private static void distributeRegions(RegionStoreClient client) {
+    List<RegionInfo> regions = client.getAdmin().listRegions("t");
+    for (int index = 0; index < regions.size(); index++) {
+      client.getAdmin().moveRegion(regions.get(index).id(), "region-server-" + (index + 1));
     }
   }
 

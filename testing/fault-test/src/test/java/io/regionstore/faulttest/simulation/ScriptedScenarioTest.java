@@ -19,6 +19,8 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -348,9 +350,15 @@ class ScriptedScenarioTest {
   void splitsAHotRegionAtTheMedianOfItsLoad() {
     List<RegionInfo> regions = listRegionsAfterReads(index -> "key" + index % 10);
 
-    assertThat(regions).hasSize(2);
-    assertThat(new String(regions.getLast().startKey(), StandardCharsets.UTF_8))
-        .isBetween("key3", "key7");
+    // The median is that of a sample. If a daughter gets 60% of the load, it is hot in turn.
+    RegionInfo daughter = Collections.min(regions, Comparator.comparingLong(RegionInfo::epoch));
+    boolean isLower = daughter.startKey().length == 0;
+    String splitKey =
+        new String(isLower ? daughter.endKey() : daughter.startKey(), StandardCharsets.UTF_8);
+    assertThat(splitKey).isBetween("key3", "key7");
+    boolean isSiblingHot =
+        isLower ? splitKey.compareTo("key5") < 0 : splitKey.compareTo("key5") > 0;
+    assertThat(regions).hasSizeBetween(2, isSiblingHot ? 3 : 2);
   }
 
   @Test
