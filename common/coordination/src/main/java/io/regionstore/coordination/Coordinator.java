@@ -1,5 +1,6 @@
 package io.regionstore.coordination;
 
+import io.regionstore.coordination.DiskEpochFile.UnreadableFileException;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member of the embedded ZooKeeper ensemble.
@@ -22,10 +25,13 @@ import java.util.concurrent.Future;
  * <p>It uses four consecutive ports on its own host address: the client port, then ZooKeeper's
  * quorum and election ports, then the port on which the caller makes {@code transport} listen.
  *
- * <p>{@link #start} does not wait for the other members. A new ensemble forms when all of them have
- * started, and after that a majority serves. See {@link DiskGuard} for when a member may vote.
+ * <p>{@link #start} waits for the other members only while {@link DiskEpochFile} is unreadable. A
+ * new ensemble forms when all of them have started, and after that a majority serves. See {@link
+ * DiskGuard} for when a member may vote.
  */
 public final class Coordinator implements Service {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
+
   /** One sync of a file, and one of its directory. */
   private static final int MAX_SYNCS_PER_WRITE = 2;
 
@@ -38,6 +44,8 @@ public final class Coordinator implements Service {
   private final DiskHook diskHook;
   private CompletableFuture<DiskGuard> guard =
       Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has not started");
+  private String startupState = "it is starting";
+  private boolean isStopped;
 
   public Coordinator(
       String name,
@@ -58,12 +66,19 @@ public final class Coordinator implements Service {
 
   @Override
   public CompletableFuture<Void> start() {
-    guard = Futures.invoke(this::createGuard);
+    guard =
+        Futures.retry(
+            environment,
+            failure -> !isStopped && Futures.unwrap(failure) instanceof UnreadableFileException,
+            () ->
+                Futures.invoke(() -> createGuard(/* isDataExpendable= */ false))
+                    .exceptionallyCompose(this::handleStartFailure));
     return guard.thenAccept(DiskGuard::start);
   }
 
   @Override
   public CompletableFuture<Void> stop() {
+    isStopped = true;
     // A coordinator that failed to start has nothing to stop.
     return guard
         .thenApply(Optional::of)
@@ -75,7 +90,7 @@ public final class Coordinator implements Service {
   public Optional<String> findUnreadyReason() {
     return guard.state() == Future.State.SUCCESS
         ? guard.resultNow().findUnreadyReason()
-        : Optional.of("it is starting");
+        : Optional.of(startupState);
   }
 
   /** Returns the absent members without which this one does not vote. Call it on the event loop. */
@@ -93,7 +108,33 @@ public final class Coordinator implements Service {
     }
   }
 
-  private CompletableFuture<DiskGuard> createGuard() {
+  /**
+   * A disk that counts as empty loses its data. One transient error can hit a majority of the
+   * disks, so an unreadable file is given up only while a majority serves without this member.
+   */
+  private CompletableFuture<DiskGuard> handleStartFailure(Throwable failure) {
+    if (!(Futures.unwrap(failure) instanceof UnreadableFileException exception)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    String state =
+        exception.getMessage()
+            + ". It keeps its data, and repeats the read until the other coordinators serve."
+            + " If they wait for it and the error is permanent, start it with an empty directory";
+    if (!state.equals(startupState)) {
+      LOGGER.warn("{}", state);
+      startupState = state;
+    }
+    return new CoordinatorAdmin(transport, settings.get(CoordinatorSettings.COORDINATORS))
+        .listMembers()
+        .thenCompose(
+            members ->
+                members.stream().filter(CoordinatorAdmin.Member::isServing).count()
+                        > members.size() / 2
+                    ? createGuard(/* isDataExpendable= */ true)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<DiskGuard> createGuard(boolean isDataExpendable) {
     var ensemble = Ensemble.create(settings.get(CoordinatorSettings.COORDINATORS), clientAddress);
     Duration diskTimeout =
         Collections.max(
@@ -111,7 +152,13 @@ public final class Coordinator implements Service {
             () -> {
               zooKeeper.checkPorts();
               return DiskEpochFile.open(
-                  environment, dataDirectory, ensemble, name, monitor, zooKeeper::readClusterId);
+                  environment,
+                  dataDirectory,
+                  ensemble,
+                  name,
+                  monitor,
+                  zooKeeper::readClusterId,
+                  isDataExpendable);
             })
         .thenApply(
             diskEpochs ->

@@ -33,9 +33,18 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * Numbers are big-endian, and the checksum is the CRC32C of all that follows it. A file that is
- * absent, unreadable or fails its checksum represents an empty disk.
+ * absent or fails its checksum represents an empty disk.
  */
 final class DiskEpochFile {
+  /** A read error, which may be transient. */
+  static final class UnreadableFileException extends StoreException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableFileException(Path file, IOException cause) {
+      super(ErrorCode.UNAVAILABLE, "%s is unreadable: %s".formatted(file, cause), cause);
+    }
+  }
+
   static final String FILE_NAME = "generations";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskEpochFile.class);
@@ -77,7 +86,9 @@ final class DiskEpochFile {
 
   /**
    * Blocks. Throws if the directory belongs to another member, or to a newer format. {@code
-   * clusterIdReader} is called if the file has no {@link EnsembleIdentity}.
+   * clusterIdReader} is called if the file has no {@link EnsembleIdentity}. A read error throws
+   * {@link UnreadableFileException}, unless {@code isDataExpendable}: the disk then counts as
+   * empty.
    */
   static DiskEpochFile open(
       Environment environment,
@@ -85,11 +96,12 @@ final class DiskEpochFile {
       Ensemble ensemble,
       String ownName,
       DiskMonitor monitor,
-      DiskSupplier<Long> clusterIdReader)
+      DiskSupplier<Long> clusterIdReader,
+      boolean isDataExpendable)
       throws IOException {
     DurableFiles.createDirectories(directory);
     DiskEpochRecord record =
-        readRecord(directory.resolve(FILE_NAME))
+        readRecord(directory.resolve(FILE_NAME), isDataExpendable)
             .orElse(
                 DiskEpochRecord.newBuilder()
                     .setMemberIndex(ensemble.ownIndex())
@@ -321,7 +333,8 @@ final class DiskEpochFile {
     return buffer.putInt(0, computeChecksum(buffer.array())).array();
   }
 
-  static Optional<DiskEpochRecord> readRecord(Path file) throws IOException {
+  static Optional<DiskEpochRecord> readRecord(Path file, boolean isDataExpendable)
+      throws IOException {
     if (Files.notExists(file)) {
       return Optional.empty();
     }
@@ -331,6 +344,9 @@ final class DiskEpochFile {
       try {
         content = input.readAllBytes();
       } catch (IOException exception) {
+        if (!isDataExpendable) {
+          throw new UnreadableFileException(file, exception);
+        }
         LOGGER.warn("{} is unreadable, so this disk counts as empty", file, exception);
         return Optional.empty();
       }

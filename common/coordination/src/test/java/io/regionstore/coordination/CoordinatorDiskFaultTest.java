@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -202,14 +203,41 @@ class CoordinatorDiskFaultTest extends EnsembleFixture {
   void replacesDataWhoseDiskEpochFileIsUnreadable() throws IOException {
     formEnsembleWithRecord();
     ensemble.stopMembers(2);
-    Path file = ensemble.getDirectory(2).resolve(DiskEpochFile.FILE_NAME);
-    // A read through this link fails with an IOException, and a rename replaces the link.
-    Files.delete(file);
-    Files.createSymbolicLink(file, ensemble.getDirectory(2));
+    var _ = makeDiskEpochFileUnreadable(2);
 
     ensemble.startMembers(2);
 
     assertRecovered("/record", 2);
+  }
+
+  @Test
+  void keepsDataOfMajorityWhoseDiskEpochFilesAreTemporarilyUnreadable() throws IOException {
+    formEnsembleWithRecord();
+    ensemble.stopMembers(0, 1, 2);
+    List<Path> originalFiles =
+        List.of(makeDiskEpochFileUnreadable(0), makeDiskEpochFileUnreadable(1));
+    ensemble.startMembers(2);
+    ensemble.beginMemberStarts(0, 1);
+    assertNotServing(2);
+    // A member that waits for its file can be stopped.
+    ensemble.stopMembers(0);
+    ensemble.beginMemberStarts(0);
+
+    for (Path file : originalFiles) {
+      Files.move(
+          file, file.resolveSibling(DiskEpochFile.FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    assertRecovered("/record");
+  }
+
+  /** Returns the new path of the original file. */
+  private Path makeDiskEpochFileUnreadable(int index) throws IOException {
+    Path file = ensemble.getDirectory(index).resolve(DiskEpochFile.FILE_NAME);
+    Path originalFile = Files.move(file, file.resolveSibling("original"));
+    // A read through this link fails with an IOException, and a rename replaces the link.
+    Files.createSymbolicLink(file, ensemble.getDirectory(index));
+    return originalFile;
   }
 
   @Test

@@ -92,6 +92,21 @@ final class TestEnsemble implements AutoCloseable {
   }
 
   void startMembers(int... indexes) {
+    createMembers(Coordinator::start, indexes);
+  }
+
+  /** As {@link #startMembers}, but does not wait for the end of a start. */
+  void beginMemberStarts(int... indexes) {
+    createMembers(
+        coordinator -> {
+          var _ = coordinator.start();
+          return Futures.completedVoid();
+        },
+        indexes);
+  }
+
+  private void createMembers(
+      Function<Coordinator, CompletableFuture<Void>> startAction, int... indexes) {
     for (int index : indexes) {
       NettyRuntime runtime = NettyRuntime.create(getName(index), 1, 2);
       Environment environment = runtime.getEnvironment();
@@ -109,7 +124,7 @@ final class TestEnsemble implements AutoCloseable {
                       .interceptOperation(operation));
       membersByIndex.put(index, new Member(runtime, coordinator));
       runtime.listen(new Ensemble(addresses, index).getTransportAddress(index));
-      runOnLoop(environment, coordinator::start);
+      runOnLoop(environment, () -> startAction.apply(coordinator));
     }
   }
 
@@ -215,7 +230,8 @@ final class TestEnsemble implements AutoCloseable {
   }
 
   DiskEpochRecord readDiskEpochs(int index) throws IOException {
-    return DiskEpochFile.readRecord(getDiskEpochPath(index)).orElseThrow();
+    return DiskEpochFile.readRecord(getDiskEpochPath(index), /* isDataExpendable= */ false)
+        .orElseThrow();
   }
 
   void waitUntilStored(int index, Predicate<DiskEpochRecord> condition) {
