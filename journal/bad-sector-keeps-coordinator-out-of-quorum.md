@@ -9,6 +9,10 @@ Without such a quorum, it keeps its data and repeats the load. A write error sti
 
 **Cost.** A transient read error can cause a needless copy.
 
-**The same in `generations`.** A read error failed the start. It now counts as an empty disk, as a wrong checksum does. A failure to open the file, such as a missing permission, still fails the start.
+**The same in `generations`.** A read error failed the start. The first fix counted it as an empty disk, as a wrong checksum does.
 
-**Tests.** `CoordinatorDiskFaultTest.replacesAnUnreadableLog` and `replacesDataWhoseDiskEpochFileIsUnreadable` failed before the fix.
+**Regression.** An independent model tester returned `EIO` for a few seconds at the start of two coordinators. Both overwrote their intact files, and no quorum formed again.
+A member now repeats the read, and responds to no peer meanwhile. It gives the file up only while a majority serves without it.
+If the error is permanent and the others wait for this member, an operator must start it with an empty directory. A failure to open the file, such as a missing permission, still fails the start.
+
+**Tests.** `CoordinatorDiskFaultTest.replacesAnUnreadableLog`, `replacesDataWhoseDiskEpochFileIsUnreadable` and `keepsDataOfMajorityWhoseDiskEpochFilesAreTemporarilyUnreadable` failed before their fixes.

@@ -71,4 +71,4 @@ tests:
           - exp_labels: {severity: critical, node: file-server-2}
             exp_annotations:
               summary: The cluster waits for file-server-2
-              description: "Start it. If its disk is lost, start it with an empty data directory, or run 'regionstore node declare-lost file-server-2'"
+              description: "Start it, or follow its /health/ready if it runs. Only if its disk is lost, start it with an empty data directory, or run 'regionstore node declare-lost file-server-2'"

@@ -75,7 +75,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The cluster waits for {{ $labels.node }}"
-          description: "Start it. If its disk is lost, start it with an empty data directory, or run 'regionstore node declare-lost {{ $labels.node }}'"
+          description: "Start it, or follow its /health/ready if it runs. Only if its disk is lost, start it with an empty data directory, or run 'regionstore node declare-lost {{ $labels.node }}'"
       - alert: RegionstoreClusterTimeUnconfirmed
         expr: regionstore_cluster_time_confirmed == 0
         for: 1m

@@ -19,6 +19,12 @@ public interface FileWriter {
   /** Completes once two replicas confirm, to a message sent now, that the file is not fenced. */
   CompletableFuture<Void> confirmNotFenced();
 
+  /**
+   * Fails with {@code UNAVAILABLE} if the coordinators are older than this file's servers. Call it
+   * after writing a record on which appends will depend. Its failure leaves the writer usable.
+   */
+  CompletableFuture<Void> checkCoordinatorsAreCurrent();
+
   /** Returns whether a replica has failed or lags, and a new file would get a better set. */
   boolean shouldReplace();
 

@@ -217,6 +217,12 @@ final class SegmentChain {
         .forEach(segment -> logRecord.addSegmentIds(segment.getFileId()));
     return recordWriter
         .writeRecord(logRecord.build())
+        .thenCompose(
+            _ ->
+                Futures.awaitAll(
+                    addedSegments.stream()
+                        .map(segment -> segment.getWriter().checkCoordinatorsAreCurrent())
+                        .toList()))
         .thenRun(
             () -> {
               if (!removedFileIds.isEmpty()) {

@@ -228,6 +228,11 @@ final class InMemoryFiles {
     }
 
     @Override
+    public CompletableFuture<Void> checkCoordinatorsAreCurrent() {
+      return Futures.completedVoid();
+    }
+
+    @Override
     public long getAdmissibleBytes() {
       return Long.MAX_VALUE;
     }

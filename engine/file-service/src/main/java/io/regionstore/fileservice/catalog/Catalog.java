@@ -92,7 +92,17 @@ public final class Catalog {
 
   /** As {@link #readFile} of each of {@code fileIds}, in one request. */
   public CompletableFuture<List<Optional<FileRecord>>> readFiles(List<Long> fileIds) {
-    List<String> paths = fileIds.stream().map(Catalog::getFilePath).toList();
+    return readRecords(fileIds.stream().map(Catalog::getFilePath).toList(), Catalog::parseFile);
+  }
+
+  /** As {@link #readServer} of each of {@code names}, in one request. */
+  public CompletableFuture<List<Optional<ServerRecord>>> readServers(List<String> names) {
+    return readRecords(
+        names.stream().map(name -> SERVERS_PATH + "/" + name).toList(), Catalog::parseServer);
+  }
+
+  private <T> CompletableFuture<List<Optional<T>>> readRecords(
+      List<String> paths, BiFunction<String, byte[], T> parser) {
     return store
         .readAll(paths)
         .thenApply(
@@ -100,7 +110,9 @@ public final class Catalog {
                 IntStream.range(0, paths.size())
                     .mapToObj(
                         index ->
-                            records.get(index).map(it -> parseFile(paths.get(index), it.value())))
+                            records
+                                .get(index)
+                                .map(it -> parser.apply(paths.get(index), it.value())))
                     .toList());
   }
 

@@ -14,7 +14,17 @@ public final class FileRecords {
   /** How many replicas have synced an append before it is acknowledged. */
   public static final int WRITE_QUORUM = 2;
 
+  /** The start of every message about a rollback of the coordinators. */
+  public static final String ROLLBACK_MESSAGE_PREFIX =
+      "the coordinators are older than the data of file server ";
+
   private FileRecords() {}
+
+  public static String describeRollback(
+      String serverName, long recordedEpoch, long publishedEpoch) {
+    return "%s%s: they have diskEpoch=%d, but had stored diskEpoch=%d"
+        .formatted(ROLLBACK_MESSAGE_PREFIX, serverName, recordedEpoch, publishedEpoch);
+  }
 
   public static List<String> getServerNames(FileRecord file) {
     return file.getReplicasList().stream().map(ReplicaLocation::getServerName).toList();

@@ -57,7 +57,8 @@ final class AwaitedServers {
       if (lastWarningNanos == null || nowNanos - lastWarningNanos >= WARNING_INTERVAL.toNanos()) {
         lastWarningNanosByServerName.put(name, nowNanos);
         LOGGER.warn(
-            "waiting for file server {}, which {}. Start it. If its disk is lost, start it with an empty data"
+            "waiting for file server {}, which {}. Start it, or follow its /health/ready if it runs."
+                + " Only if its disk is lost, start it with an empty data"
                 + " directory, or run `regionstore node declare-lost {} --yes`",
             name,
             fileId == NEW_FILE_ID

@@ -16,7 +16,6 @@ import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ServerRecord;
-import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -107,6 +107,7 @@ final class FileRecovery {
           .thenCompose(
               length -> {
                 environment.reachFailpoint(Failpoint.SEAL_REPLICAS_FENCED);
+                checkMinLength(length);
                 return checkCatalogIsCurrent().thenCompose(_ -> copyPrefix(length));
               })
           .thenCompose(
@@ -140,32 +141,24 @@ final class FileRecovery {
           });
     }
 
-    /**
-     * A running file server finds a rollback of the coordinators only at its next disk epoch. Every
-     * takeover seals a file first, so none proceeds on old records meanwhile.
-     */
-    private CompletableFuture<Void> checkCatalogIsCurrent() {
-      return Futures.awaitAll(
-          responses.stream().map(Response::server).map(this::checkRecordIsCurrent).toList());
+    /** The failure is transient if the file was deleted after the read of its record. */
+    private void checkMinLength(long length) {
+      if (length < file.value().getMinLength()) {
+        throw new StoreException(
+            ErrorCode.UNAVAILABLE,
+            "cannot seal fileId=%d: it had at least minLength=%d, but its replicas have length=%d. They were deleted or lost"
+                .formatted(fileId, file.value().getMinLength(), length));
+      }
     }
 
-    private CompletableFuture<Void> checkRecordIsCurrent(ServerStatus status) {
-      return catalog
-          .readServer(status.getServerName())
-          .thenAccept(
-              stored -> {
-                long recordedEpoch = stored.map(it -> it.value().getDiskEpoch()).orElse(0L);
-                if (recordedEpoch < status.getDiskEpoch()) {
-                  throw new StoreException(
-                      ErrorCode.UNAVAILABLE,
-                      "cannot seal fileId=%d: the coordinators are older than the data of file server %s: they have diskEpoch=%d, but had stored diskEpoch=%d"
-                          .formatted(
-                              fileId,
-                              status.getServerName(),
-                              recordedEpoch,
-                              status.getDiskEpoch()));
-                }
-              });
+    /** Every takeover seals a file first, so none proceeds on old records. */
+    private CompletableFuture<Void> checkCatalogIsCurrent() {
+      var diskEpochsByServerName = new TreeMap<String, Long>();
+      responses.stream()
+          .map(Response::server)
+          .forEach(
+              status -> diskEpochsByServerName.put(status.getServerName(), status.getDiskEpoch()));
+      return new CatalogEpochCheck(catalog).checkEpochs(diskEpochsByServerName);
     }
 
     private SealDecision createDecision() {

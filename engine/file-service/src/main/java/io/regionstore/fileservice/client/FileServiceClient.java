@@ -360,7 +360,15 @@ public final class FileServiceClient implements FileService {
         new ReplicatedFileWriter.Listener() {
           @Override
           public CompletableFuture<Long> sealRecord(long length) {
-            return sealNewRecord(fileId, file, length);
+            // The record of a used log segment has changed since its creation.
+            return kind == FileKind.LOG_SEGMENT && length > 0
+                ? FileServiceClient.this.sealRecord(fileId, length)
+                : sealNewRecord(fileId, file, length);
+          }
+
+          @Override
+          public CompletableFuture<Void> checkCoordinatorsAreCurrent() {
+            return checkCatalogIsCurrent(file);
           }
 
           @Override
@@ -368,6 +376,13 @@ public final class FileServiceClient implements FileService {
             // No request waits for the seal of a dead writer's store file.
             if (kind == FileKind.LOG_SEGMENT) {
               var _ = finalLengthRecorder.recordLength(fileId, serverNames, durableLength);
+            }
+          }
+
+          @Override
+          public void onFirstBytesDurable(long durableLength) {
+            if (kind == FileKind.LOG_SEGMENT) {
+              var _ = finalLengthRecorder.recordMinLength(fileId, durableLength);
             }
           }
 
@@ -404,17 +419,29 @@ public final class FileServiceClient implements FileService {
   private CompletableFuture<Long> sealNewRecord(long fileId, FileRecord createdFile, long length) {
     return catalog
         .replaceFile(fileId, 0, createdFile.toBuilder().setSealedLength(length).build())
-        .thenApply(file -> cacheSealedFile(fileId, file.value()))
+        .thenCompose(file -> confirmSeal(fileId, file.value()))
         .exceptionallyCompose(_ -> sealRecord(fileId, length));
   }
 
   /** Seals the record at {@code length} unless it is sealed, and returns its length. */
   private CompletableFuture<Long> sealRecord(long fileId, long length) {
     return retryBriefly(
-            () ->
-                catalog.updateOpenFile(
-                    fileId, file -> file.toBuilder().setSealedLength(length).build()))
-        .thenApply(file -> cacheSealedFile(fileId, file));
+        () ->
+            catalog
+                .updateOpenFile(fileId, file -> file.toBuilder().setSealedLength(length).build())
+                .thenCompose(file -> confirmSeal(fileId, file)));
+  }
+
+  /**
+   * The metadata log can commit a sealed file without the coordinators, so the check follows the
+   * write.
+   */
+  private CompletableFuture<Long> confirmSeal(long fileId, FileRecord file) {
+    return checkCatalogIsCurrent(file).thenApply(_ -> cacheSealedFile(fileId, file));
+  }
+
+  private CompletableFuture<Void> checkCatalogIsCurrent(FileRecord file) {
+    return new CatalogEpochCheck(catalog).checkServers(directory.getServers(file));
   }
 
   private long cacheSealedFile(long fileId, FileRecord file) {
@@ -426,8 +453,8 @@ public final class FileServiceClient implements FileService {
   /** Deletes the record. Repair removes the replicas whose servers miss the call that follows. */
   private CompletableFuture<Void> deleteRecordAndReplicas(long fileId, FileRecord file) {
     FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
-    return catalog
-        .deleteFile(fileId)
+    return checkCatalogIsCurrent(file)
+        .thenCompose(_ -> catalog.deleteFile(fileId))
         .thenRun(
             () -> {
               for (RemoteServer server : directory.getServers(file)) {

@@ -23,7 +23,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What one client knows about one file server. It guides choices, and never decides safety. */
+/**
+ * What one client knows about one file server. It may be stale, so it never proves an action safe.
+ */
 public final class RemoteServer {
   public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration WRITE_PENALTY = Duration.ofSeconds(5);
@@ -46,6 +48,7 @@ public final class RemoteServer {
   private @Nullable ServerStatus status;
 
   private @Nullable CompletableFuture<Void> probe;
+  private long reportedDiskEpoch;
   private long lastResponsiveNanos;
   private long recentResponseEndNanos;
   private long writePenaltyEndNanos;
@@ -94,6 +97,11 @@ public final class RemoteServer {
   /** Returns the server's status, or nothing if it did not respond to its last probe. */
   public Optional<ServerStatus> getStatus() {
     return Optional.ofNullable(status);
+  }
+
+  /** Returns the disk epoch of the last status, even if later probes have failed, or 0. */
+  long getReportedDiskEpoch() {
+    return reportedDiskEpoch;
   }
 
   public boolean isResponsive() {
@@ -270,6 +278,7 @@ public final class RemoteServer {
       writePenaltyEndNanos = lastResponsiveNanos;
     }
     status = newStatus;
+    reportedDiskEpoch = newStatus.getDiskEpoch();
     appendedBytesSinceProbe = 0;
     isDeclaredLost &= !isOperational();
   }

@@ -56,10 +56,16 @@ final class ReplicatedFileWriter implements FileWriter {
     /** Records the file's length in the catalog, and returns the length that is recorded. */
     CompletableFuture<Long> sealRecord(long length);
 
+    /** See {@link FileWriter#checkCoordinatorsAreCurrent}. */
+    CompletableFuture<Void> checkCoordinatorsAreCurrent();
+
     /**
      * Called when {@code serverNames} count for no later barrier, nor beyond {@code durableLength}.
      */
     void onReplicasAbandoned(List<String> serverNames, long durableLength);
+
+    /** Called once, when two replicas have synced the first {@code durableLength} bytes. */
+    void onFirstBytesDurable(long durableLength);
 
     /** Called once, when the writer will acknowledge nothing beyond {@code durableLength}. */
     void onClosed(long durableLength);
@@ -177,6 +183,11 @@ final class ReplicatedFileWriter implements FileWriter {
     return barrierSender
         .sendBarrier(List.copyOf(replicas), methods.barrier().name())
         .exceptionallyCompose(this::failWithCloseReason);
+  }
+
+  @Override
+  public CompletableFuture<Void> checkCoordinatorsAreCurrent() {
+    return listener.checkCoordinatorsAreCurrent();
   }
 
   @Override
@@ -387,6 +398,9 @@ final class ReplicatedFileWriter implements FileWriter {
       longest = Math.max(longest, replica.getDurableLength());
     }
     if (secondLongest > durableLength) {
+      if (durableLength == 0) {
+        listener.onFirstBytesDurable(secondLongest);
+      }
       durableLength = secondLongest;
       dropLaggingReplica();
       sendChunks();

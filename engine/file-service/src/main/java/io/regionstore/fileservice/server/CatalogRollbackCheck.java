@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.server;
 
+import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.wire.DiskRecord;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -49,10 +50,11 @@ final class CatalogRollbackCheck {
 
   private StoreException reportRollback(long recordedEpoch, long publishedEpoch) {
     String reason =
-        ("the coordinators are older than the data of file server %s: they have diskEpoch=%d, but had stored diskEpoch=%d."
-                + " Do not erase this disk. Start the coordinators on their current directories, or restore all directories from one copy."
+        ("%s. Do not erase this disk. Start the coordinators on their current directories, or restore all directories from one copy."
                 + " To discard the later writes, create the file '%s' in this data directory. Then restart every process")
-            .formatted(serverName, recordedEpoch, publishedEpoch, OVERRIDE_FILE_NAME);
+            .formatted(
+                FileRecords.describeRollback(serverName, recordedEpoch, publishedEpoch),
+                OVERRIDE_FILE_NAME);
     if (failureReason == null) {
       LOGGER.error("{}", reason);
     }

@@ -11,6 +11,7 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * Records in the catalog that a replica of an open log segment contributes to no acknowledgement
@@ -42,11 +43,20 @@ public final class FinalLengthRecorder {
    * deleted. Retries while the coordination store is unavailable. The future never fails.
    */
   public CompletableFuture<Void> recordLength(long fileId, List<String> serverNames, long length) {
+    return updateRecord(fileId, file -> addLength(file, serverNames, length));
+  }
+
+  /** As {@link #recordLength}, for the lower bound {@code minLength} of the file's final length. */
+  public CompletableFuture<Void> recordMinLength(long fileId, long minLength) {
+    return updateRecord(fileId, file -> file.toBuilder().setMinLength(minLength).build());
+  }
+
+  private CompletableFuture<Void> updateRecord(long fileId, UnaryOperator<FileRecord> update) {
     return Futures.awaitEnd(
         Futures.retry(
             environment,
             failure -> !isStopped && Futures.isTransient(failure),
-            () -> catalog.updateOpenFile(fileId, file -> addLength(file, serverNames, length))));
+            () -> catalog.updateOpenFile(fileId, update)));
   }
 
   /**

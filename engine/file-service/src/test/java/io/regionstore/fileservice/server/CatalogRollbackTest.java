@@ -2,6 +2,7 @@ package io.regionstore.fileservice.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.fileservice.FileWriter;
 import io.regionstore.fileservice.SimulatedFileCluster;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.simulation.SimulatedDisk;
@@ -73,6 +74,32 @@ class CatalogRollbackTest {
 
     assertReportsRollback(node);
     assertThat(cluster.startClient().files().getLiveFileServerCount()).isZero();
+  }
+
+  @Test
+  void clientDeletesNoReplicaUnderOlderCoordinators() {
+    var client = cluster.startClient();
+    FileWriter writer = cluster.createLogSegment(client);
+    byte[] content = {1, 2, 3};
+    cluster.append(writer, content, 0, content.length);
+    cluster.await(writer.seal());
+    Runnable oldRestoration = saveRecords();
+    cluster.runForSeconds(10);
+    cluster.nodes.forEach(
+        it -> cluster.simulation.getCoordination().partition(it.process.getAddress()));
+    Runnable currentRestoration = saveRecords();
+    oldRestoration.run();
+
+    CompletableFuture<Void> deletion = client.files().deleteFile(writer.getFileId());
+    cluster.runForSeconds(10);
+    client.process().kill();
+    currentRestoration.run();
+
+    assertThat(
+            cluster.await(
+                cluster.startClient().files().read(writer.getFileId(), 0, content.length)))
+        .isEqualTo(content);
+    assertThat(deletion).isCompletedExceptionally();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.regionstore.monitoring.node;
 
+import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
@@ -87,13 +88,16 @@ public final class NodeWaits {
     if (heartbeat == null) {
       return wait + describeRemedies(node.getName());
     }
+    if (heartbeat.getUnreadyReason().contains(FileRecords.ROLLBACK_MESSAGE_PREFIX)) {
+      return wait + "It runs, but " + heartbeat.getUnreadyReason();
+    }
     return wait
         + "It runs, but %s. Correct that, or stop it and run '%s'"
             .formatted(heartbeat.getUnreadyReason(), formatDeclareCommand(node.getName()));
   }
 
   private static String describeRemedies(String nodeName) {
-    return "Start it. If its disk is lost, start it with an empty data directory, or run '%s'"
+    return "Start it, or follow its /health/ready if it runs. Only if its disk is lost, start it with an empty data directory, or run '%s'"
         .formatted(formatDeclareCommand(nodeName));
   }
 

@@ -3,15 +3,22 @@ package io.regionstore.faulttest.simulation;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Scan;
+import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All coordinators return to an older copy, and the file servers keep their data. */
 class CoordinatorRollbackTest {
@@ -20,7 +27,7 @@ class CoordinatorRollbackTest {
   /** Exceeds every delay of a deletion. */
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(200);
 
-  private final ScriptedCluster script =
+  private ScriptedCluster script =
       new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of("log.segment-size", "1KiB"));
 
   @ParameterizedTest
@@ -49,10 +56,89 @@ class CoordinatorRollbackTest {
     script.simulation.runFor(OBSERVATION_PERIOD);
     assertThat(scan).isCompletedExceptionally();
 
-    killNodes(script.cluster.getNodes());
-    script.simulation.getCoordination().restoreSnapshot(currentRecords);
-    startAllNodes();
+    restartOnRecords(currentRecords);
     assertThat(script.scanValues(TABLE)).hasSize(ROW_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsNothingToOlderCoordinatorsThatFileServersCannotReach(boolean flushesTable) {
+    if (flushesTable) {
+      // The commit must go to a metadata segment that both histories list.
+      script = createClusterWithLargeSegments();
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
+    var oldRecords = script.simulation.getCoordination().takeSnapshot();
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.put("first", "value");
+    script.simulation.runFor(Duration.ofMillis(100));
+    partitionFileServersFromCoordinators();
+    var currentRecords = script.simulation.getCoordination().takeSnapshot();
+
+    script.simulation.getCoordination().restoreSnapshot(oldRecords);
+    var acknowledgedKeys = new ArrayList<>(List.of("first"));
+    if (flushesTable) {
+      var _ = script.admin.flushTable(TABLE);
+    }
+    for (int index = 0; index < ROW_COUNT; index++) {
+      if (!flushesTable) {
+        String key = "row-" + index;
+        var _ =
+            script
+                .table
+                .put(key, FAMILY, "q", "v".repeat(200))
+                .thenRun(() -> acknowledgedKeys.add(key));
+      }
+      script.simulation.runFor(Duration.ofMillis(200));
+    }
+
+    restartOnRecords(currentRecords);
+    assertThat(script.scanKeys(Scan.ALL)).containsAll(acknowledgedKeys);
+  }
+
+  @Test
+  void overrideDoesNotReplayDeletedSegmentAsEmpty() throws IOException {
+    script = createClusterWithLargeSegments();
+    script.put("first", "value");
+    script.simulation.runFor(Duration.ofSeconds(1));
+    var oldRecords = script.simulation.getCoordination().takeSnapshot();
+    // The logs roll past every segment that the old records list.
+    killNodes(script.cluster.getNodes(Node.Role.FILE_SERVER));
+    script.cluster.getNodes(Node.Role.FILE_SERVER).forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.put("later", "value");
+    script.await(script.admin.flushTable(TABLE));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
+      node.getDisk().createFile("accept-older-coordinators");
+      node.getDisk().syncDirectory();
+    }
+
+    restartOnRecords(oldRecords);
+
+    // Neither the row nor the table is reported as absent.
+    assertThat(
+            script.simulation.awaitFailure(script.table.scanToList(Scan.ALL), OBSERVATION_PERIOD))
+        .isInstanceOf(RequestRefusedException.class);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void detectsCopyAfterWhichNoFileServerReachedCoordinators() {
+    partitionFileServersFromCoordinators();
+    script.simulation.runFor(Duration.ofSeconds(1));
+    var oldRecords = script.simulation.getCoordination().takeSnapshot();
+    writeRows();
+
+    restartOnRecords(oldRecords);
+    var scan = script.table.scanToList(Scan.ALL);
+    script.simulation.runFor(OBSERVATION_PERIOD);
+
+    assertThatThrownBy(
+            () ->
+                assertThat(scan.isCompletedExceptionally() || scan.join().size() == ROW_COUNT)
+                    .isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -72,6 +158,27 @@ class CoordinatorRollbackTest {
     startAllNodes();
 
     assertThat(script.scanValues(TABLE)).containsExactly("value");
+  }
+
+  private static ScriptedCluster createClusterWithLargeSegments() {
+    return new ScriptedCluster(
+        1,
+        ScriptedCluster.defineTable(),
+        Map.of("log.segment-size", "1MiB", "region.flush-size", "1MiB"));
+  }
+
+  private void partitionFileServersFromCoordinators() {
+    script
+        .cluster
+        .getNodes(Node.Role.FILE_SERVER)
+        .forEach(node -> script.simulation.getCoordination().partition(node.getAddress()));
+  }
+
+  private void restartOnRecords(Map<String, VersionedRecord> records) {
+    killNodes(script.cluster.getNodes());
+    script.simulation.getCoordination().healAll();
+    script.simulation.getCoordination().restoreSnapshot(records);
+    startAllNodes();
   }
 
   private void writeRows() {
