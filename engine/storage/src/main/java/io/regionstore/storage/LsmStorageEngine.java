@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RangeTombstone;
@@ -270,13 +271,14 @@ public final class LsmStorageEngine implements StorageEngine {
       List<FileReference> files,
       Predicate<FileReference> isMostlyLive,
       TableSchema schema,
-      ClusterTimes times) {
+      ClusterTimes times,
+      GrowthRestriction restriction) {
     return new CompactionPolicy(
             new Retention(schema, times.nowMicros()),
             times.erasureMicros(),
             getMinOperationTimeNanos(times.getEarlierTimeMicros()),
             selectMaxFileBytes(files))
-        .planCompaction(files, isMostlyLive, isBusy());
+        .planCompaction(files, isMostlyLive, isBusy(), restriction);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.regionstore.storage;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RangeTombstone;
@@ -74,12 +75,14 @@ public interface StorageEngine {
    *
    * @param isMostlyLive false if much of the physical file of a packed file or a partial reference
    *     is dead
+   * @param restriction the stricter it is, the fewer files the plans leave
    */
   Optional<CompactionPlan> planCompaction(
       List<FileReference> files,
       Predicate<FileReference> isMostlyLive,
       TableSchema schema,
-      ClusterTimes times);
+      ClusterTimes times,
+      GrowthRestriction restriction);
 
   /** Returns a rewrite of the first of {@code overdueFiles}, and of others that are adjacent. */
   CompactionPlan planOverdueRewrite(

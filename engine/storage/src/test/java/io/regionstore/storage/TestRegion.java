@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MutationCursor;
@@ -200,7 +201,12 @@ public final class TestRegion {
   public void drainCompactions() {
     for (int count = 0; ; count++) {
       Optional<CompactionPlan> plan =
-          fixture.engine.planCompaction(files, _ -> false, fixture.schema, fixture.getTimes());
+          fixture.engine.planCompaction(
+              files,
+              _ -> false,
+              fixture.schema,
+              fixture.getTimes(),
+              GrowthRestriction.NO_RESTRICTION);
       if (plan.isEmpty()) {
         return;
       }

@@ -61,9 +61,7 @@ final class ActiveMaster {
     store = new MetadataStore(term, publisher.getState(), metadataRegion);
     clockVoters = new ClockVoters(term, store, fileService);
     clock = new ClusterClock(term, store, clockVoters);
-    long usableHeapBytes = GrowthLimiter.computeUsableHeapBytes(Runtime.getRuntime().maxMemory());
-    growthLimiter =
-        new GrowthLimiter(Math.min(term.getHeapBytes(), usableHeapBytes), store.getState());
+    growthLimiter = new GrowthLimiter(term.getHeapBytes(), store.getState());
     monitor = new ServerMonitor(term, store, publisher, clock, clockVoters, growthLimiter);
     var reconciler = new Reconciler(term, store, monitor, logService);
     var priorities = new TakeoverPriorities(store.getState(), monitor.getLocatedRegionIds());

@@ -22,15 +22,9 @@ import org.slf4j.LoggerFactory;
  */
 final class GrowthLimiter {
   private static final Logger LOGGER = LoggerFactory.getLogger(GrowthLimiter.class);
-  private static final double SPLIT_HEAP_FRACTION = 0.48;
+  static final double SPLIT_HEAP_FRACTION = 0.48;
   private static final double WRITE_HEAP_FRACTION = 0.5;
   private static final double FLUSH_HEAP_FRACTION = 0.6;
-
-  /** The metadata region's memtables and block cache, and the buffers of commits in flight. */
-  private static final long RESERVED_BYTES = 160 << 20;
-
-  /** The share of any heap that is left for {@link #RESERVED_BYTES}. */
-  private static final double RESERVED_HEAP_FRACTION = 0.2;
 
   private final MetadataState state;
   private final long heapBytes;
@@ -38,7 +32,7 @@ final class GrowthLimiter {
   /** The regions of the requested merges in progress, once for each request. */
   private final List<Long> mergingRegionIds = new ArrayList<>();
 
-  /** The newest undo snapshot is kept at any size, so it can exceed the snapshots' share. */
+  /** See {@link RetainedSnapshots}. */
   private long excessSnapshotBytes;
 
   private GrowthRestriction loggedRestriction = GrowthRestriction.NO_RESTRICTION;
@@ -46,12 +40,6 @@ final class GrowthLimiter {
   GrowthLimiter(long heapBytes, MetadataState state) {
     this.heapBytes = heapBytes;
     this.state = state;
-  }
-
-  /** Returns {@code jvmHeapBytes}, or less if a fifth of it is below {@link #RESERVED_BYTES}. */
-  static long computeUsableHeapBytes(long jvmHeapBytes) {
-    long usableBytes = (long) ((jvmHeapBytes - RESERVED_BYTES) / (1 - RESERVED_HEAP_FRACTION));
-    return Math.clamp(usableBytes, jvmHeapBytes / 4, jvmHeapBytes);
   }
 
   GrowthRestriction getRestriction() {
@@ -97,12 +85,7 @@ final class GrowthLimiter {
 
   /** Recounts the snapshots, and logs a change of the restriction. Call it periodically. */
   void refreshState() {
-    long snapshotBytes =
-        state.getSnapshots().getRecords().stream()
-            .filter(snapshot -> !SnapshotQuota.isTemporaryCause(snapshot.getSummary().getCause()))
-            .mapToLong(snapshot -> snapshot.getSummary().getMemoryBytes())
-            .sum();
-    excessSnapshotBytes = Math.max(0, snapshotBytes - heapBytes / SnapshotQuota.HEAP_DIVISOR);
+    excessSnapshotBytes = RetainedSnapshots.of(state.getSnapshots()).computeExcessBytes(heapBytes);
     if (loggedRestriction != getRestriction()) {
       loggedRestriction = getRestriction();
       LOGGER.warn("{}", describeRestriction());

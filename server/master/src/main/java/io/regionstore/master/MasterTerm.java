@@ -64,9 +64,10 @@ final class MasterTerm {
     return context.settings().get(setting);
   }
 
-  /** Returns the heap size from which the limits on metadata and pending requests follow. */
+  /** Returns the effective heap, from which all limits on metadata and pending requests follow. */
   long getHeapBytes() {
-    return Math.min(getSetting(MasterSettings.MAX_HEAP_SIZE), Runtime.getRuntime().maxMemory());
+    return EffectiveHeap.computeBytes(
+        getSetting(MasterSettings.MAX_HEAP_SIZE), Runtime.getRuntime().maxMemory());
   }
 
   void reachFailpoint(Failpoint failpoint) {

@@ -61,6 +61,16 @@ final class MetadataRegion implements MetadataStorage {
   /** Every row is also in the {@link MetadataState}, so a larger cache would only fill the heap. */
   private static final long MAX_BLOCK_CACHE_BYTES = 32 << 20;
 
+  /** In a smaller heap, the flush size and the block cache shrink in proportion. */
+  private static final long UNSCALED_HEAP_BYTES = 1000 << 20;
+
+  private static final double MIN_HEAP_SCALE = 0.125;
+
+  /** Commits wait above this share. A flush of all regions rewrites every record within seconds. */
+  private static final int MEMTABLE_HEAP_DIVISOR = 10;
+
+  private static final long MIN_MEMTABLE_BYTES = 16 << 20;
+
   /** A low limit for users' rows must not reject a region's record, which grows with its files. */
   private static final long MIN_ROW_LIMIT_BYTES = 32 << 20;
 
@@ -92,8 +102,7 @@ final class MetadataRegion implements MetadataStorage {
     this.log = log;
     this.rootStore = rootStore;
     host =
-        new RegionHost(
-            adjustSettings(term.getContext()), log, logService, fileService, rootStore, new View());
+        new RegionHost(adjustSettings(term), log, logService, fileService, rootStore, new View());
     term.addCleanup(host::close);
   }
 
@@ -176,11 +185,22 @@ final class MetadataRegion implements MetadataStorage {
     return log.awaitReadBarrier();
   }
 
-  private static ProcessContext adjustSettings(ProcessContext context) {
+  private static ProcessContext adjustSettings(MasterTerm term) {
+    ProcessContext context = term.getContext();
     Settings settings = context.settings();
-    long flushSizeBytes = Math.min(settings.get(RegionSettings.FLUSH_SIZE), MAX_FLUSH_SIZE_BYTES);
+    double heapScale =
+        Math.clamp((double) term.getHeapBytes() / UNSCALED_HEAP_BYTES, MIN_HEAP_SCALE, 1);
+    long flushSizeBytes =
+        Math.min(
+            settings.get(RegionSettings.FLUSH_SIZE), (long) (heapScale * MAX_FLUSH_SIZE_BYTES));
     long cacheBytes =
-        Math.min(settings.get(StorageSettings.BLOCK_CACHE_SIZE), MAX_BLOCK_CACHE_BYTES);
+        Math.min(
+            settings.get(StorageSettings.BLOCK_CACHE_SIZE),
+            (long) (heapScale * MAX_BLOCK_CACHE_BYTES));
+    long memtableBytes =
+        Math.min(
+            settings.get(RegionSettings.MEMTABLE_MEMORY),
+            Math.max(MIN_MEMTABLE_BYTES, term.getHeapBytes() / MEMTABLE_HEAP_DIVISOR));
     long maxRowBytes = Math.max(settings.get(StorageSettings.MAX_ROW_SIZE), MIN_ROW_LIMIT_BYTES);
     return context.withSettings(
         settings
@@ -188,6 +208,7 @@ final class MetadataRegion implements MetadataStorage {
             .withValue(RegionSettings.AUTOMATIC_COMPACTION, "true")
             .withValue(RegionSettings.MAX_FILE_COUNT, Integer.toString(Integer.MAX_VALUE))
             .withValue(StorageSettings.MAX_ROW_SIZE, Long.toString(maxRowBytes))
+            .withValue(RegionSettings.MEMTABLE_MEMORY, Long.toString(memtableBytes))
             .withValue(RegionSettings.FLUSH_SIZE, Long.toString(flushSizeBytes))
             .withValue(StorageSettings.BLOCK_CACHE_SIZE, Long.toString(cacheBytes)));
   }

@@ -23,6 +23,7 @@ final class SnapshotAdmin {
   private final RegionAdmin regionAdmin;
   private final SnapshotWriter writer;
   private final SnapshotQuota quota;
+  private final TableQuota tableQuota;
 
   /** One copy at a time, because the quota counts a snapshot only once its copy is complete. */
   private final TaskLimiter copyLimiter = new TaskLimiter(1);
@@ -34,6 +35,7 @@ final class SnapshotAdmin {
     this.snapshots = state.getSnapshots();
     this.regionAdmin = regionAdmin;
     this.writer = writer;
+    tableQuota = new TableQuota(term, state);
     quota = new SnapshotQuota(term, snapshots);
   }
 
@@ -126,6 +128,7 @@ final class SnapshotAdmin {
       return store.read(earlier::get);
     }
     quota.checkCapacity(cause, state.getTableRegions(tableId));
+    tableQuota.checkSnapshotCapacity(cause, tableId);
     return writer.writeSnapshot(
         tableId, (snapshot, edit) -> commitSnapshot(request, cause, snapshot, edit));
   }

@@ -76,7 +76,13 @@ final class TableCreator {
         request.getRequestId(),
         edit ->
             beginCreation(
-                schema, request.getRequestId(), contents.stream(), regionsSize, _ -> {}, edit));
+                schema,
+                request.getRequestId(),
+                contents.stream(),
+                regionsSize,
+                /* consumesUndoSnapshot= */ false,
+                _ -> {},
+                edit));
   }
 
   /** As {@link #createTable}, with the regions and files of a snapshot. */
@@ -130,6 +136,8 @@ final class TableCreator {
             request.getRequestId(),
             snapshots.streamRegionRecords(snapshotId, /* startIndex= */ 0),
             snapshots.getCloneSize(snapshotId),
+            request.getDropsSnapshot()
+                && SnapshotQuota.isUndoCause(snapshot.getSummary().getCause()),
             lastEdit -> {
               if (request.getDropsSnapshot()) {
                 lastEdit.removeRow(MetadataRows.of(snapshot));
@@ -176,12 +184,14 @@ final class TableCreator {
       long requestId,
       Stream<RegionRecord> contents,
       MetadataSize regionsSize,
+      boolean consumesUndoSnapshot,
       Consumer<MetadataEdit> commitAction,
       MetadataEdit edit) {
     MetadataSize tableSize = regionsSize.addSize(MetadataSize.estimateSchemaSize(schema));
     quota.checkCapacity(
         schema.getName(),
-        reservedSizesByTableId.values().stream().reduce(tableSize, MetadataSize::addSize));
+        reservedSizesByTableId.values().stream().reduce(tableSize, MetadataSize::addSize),
+        consumesUndoSnapshot);
     IdCounters counters = state.getCounters();
     // With the time in it, an id that a client has cached names no table of another cluster, nor
     // one

@@ -2,9 +2,11 @@ package io.regionstore.master;
 
 import static io.regionstore.runtime.StoreException.checkArgument;
 
+import io.regionstore.protocol.SnapshotSummary;
+
 /**
- * Rejects a new table whose metadata the master could not hold. The {@link GrowthLimiter} lets
- * existing tables grow somewhat further.
+ * Rejects a new table whose metadata the master could not hold, and a snapshot that would restrict
+ * the tables. The {@link GrowthLimiter} lets existing tables grow somewhat further.
  */
 final class TableQuota {
   private static final double HEAP_FRACTION = 0.4;
@@ -13,16 +15,27 @@ final class TableQuota {
   static final long MAX_SPLIT_KEY_BYTES = 64 << 20;
 
   private final MetadataState state;
+  private final long heapBytes;
   private final long maxBytes;
 
   TableQuota(MasterTerm term, MetadataState state) {
     this.state = state;
-    maxBytes = (long) (HEAP_FRACTION * term.getHeapBytes());
+    heapBytes = term.getHeapBytes();
+    maxBytes = (long) (HEAP_FRACTION * heapBytes);
   }
 
   /** Throws {@code INVALID_ARGUMENT} if {@code additionalSize} would exceed a limit. */
   void checkCapacity(String tableName, MetadataSize additionalSize) {
-    MetadataSize totalSize = state.getTablesSize().addSize(additionalSize);
+    checkCapacity(tableName, additionalSize, /* consumesUndoSnapshot= */ false);
+  }
+
+  void checkCapacity(String tableName, MetadataSize additionalSize, boolean consumesUndoSnapshot) {
+    RetainedSnapshots snapshots = RetainedSnapshots.of(state.getSnapshots());
+    long excessBytes =
+        (consumesUndoSnapshot ? snapshots.removeUndoSnapshot() : snapshots)
+            .computeExcessBytes(heapBytes);
+    MetadataSize totalSize =
+        state.getTablesSize().addSize(additionalSize).addSize(new MetadataSize(excessBytes, 0));
     checkArgument(
         totalSize.splitKeyBytes() <= MAX_SPLIT_KEY_BYTES,
         "with table '%s', the split keys of all tables would have %d bytes, and the limit is %d: drop a table, or merge regions"
@@ -30,7 +43,28 @@ final class TableQuota {
     checkArgument(
         totalSize.heapBytes() <= maxBytes,
         ("with table '%s', the tables' metadata would take %d bytes of the master's heap, and the limit is %d:"
-                + " drop or compact a table, merge regions, or raise the heap of every master")
+                + " drop or compact a table, merge regions, drop an undo snapshot, or raise the heap of every master")
             .formatted(tableName, totalSize.heapBytes(), maxBytes));
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} if a snapshot of {@code tableId} would cause a restriction. */
+  void checkSnapshotCapacity(SnapshotSummary.Cause cause, long tableId) {
+    RetainedSnapshots snapshots = RetainedSnapshots.of(state.getSnapshots());
+    long newBytes =
+        state.getTableRegions(tableId).stream().mapToLong(SnapshotQuota::estimateRegionBytes).sum();
+    long excessBytes = snapshots.addSnapshot(cause, newBytes).computeExcessBytes(heapBytes);
+    long totalBytes = state.getTablesSize().heapBytes() + excessBytes;
+    long limitBytes = (long) (GrowthLimiter.SPLIT_HEAP_FRACTION * heapBytes);
+    checkArgument(
+        excessBytes <= snapshots.computeExcessBytes(heapBytes) || totalBytes <= limitBytes,
+        ("with a snapshot of tableId=%d, the metadata would take %d bytes of the master's heap, and the limit is %d:"
+                + " compact a table, drop a snapshot, or raise the heap of every master%s")
+            .formatted(
+                tableId,
+                totalBytes,
+                limitBytes,
+                SnapshotQuota.isUndoCause(cause)
+                    ? ", or skip the undo snapshot with --purge (UndoMode.PURGE)"
+                    : ""));
   }
 }

@@ -36,6 +36,7 @@ final class UndoSnapshots {
   private final SnapshotWriter writer;
   private final UndoExpirer expirer;
   private final ReadSuspender suspender;
+  private final TableQuota tableQuota;
 
   UndoSnapshots(
       MasterTerm term,
@@ -52,6 +53,7 @@ final class UndoSnapshots {
     this.writer = writer;
     this.expirer = expirer;
     suspender = new ReadSuspender(store, monitor);
+    tableQuota = new TableQuota(term, state);
   }
 
   static boolean isReservedName(String snapshotName) {
@@ -84,6 +86,13 @@ final class UndoSnapshots {
     return runStep(tableId, regionAdmin::awaitTableServing)
         .thenCompose(_ -> store.update(edit -> setPendingDrop(tableId, drop, edit)))
         .thenCompose(_ -> runStep(tableId, regionAdmin::flushRegions))
+        .thenRun(
+            () -> {
+              // The snapshot of a dropped table replaces that table's larger metadata.
+              if (!drop.getIsWholeTable()) {
+                tableQuota.checkSnapshotCapacity(SnapshotSummary.Cause.ALTER, tableId);
+              }
+            })
         .thenCompose(
             _ ->
                 mark.getSuspendsReads() ? suspender.suspendReads(tableId) : Futures.completedVoid())

@@ -2,13 +2,56 @@ package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.AppliedRetention;
+import io.regionstore.protocol.CommitRequest;
+import io.regionstore.protocol.GrowthRestriction;
+import io.regionstore.protocol.RegionRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class GrowthLimiterTest {
-  @ParameterizedTest
-  @CsvSource({"128, 32", "256, 120", "512, 440", "1004, 1004", "4096, 4096"})
-  void reservesFixedMemoryOnlyInSmallHeaps(long jvmHeapMib, long expectedMib) {
-    assertThat(GrowthLimiter.computeUsableHeapBytes(jvmHeapMib << 20)).isEqualTo(expectedMib << 20);
+  private final MetadataFixture metadata = new MetadataFixture();
+  private final GrowthLimiter exhaustedLimiter = new GrowthLimiter(1, metadata.state);
+  private final CommitRequest.Builder fileAddition =
+      metadata
+          .createRequest(
+              metadata.getFirstRegion(),
+              List.of(MetadataFixture.flush(metadata.getFirstRegion(), 1)))
+          .toBuilder();
+
+  @Test
+  void rejectsFlushThatAddsFile() {
+    assertThat(exhaustedLimiter.findCommitRestriction(fileAddition.build()))
+        .contains(GrowthRestriction.NO_FLUSHES);
+  }
+
+  @Test
+  void admitsReplayThatAddsFile() {
+    assertThat(exhaustedLimiter.findCommitRestriction(fileAddition.setIsOpening(true).build()))
+        .isEmpty();
+  }
+
+  @Test
+  void admitsCompactionThatAddsFile() {
+    fileAddition.setAppliedRetention(AppliedRetention.getDefaultInstance());
+
+    assertThat(exhaustedLimiter.findCommitRestriction(fileAddition.build())).isEmpty();
+  }
+
+  @Test
+  void restrictsSplitsAboveLimitOnAllSplitKeys() {
+    var limiter = new GrowthLimiter(1L << 40, metadata.state);
+    int keyBytes = 1 << 20;
+    for (int index = 1; index <= TableQuota.MAX_SPLIT_KEY_BYTES / keyBytes + 1; index++) {
+      assertThat(limiter.getRestriction()).isEqualTo(GrowthRestriction.NO_RESTRICTION);
+      var key = new byte[keyBytes];
+      key[0] = (byte) index;
+      RegionRecord.Builder record = metadata.getFirstRegion().toBuilder();
+      metadata.putRegion(
+          record.setRegionId(1_000 + index).setStartKey(ByteString.copyFrom(key)).build());
+    }
+
+    assertThat(limiter.getRestriction()).isEqualTo(GrowthRestriction.NO_SPLITS);
   }
 }

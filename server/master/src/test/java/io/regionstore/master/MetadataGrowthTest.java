@@ -59,14 +59,14 @@ class MetadataGrowthTest {
 
   MetadataGrowthTest() {
     cluster.createTable(REGION_COUNT);
-    assertThat(estimateMetadataBytes()).isLessThan(HEAP_BYTES / 2);
+    assertThat(cluster.estimateMetadataBytes()).isLessThan(HEAP_BYTES / 2);
   }
 
   @Test
   void flushesKeepMetadataWithinHeap() {
     flushUntilWritesAreRejected();
 
-    assertThat(estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES);
+    assertThat(cluster.estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES);
     assertWritesAreRejected();
     cluster.assertRows(ROW_COUNT);
   }
@@ -78,7 +78,7 @@ class MetadataGrowthTest {
       lastSplit = requestSplit(key);
     }
 
-    assertThat(estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES);
+    assertThat(cluster.estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES);
     assertIsRejected(lastSplit);
     assertThat(requestSplit(1)).as("a repeated split").isCompleted();
     cluster.writeRows(ROW_COUNT);
@@ -105,7 +105,7 @@ class MetadataGrowthTest {
       cluster.await(Futures.awaitEnd(lastSplit));
     }
 
-    assertThat(estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES / 2);
+    assertThat(cluster.estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES / 2);
     assertIsRejected(lastSplit);
     cluster.writeRows(ROW_COUNT);
     cluster.assertRows(ROW_COUNT);
@@ -146,7 +146,7 @@ class MetadataGrowthTest {
 
     cluster.assertKeys(LONG_KEYS);
     assertWritesAreRejected();
-    assertThat(estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES);
+    assertThat(cluster.estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES);
   }
 
   @Test
@@ -183,7 +183,7 @@ class MetadataGrowthTest {
                 TestCluster.TIMEOUT)));
 
     assertThat(countFiles()).isLessThan(fileCount);
-    assertThat(estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES);
+    assertThat(cluster.estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES);
     cluster.assertKeys(LONG_KEYS);
     cluster.assertRows(ROW_COUNT);
   }
@@ -208,7 +208,7 @@ class MetadataGrowthTest {
             TestCluster.TIMEOUT);
 
     assertThatThrownBy(() -> cluster.await(flush)).hasMessageContaining(CAUSE);
-    assertThat(estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES);
+    assertThat(cluster.estimateMetadataBytes()).isLessThanOrEqualTo(HEAP_BYTES);
   }
 
   private CompletableFuture<?> requestSplit(int key) {
@@ -233,11 +233,5 @@ class MetadataGrowthTest {
 
   private int countFiles() {
     return cluster.listRegions().stream().mapToInt(RegionSummary::getFileCount).sum();
-  }
-
-  private long estimateMetadataBytes() {
-    return cluster.listMetadataRows().stream()
-        .mapToLong(row -> MetadataSize.estimateRowSize(row).heapBytes())
-        .sum();
   }
 }

@@ -9,6 +9,7 @@ import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CheckReport;
 import io.regionstore.protocol.ClusterStatus;
@@ -36,6 +37,7 @@ import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedDisk;
@@ -64,10 +66,10 @@ final class TestCluster {
   final Simulation simulation;
   final ProcessContext client;
   final FileServiceClient fileService;
-  private final Settings settings;
   private final Map<String, SimulatedProcess> processesByName = new TreeMap<>();
   private final Map<String, Service> servicesByName = new TreeMap<>();
   private final Map<String, SimulatedDisk> disksByName = new TreeMap<>();
+  private Settings settings;
   private TableSchema schema = TableSchema.getDefaultInstance();
 
   /** Starts three file servers, two masters and the region servers. */
@@ -106,6 +108,11 @@ final class TestCluster {
     processesByName.put(name, process);
     servicesByName.put(name, service);
     Futures.logFailure(service.start(), name);
+  }
+
+  /** Changes a setting of the processes that start later. */
+  void setSetting(Setting<?> setting, String value) {
+    settings = settings.withValue(setting, value);
   }
 
   void stop(String name) {
@@ -147,6 +154,12 @@ final class TestCluster {
         callMaster(DataMethods.SCAN, ScanRequest.newBuilder().setSchemaVersion(1).build()));
   }
 
+  long estimateMetadataBytes() {
+    return listMetadataRows().stream()
+        .mapToLong(row -> MetadataSize.estimateRowSize(row).heapBytes())
+        .sum();
+  }
+
   <Q, R> CompletableFuture<R> sendToMaster(RpcMethod<Q, R> method, Q request, Duration timeout) {
     return new MasterRegistry(client.coordinationStore())
         .read()
@@ -177,6 +190,10 @@ final class TestCluster {
   TableSchema createTable(int regionCount) {
     schema = callMaster(AdminMethods.CREATE_TABLE, createTableRequest(regionCount));
     return schema;
+  }
+
+  void alterTable(AlterTableRequest.Builder request) {
+    schema = callMaster(AdminMethods.ALTER_TABLE, request.setTableName(TABLE_NAME).build());
   }
 
   long getTableId() {

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.CompactionQueue.Assessment;
 import io.regionstore.runtime.Futures;
@@ -107,11 +108,14 @@ final class CompactionScheduler {
   }
 
   /**
-   * Compactions run at the maximum rate while a request waits for one, or a region near its file
-   * limit needs one. The backlog has only one plan per region, so it understates that region's.
+   * Compactions run at the maximum rate while a request waits for one, writes are restricted, or a
+   * region near its file limit needs one. The backlog has only one plan per region, so it
+   * understates that region's.
    */
   private long getBacklogBytes() {
-    return compactor.hasWaiter() || regionsNearFileLimit.stream().anyMatch(this::hasPlan)
+    return compactor.hasWaiter()
+            || host.hasRestriction(GrowthRestriction.NO_WRITES)
+            || regionsNearFileLimit.stream().anyMatch(this::hasPlan)
         ? Long.MAX_VALUE
         : compactor.getRunningInputBytes()
             + duePlans.getInputBytes()
@@ -240,7 +244,8 @@ final class CompactionScheduler {
                         record.getFilesList(),
                         host.regions().getSharedFileUsage()::isMostlyLive,
                         host.getSchema(region.getTableId()),
-                        host.cluster().getClusterTimes()),
+                        host.cluster().getClusterTimes(),
+                        host.cluster().getGrowthRestriction()),
                 new ErasurePolicy(host).planRewrite(record))
             .flatMap(Optional::stream)
             .max(Comparator.comparingDouble(CompactionPlan::priority)));

@@ -3,6 +3,7 @@ package io.regionstore.region;
 import io.regionstore.metadata.RangeTombstones;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.FileReferences;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.storage.CompactionPlan;
@@ -96,7 +97,8 @@ final class ErasurePolicy {
   private List<RangeTombstone> listOverdueTombstones(RegionRecord record) {
     List<RangeTombstone> tombstones = RangeTombstones.listMasking(record);
     long maskedBytes = tombstones.stream().mapToLong(RangeTombstone::getSizeEstimateBytes).sum();
-    if (RangeTombstones.sumEncodedSizes(tombstones) > MAX_TOMBSTONE_BYTES
+    if (host.hasRestriction(GrowthRestriction.NO_WRITES)
+        || RangeTombstones.sumEncodedSizes(tombstones) > MAX_TOMBSTONE_BYTES
         || maskedBytes > MAX_MASKED_SHARE * FileReferences.sumSizes(record.getFilesList())) {
       return tombstones;
     }

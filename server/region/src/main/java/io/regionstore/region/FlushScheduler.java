@@ -90,6 +90,7 @@ final class FlushScheduler {
     intervalCountSinceCheck = 0;
     truncateLog();
     if (host.hasRestriction(GrowthRestriction.NO_FLUSHES)) {
+      startEmptyFlushes();
       return CheckTimer.WORK_PENDING;
     }
     startFlushes();
@@ -134,6 +135,28 @@ final class FlushScheduler {
       if (runningBatchCount < maxConcurrentFlushes) {
         startBatch(batch);
       }
+    }
+  }
+
+  /** These add no reference, so the master admits them. They release the earlier owners' logs. */
+  private void startEmptyFlushes() {
+    if (runningBatchCount > 0) {
+      return;
+    }
+    List<TableFlush> flushes =
+        host.regions().listTables().stream()
+            .map(Flusher::selectIdleRegions)
+            .map(
+                regions ->
+                    regions.stream()
+                        .filter(Region::isOwned)
+                        .filter(Region::hasOnlyEmptyMemtablesToFlush)
+                        .toList())
+            .filter(regions -> !regions.isEmpty())
+            .map(regions -> new TableFlush(regions, /* freezesTable= */ false))
+            .toList();
+    if (!flushes.isEmpty()) {
+      startBatch(flushes);
     }
   }
 

@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.metadata.RangeTombstones;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.GrowthRestrictions;
 import io.regionstore.protocol.KeyRange;
@@ -59,7 +60,10 @@ final class RangeMaintainer {
     List<Region> mergeableRegions =
         listAllOpenRegions().stream()
             .filter(region -> region.hasUnflushedEntriesThrough(startLsn))
-            .filter(region -> region.getRecord().getFilesCount() > 1)
+            .filter(
+                region ->
+                    region.getRecord().getFilesCount() > 1
+                        || !RangeTombstones.listMasking(region.getRecord()).isEmpty())
             .toList();
     return compactor
         .compactRegions(request.getIsCompaction() ? mergeableRegions : List.of())

@@ -380,6 +380,13 @@ final class Region {
         || frozenMemtables.stream().anyMatch(frozen -> frozen.firstLsn() == NO_LSN);
   }
 
+  /** Returns whether the region has only empty recovered memtables, whose flush adds no file. */
+  boolean hasOnlyEmptyMemtablesToFlush() {
+    return !frozenMemtables.isEmpty()
+        && getOldestUnflushedLsn() == NO_LSN
+        && frozenMemtables.stream().noneMatch(frozen -> frozen.memtable().hasRowIn(range));
+  }
+
   /** Returns the size of the keys and mutations in the memtables. */
   long getUnflushedBytes() {
     long rowBytes = activeRowBytes;

@@ -5,6 +5,7 @@ import static io.regionstore.protocol.FileReferences.sumSizes;
 import static io.regionstore.storage.CompactionPlan.createPlan;
 
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.storage.CompactionPlan;
 import io.regionstore.storage.StorageEngine;
 import io.regionstore.storage.row.Retention;
@@ -44,6 +45,12 @@ public record CompactionPolicy(
   private record Tiering(int growthFactor, int maxRunCount, long minRunBytes) {
     static final Tiering FEW_RUNS = new Tiering(3, 14, 32 << 10);
 
+    /** For restricted splits. That can last, so a byte is still rewritten only a few times. */
+    static final Tiering FEWER_RUNS = new Tiering(2, 14, 32 << 10);
+
+    /** For restricted writes. No new files arrive, so the merges end. */
+    static final Tiering ONE_RUN = new Tiering(3, 1, 32 << 10);
+
     /** The factor varies by region, or one flush would make the merges of all regions due. */
     static Tiering forFewRewrites(List<FileReference> files) {
       return new Tiering(
@@ -64,13 +71,22 @@ public record CompactionPolicy(
    */
   public Optional<CompactionPlan> planCompaction(
       List<FileReference> files, Predicate<FileReference> isMostlyLive, boolean isBusy) {
+    return planCompaction(files, isMostlyLive, isBusy, GrowthRestriction.NO_RESTRICTION);
+  }
+
+  /** Also merges further runs under {@code restriction}, which frees the master's heap. */
+  public Optional<CompactionPlan> planCompaction(
+      List<FileReference> files,
+      Predicate<FileReference> isMostlyLive,
+      boolean isBusy,
+      GrowthRestriction restriction) {
     var windows = new TimeWindows(files, retention, maxFileBytes);
     List<SortedRun> runs =
         SortedRun.groupFiles(
             files, Math.min(maxFileBytes / 4, SplitGuards.getMinFileBytes(retention.schema())));
     return Stream.concat(
             windows.partitionRuns(runs).stream()
-                .map(window -> planWindow(files, window, windows, isBusy)),
+                .map(window -> planWindow(files, window, windows, isBusy, restriction)),
             Stream.of(
                 new ReclaimPolicy(
                         new Retention(retention.schema(), erasureTimeMicros), minOperationTimeNanos)
@@ -96,7 +112,11 @@ public record CompactionPolicy(
 
   /** Plans a merge among the {@code runs} of one window. A closed window becomes one run. */
   private Optional<CompactionPlan> planWindow(
-      List<FileReference> files, List<SortedRun> runs, TimeWindows windows, boolean isBusy) {
+      List<FileReference> files,
+      List<SortedRun> runs,
+      TimeWindows windows,
+      boolean isBusy,
+      GrowthRestriction restriction) {
     if (runs.size() == 1) {
       return Optional.empty();
     }
@@ -107,10 +127,15 @@ public record CompactionPolicy(
     // A scan of a series opens few of the files, and rows in windows do not justify many rewrites.
     boolean hasSeries = retention.schema().getSeriesPrefixLength() > 0;
     Tiering tiering =
-        hasSeries || windows.isEnabled() ? Tiering.forFewRewrites(files) : Tiering.FEW_RUNS;
+        switch (restriction) {
+          case NO_RESTRICTION, UNRECOGNIZED ->
+              hasSeries || windows.isEnabled() ? Tiering.forFewRewrites(files) : Tiering.FEW_RUNS;
+          case NO_SPLITS -> Tiering.FEWER_RUNS;
+          case NO_WRITES, NO_FLUSHES -> Tiering.ONE_RUN;
+        };
     double readCost = (double) runs.size() / tiering.maxRunCount;
     double usualPriority =
-        isBusy && hasSeries
+        isBusy && hasSeries && restriction == GrowthRestriction.NO_RESTRICTION
             ? CompactionPlan.MAX_DEFERRABLE_MERGE_PRIORITY * readCost
             : MERGE_PRIORITY + 2 * readCost;
     double priority = readCost > 1 ? RUN_LIMIT_PRIORITY + readCost : usualPriority;
