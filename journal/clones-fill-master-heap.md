@@ -29,12 +29,35 @@ succeed after its sender had given it up. The newest undo snapshot is kept at an
 A class histogram of a master with 547,743 references and 30,012 regions had 317 MB, which agrees with the estimate of about 480 bytes for such a reference.
 
 **Failed attempt.** With the shares alone, both masters ran out of a real heap of 256 MiB, under 2,000 regions with row keys of 3 KB. The metadata region's memtables and cache, and the commits
-in flight, do not shrink with the heap. A small heap now reserves 160 MiB for them. The next run rejected writes after five flushes, served reads, and took writes again after a compaction, without a failover.
+in flight, do not shrink with the heap. A small heap then reserved 160 MiB for them. The next run rejected writes after five flushes, served reads, and took writes again after a compaction, without a failover.
 Its bulk writer reported its last attempt's timeout instead of the cause, which `check` named.
 
 **Cost.** A cluster above 50% takes no write until it is compacted, or its masters get more heap. Above 60%, a region with unflushed rows cannot move, except for a requested merge,
 and its table can be dropped only without an undo snapshot. Its log also outlives the bound on [erasure](../docs/operations.md#erasing-deleted-data).
 
-**Remains.** The exempt commits, and alterations of schemas, are not bounded by the heap. The limit on split keys has no test of its own for splits.
+**Remains.** The exempt commits, and alterations of schemas, are not bounded by the heap.
 
 **Tests.** `MetadataGrowthTest` fails without the limits, and `CommitRulesTest.rejectsDelayedAttemptOfRestrictedCommit` without the raised epoch.
+
+## The limits stopped writes too early, and for too long
+
+An independent model tester found that a master with `-Xmx256m` admitted 40,000 regions and then rejected every write at 72 MB, and that a failover under `master.max-heap-size` did the same.
+Above 60%, a crash made compactions, snapshots and backups of idle tables fail. It also noted that nothing ended a restriction, that an undo snapshot could cause one, and that nine mutations passed the tests.
+
+**Causes.** Only `GrowthLimiter` subtracted the reserve, and only from the local JVM's heap. A recovered region has a memtable even without rows, and no flush was attempted above 60%.
+The compaction policy did not know the restriction. No admission counted the snapshots' excess.
+
+**Fix.** Every limit follows from `EffectiveHeap`. The metadata region's memtables, flush size and cache shrink with it, and the reserve is 128 MiB. Empty memtables are flushed under any restriction.
+Compactions merge more runs above 48%, and all runs of a window above 50%. Creations count the snapshots' excess, except the undrop that consumes it. A snapshot or an alteration that would cause a restriction
+is rejected, because evicting the newest undo snapshot would destroy the only copy of its rows.
+
+**Failed attempts.** Without a reserve, masters with `-Xmx256m` ran out of heap in the ninth flush of 2,000 regions with keys of 3 KB, at about 110 MB of metadata: with a smaller flush size and cache,
+and again with memtables of a tenth of the heap. With the reserve, writes stopped after seven flushes, and a failover and a compaction succeeded.
+
+**Cost.** A heap below 640 MiB admits fewer tables and snapshots than before. Compactions rewrite more under a restriction, which was not measured.
+
+**Remains.** Above 60%, a requested compaction cannot flush, so it fails for a table with unflushed rows. An exemption would let one flush of long keys exhaust the heap.
+Tables that grow beside a large undo snapshot are restricted earlier until it expires.
+
+**Tests.** `EffectiveHeapTest`, `GrowthLimiterTest` and `GrowthRestrictionTest`. With the fixes removed and the nine mutations applied, 13 of their cases failed. No test covers the metadata region's sizes,
+or the rewrite of range-deleted rows under a restriction. `GrowthRestrictionTest.compactsTableWithUnflushedRows` is an expected failure.
