@@ -21,6 +21,9 @@ It registers again, and is the last choice. If no region server has a valid cert
 
 **Cost.** A log replay.
 
+**Regression.** A third independent model tester renewed one region server's certificate, and let all others expire. The master fenced the other region servers, but the renewed one
+could not connect to the file servers to replay their logs, so 6 of 9 regions stayed offline. File servers now report an invalid certificate in their status. While one does, no server is fenced, and `check` reports it.
+
 **Remaining.** An active master with an expired certificate keeps its term, and repair does not replace the replicas of such a file server. Both are not ready.
 
 **Test.** `InvalidCertificateTest`.

@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.gateway.GatewaySettings;
 import io.regionstore.monitoring.CertificateCheckedService;
 import io.regionstore.monitoring.Monitoring;
@@ -85,6 +86,8 @@ public final class ServerProcess {
         CertificateCheckedService.wrapService(service, accessControl.orElse(null));
     if (service instanceof ShardedRegionServer regionServer) {
       regionServer.setCertificateCheck(() -> !checkedService.hasInvalidCertificate());
+    } else if (service instanceof FileServer fileServer) {
+      fileServer.setCertificateCheck(() -> !checkedService.hasInvalidCertificate());
     }
     if (configuration.role() != Role.COORDINATOR && configuration.role() != Role.GATEWAY) {
       Futures.handleOutcome(

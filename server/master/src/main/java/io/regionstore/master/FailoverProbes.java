@@ -72,6 +72,10 @@ final class FailoverProbes {
     }
   }
 
+  FileServiceClient getFileService() {
+    return fileService;
+  }
+
   boolean canReachFileServers() {
     return probedFileServers.stream().filter(RemoteServer::isResponsive).count()
         >= MIN_FILE_SERVER_COUNT;

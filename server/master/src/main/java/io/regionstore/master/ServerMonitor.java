@@ -110,6 +110,7 @@ final class ServerMonitor {
   }
 
   void start(FailoverProbes probes) {
+    certificates.watchFileServers(probes.getFileService().getDirectory());
     for (ServerRecord server : store.getState().getServers()) {
       addSession(server).isFromEarlierTerm = true;
       detector.addUnresponsiveTime(

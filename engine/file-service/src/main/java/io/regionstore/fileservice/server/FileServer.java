@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class FileServer implements Service {
   private final List<Runnable> stopActions = new ArrayList<>();
   private final TaskLimiter diskEpochAdvances = new TaskLimiter(1);
   private @Nullable ReplicaStore servedStore;
+  private volatile BooleanSupplier hasValidCertificate = () -> true;
   private boolean isStopped;
 
   /** Creates a server whose journal shares {@code disk} with the other replicas. */
@@ -113,6 +115,16 @@ public final class FileServer implements Service {
         : diskMonitor.findFailureReason();
   }
 
+  /** Makes the status report {@code hasValidCertificate}. May be called from any thread. */
+  public void setCertificateCheck(BooleanSupplier hasValidCertificate) {
+    this.hasValidCertificate = hasValidCertificate;
+  }
+
+  @Override
+  public boolean hasInvalidCertificate() {
+    return !hasValidCertificate.getAsBoolean();
+  }
+
   private boolean hasDiskFailed() {
     return diskMonitor.findFailureReason().isPresent();
   }
@@ -150,7 +162,13 @@ public final class FileServer implements Service {
     diskMonitor.start(context.environment().getEventLoop(), () -> !isStopped);
     var service =
         new ReplicaService(
-            context, catalog, registration, store, diskMonitor, () -> requestDiskEpoch(journal));
+            context,
+            catalog,
+            registration,
+            store,
+            diskMonitor,
+            () -> requestDiskEpoch(journal),
+            () -> !hasInvalidCertificate());
     stopActions.add(service::stop);
     service.start();
     new Scrubber(context, disk, scheduler, store, diskMonitor).start(() -> !isStopped);

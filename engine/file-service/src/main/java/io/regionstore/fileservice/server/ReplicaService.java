@@ -34,6 +34,7 @@ import io.regionstore.runtime.TaskLimiter;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ final class ReplicaService {
   private final DiskMonitor diskMonitor;
   private final ReplicaCopier copier;
   private final Runnable segmentCreationListener;
+  private final BooleanSupplier hasValidCertificate;
   private final Tombstones tombstones;
   private final TaskLimiter inventoryLoads = new TaskLimiter(1);
   private final boolean isDecommissioning;
@@ -68,7 +70,9 @@ final class ReplicaService {
       Registration registration,
       ReplicaStore store,
       DiskMonitor diskMonitor,
-      Runnable segmentCreationListener) {
+      Runnable segmentCreationListener,
+      BooleanSupplier hasValidCertificate) {
+    this.hasValidCertificate = hasValidCertificate;
     this.context = context;
     this.registration = registration;
     this.store = store;
@@ -273,6 +277,7 @@ final class ReplicaService {
         .setAcceptsSpillFiles(
             acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.SPILL_FILE))
         .setIsSpaceLow(store.getSpace().isNearlyFull())
+        .setHasInvalidCertificate(!hasValidCertificate.getAsBoolean())
         .setIsDecommissioning(isDecommissioning)
         .setDiskFailure(diskFailure.orElse(""))
         .setFreeLogBytes(store.getSpace().getLogSpace().freeBytes())

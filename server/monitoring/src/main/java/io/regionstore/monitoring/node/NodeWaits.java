@@ -63,20 +63,31 @@ public final class NodeWaits {
     return descriptions;
   }
 
-  /** Region servers with invalid certificates keep their regions if no other one runs. */
+  /** Region servers with invalid certificates keep their regions if no takeover could succeed. */
   private static List<String> describeInvalidCertificates(Liveness liveness) {
-    List<NodeHeartbeat> regionServers =
-        liveness.heartbeatsByName().values().stream()
-            .filter(heartbeat -> heartbeat.getIdentity().getRole() == NodeRole.REGION_SERVER)
-            .toList();
-    if (!regionServers.stream().allMatch(NodeHeartbeat::getHasInvalidCertificate)) {
+    List<NodeHeartbeat> regionServers = listHeartbeats(liveness, NodeRole.REGION_SERVER);
+    String effect;
+    if (regionServers.stream().allMatch(NodeHeartbeat::getHasInvalidCertificate)) {
+      effect = "no region server accepts new connections";
+    } else if (listHeartbeats(liveness, NodeRole.FILE_SERVER).stream()
+        .anyMatch(NodeHeartbeat::getHasInvalidCertificate)) {
+      effect = "no regions are taken over while a file server's certificate is not valid";
+    } else {
       return List.of();
     }
     return regionServers.stream()
+        .filter(NodeHeartbeat::getHasInvalidCertificate)
         .map(
             heartbeat ->
-                "no region server accepts new connections. %s is not ready: %s"
-                    .formatted(heartbeat.getIdentity().getName(), heartbeat.getUnreadyReason()))
+                "%s. %s is not ready: %s"
+                    .formatted(
+                        effect, heartbeat.getIdentity().getName(), heartbeat.getUnreadyReason()))
+        .toList();
+  }
+
+  private static List<NodeHeartbeat> listHeartbeats(Liveness liveness, NodeRole role) {
+    return liveness.heartbeatsByName().values().stream()
+        .filter(heartbeat -> heartbeat.getIdentity().getRole() == role)
         .toList();
   }
 

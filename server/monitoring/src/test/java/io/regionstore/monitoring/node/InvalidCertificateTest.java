@@ -72,6 +72,26 @@ class InvalidCertificateTest extends NodeClusterFixture {
     assertRowIsReadable();
   }
 
+  @Test
+  void keepsRegionsUntilFileServersAcceptConnectionsOfNewOwner() {
+    List<String> fileServerNames =
+        NODE_NAMES.stream().filter(name -> name.startsWith("file-server")).toList();
+    invalidCertificateNames.addAll(fileServerNames);
+    invalidCertificateNames.add(ownerName);
+    runForSeconds(60);
+
+    assertThat(getOwnerName()).isEqualTo(ownerName);
+    assertThat(await(admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .contains("a file server's certificate", ownerName);
+
+    fileServerNames.forEach(invalidCertificateNames::remove);
+    runForSeconds(15);
+    assertThat(getOwnerName()).isEqualTo(otherName);
+    assertRowIsReadable();
+  }
+
   private String getOwnerName() {
     return await(admin.listRegions(TABLE)).getFirst().serverName();
   }

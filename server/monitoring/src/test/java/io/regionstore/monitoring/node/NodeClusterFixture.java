@@ -115,6 +115,8 @@ abstract class NodeClusterFixture {
     }
     if (service instanceof RegionServer server) {
       server.setCertificateCheck(() -> !invalidCertificateNames.contains(nodeName));
+    } else if (service instanceof FileServer server) {
+      server.setCertificateCheck(() -> !invalidCertificateNames.contains(nodeName));
     }
     Futures.logFailure(service.start(), "starting " + nodeName);
     if (role == NodeRole.COORDINATOR) {
