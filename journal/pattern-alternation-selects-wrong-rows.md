@@ -55,4 +55,5 @@ The first attempt did so for each match. It was replaced before it was measured,
 
 The same tester saw a pause of 2.8 s from a class of 10,000 `\W` under `(?i)`, which is one term. Patterns of over 256 bytes in all now compile in the background, and
 each compilation counts towards the work of its request. **Cost:** more patterns wait in the background queue on their first use.
+With more than 32 distinct patterns on a shard, pages end early and compile again: an independent model tester measured 1.5 to 3.3 s for 48 such scans, against 0.6 to 0.9 s before.
 The second case of `RowFilterTest.compilesALargePatternInTheBackground` failed without that.
