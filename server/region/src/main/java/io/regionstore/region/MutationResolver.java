@@ -22,7 +22,6 @@ import io.regionstore.storage.row.RowMerger;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Validates a row entry, and removes what depends on the moment at which it is applied, so that a
@@ -113,10 +112,7 @@ final class MutationResolver {
       }
 
       seekEntry(output, entryOffset);
-      ByteWriter rewritten = rewriteColumns(partlyDeletedColumns, region, schema, context);
-      if (rewritten != null) {
-        replaceMutations(output, rewritten);
-      }
+      replaceMutations(output, rewriteColumns(partlyDeletedColumns, region, schema, context));
     }
     if (schema.getRetiredRulesCount() > 0 && entry.getMutationsLength() > 0) {
       seekEntry(output, entryOffset);
@@ -234,9 +230,10 @@ final class MutationResolver {
 
   /**
    * Returns the mutations of {@link #copy}, with those of {@code columns} replaced by the whole new
-   * content of these columns, or null if they are to be stored unchanged.
+   * content of these columns. That is needed even if they store no version beyond the limit: a
+   * memtable drops those without a log entry, so a replay can restore them.
    */
-  private @Nullable ByteWriter rewriteColumns(
+  private ByteWriter rewriteColumns(
       Set<ColumnSelector> columns, Region region, TableSchema schema, ReadContext context) {
     ClusterTimes times = host.cluster().getClusterTimes();
     long erasureMicros = times.erasureMicros();
@@ -257,16 +254,11 @@ final class MutationResolver {
         rewritten.writeBytes(copy.getArray(), mutations.getOffset(), mutations.getLength());
       }
     }
-    byte[] packedMutations = columnMutations.toByteArray();
-    if (new TimeRangeDeleteCheck(packedMutations, schema, times)
-        .canOmitRewrite(region.getStore(), key, selection, context)) {
-      return null;
-    }
     if (region.getStore().hasProvisionalExpiry(key, selection, schema, erasureMicros, context)) {
       throw ClusterTimes.createPendingStepError("the delete of a time range would also erase");
     }
     byte[] oldCells = region.getStore().readRow(key, selection, schema, erasureMicros, context);
-    byte[] newCells = applyToColumns(oldCells, packedMutations, schema, times);
+    byte[] newCells = applyToColumns(oldCells, columnMutations.toByteArray(), schema, times);
     for (ColumnSelector column : columns) {
       PackedMutations.writeDeleteColumn(
           rewritten,

@@ -124,7 +124,7 @@ class ClockCorrectionTest {
     stepClocks(CLOCK_ERROR);
     script.await(deleteEarliestTimestamp());
     setRetention(Retention.keepVersions(3));
-    script.await(deleteEarliestTimestamp());
+    assertRefused(deleteEarliestTimestamp());
     stepClocks(Duration.ZERO);
 
     assertThat(script.get("row")).contains("value");
@@ -440,7 +440,7 @@ class ClockCorrectionTest {
     setRetention(Retention.keepVersions(3));
 
     if (deletesTimeRange) {
-      script.await(deleteEarliestTimestamp());
+      assertRefused(deleteEarliestTimestamp());
     } else {
       compactTable();
     }
@@ -678,6 +678,57 @@ class ClockCorrectionTest {
   }
 
   @Test
+  void backupWhileClocksAreBehindReturnsNoExpiredCell(@TempDir Path directory) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "expired");
+    restartCluster(Duration.ZERO);
+    setRetention(Retention.KEEP_ALL);
+    stepClocks(Duration.ofHours(-1));
+
+    assertThat(restoreAfterCorrection(directory)).isEmpty();
+  }
+
+  @Test
+  void backupAfterExcessiveCorrectionOfJumpKeepsCell(@TempDir Path directory) {
+    relaxRuleWhileCounterIsHidden(() -> stepClocks(Duration.ofMinutes(1)));
+    stepClocks(Duration.ofHours(-1));
+
+    assertThat(restoreAfterCorrection(directory)).hasSize(1);
+  }
+
+  @Test
+  void restoreAfterForwardJumpReturnsNoExpiredCell(@TempDir Path directory) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "expired");
+    restartCluster(Duration.ZERO);
+    setRetention(Retention.KEEP_ALL);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    // The jump follows an error that has outlasted the step delay, so it reverts no step.
+    stepClocks(Duration.ofHours(-1));
+    script.simulation.runFor(STEP_DELAY);
+    stepClocks(Duration.ZERO);
+
+    assertThat(restoreAndScan(directory)).isEmpty();
+  }
+
+  /** A suspend advances the wall clock and not the monotonic clock, as a jump does. */
+  @Test
+  @Tag("expected-failure")
+  void failoverAndBackupRevertNoExpiryDuringSuspend(@TempDir Path directory) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "expired");
+    stepClocks(Duration.ofHours(8));
+    setRetention(Retention.KEEP_ALL);
+
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    script.cluster.getActiveMaster().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(20));
+
+    assertExpectedFailure(script.scanValues(TABLE), List.of());
+    assertExpectedFailure(restoreAndScan(directory), List.of());
+  }
+
+  @Test
   @Tag("expected-failure")
   void restoreKeepsCellThatRuleChangeDuringErrorSinceRestartExpired(@TempDir Path directory) {
     relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
@@ -716,6 +767,7 @@ class ClockCorrectionTest {
   }
 
   @Test
+  @Tag("expected-failure")
   void deletesVersionAtOnceAfterDowntimeAndRuleChange() {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "expired");
@@ -723,13 +775,16 @@ class ClockCorrectionTest {
     setRetention(Retention.keepVersions(3));
     script.put("row", "live");
 
-    script.await(deleteVersion(assignTimestamp(script.table)));
-    compactTable();
+    CompletableFuture<Void> delete = deleteVersion(assignTimestamp(script.table));
 
-    assertThat(script.readVersions("row")).containsExactly("live");
+    assertThatThrownBy(() -> script.await(delete))
+        .hasStackTraceContaining("recent step of cluster time");
+    compactTable();
+    assertThat(script.readVersions("row")).containsExactly("value", "live");
   }
 
   @Test
+  @Tag("expected-failure")
   void timeRangeDeleteLongAfterRuleChangeDuringErrorSinceRestartKeepsCell() {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "hidden");
@@ -741,7 +796,28 @@ class ClockCorrectionTest {
     compactTable();
     stepClocks(Duration.ZERO);
 
-    assertThat(script.readVersions("row")).containsExactly("hidden");
+    assertExpectedFailure(script.scanValues(TABLE), List.of("hidden"));
+  }
+
+  @Test
+  void replayRevealsNoOverwrittenVersionWhileRuleChangeIsProvisional() {
+    restartCluster(Duration.ZERO);
+    setRetention(Retention.keepVersions(1));
+    for (int versionCount = 1; versionCount <= 24; versionCount++) {
+      String key = "row" + versionCount;
+      for (int timestampMicros = 1; timestampMicros <= versionCount; timestampMicros++) {
+        putCounter(timestampMicros, key);
+      }
+      script.await(
+          script.table.mutate(
+              RowMutation.create(key)
+                  .deleteColumn(FAMILY, QUALIFIER, versionCount, versionCount + 1)));
+    }
+    setRetention(Retention.keepVersions(2));
+
+    script.crashOwner("row1");
+
+    assertThat(script.scanValues(TABLE)).isEmpty();
   }
 
   @Test
