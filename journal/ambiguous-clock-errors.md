@@ -13,11 +13,24 @@ Independent model testers showed the restore, the later restart and a repeated s
 | The correction fell between two transactions of a clone | The last transaction copies the times from the snapshot again |
 | Errors in alternating directions, or an explicit timestamp during a jump. An increment overwrote a counter | Updates look for hidden cells at every time that a recent step has left |
 | A delete under two age limits revealed a version after a downtime and a jump | It is checked at the same times |
-| After a restart and a rule change, time-range deletes were rejected, or later erased hidden cells | A delete that uncovers no version is stored without a rewrite of its column |
 
 A jump, a failover and a correction also left a remainder that counted as a jump, which prolonged rejections to 24 hours. `PendingClockStepsTest.correctionAfterFailoverLeavesNoJump` failed on that.
 
 `ClockHistoryTest` compares the step logic with the true time in 8,000 seeded histories. It was written after the fix, and found nothing more.
+
+## Regressions
+
+An independent model tester then showed four defects on real processes. The first three were new. The tests of the fixed ones, in `ClockCorrectionTest`, failed before their fixes.
+
+| history | cause | outcome |
+| --- | --- | --- |
+| With correct clocks, a crash after a time-range delete returned overwritten versions, which displaced later puts | While a rule change was provisional, a delete that uncovered no stored version was logged without a rewrite of its column. But a memtable drops versions without a log entry, and a replay drops others | That omission is reverted. `replayRevealsNoOverwrittenVersionWhileRuleChangeIsProvisional` |
+| A restore returned expired cells, after the correction of the target's clocks | The pending jump was added to the backup's time, which was then in the future and fell to its minimum | The jump is added only if the change can precede it. `restoreAfterForwardJumpReturnsNoExpiredCell` |
+| After a suspend and a relaxed rule, a master restart or a backup returned expired cells | A suspend stops the monotonic clock, so it is a jump | Open: it is the last row below |
+| A backup while the clocks were behind returned expired cells | It stored the lowered time | It excludes a pending step back of over twice the provisional interval. `backupWhileClocksAreBehindReturnsNoExpiredCell` |
+
+The revert reopens two defects, which have expected failures. After a downtime and a rule change, a time-range delete can be rejected for the downtime's length. During an error since the restart, a later one can erase hidden cells, as in the second row below.
+Omitting the rewrite only for columns below their version limit might fix both. It was not tried.
 
 ## Cost
 
@@ -39,9 +52,9 @@ In each row, every clock, disk and message is the same in both histories up to t
 | The clocks start ahead, a rule is relaxed, and they are corrected during a longer downtime | Two downtimes | The cells must be visible in the first, and hidden in the second. Reads must be served |
 | The same, with a backup before the correction, and a restore after the change's wrong time | A downtime and a backup | The same. The backup may be all that remains of its cluster |
 | The clocks were behind at a start or for over 24 hours, are corrected, and fall behind again | A jump forward, and its correction | The first needs the later timestamp. In the second, that would move the timestamps of every table with an age limit, and a rejection would stop those tables for 24 hours with correct clocks |
-| Clocks that started behind are corrected, a rule is relaxed, and the master restarts or a backup is taken | A jump forward, which the downtime has corrected or which is corrected after the backup | The cells must be hidden in the first, and visible in the second. They are kept |
+| Clocks that started behind are corrected, or the master's machine resumes from a suspend. A rule is relaxed, and the master restarts or a backup is taken | A jump forward, which the downtime has corrected or which is corrected after the backup | The cells must be hidden in the first, and visible in the second. They are kept |
 
-The first five equal a history without any clock error. The sixth is a choice: a rule could keep those cells, at the stated cost for the commonest error.
+The first five, and the suspend, equal a history without any clock error. The sixth is a choice: a rule could keep those cells, at the stated cost for the commonest error.
 By the code, the last row also applies if the clocks fall behind after a rule change, and a downtime starts or ends that error.
 So it does to an error since a later restart that is at most twice the downtime before the change. A jump forward that repeats a corrected
 error looks like a correction, so the fourth row applies to it too.

@@ -41,21 +41,34 @@ record RetirementTimes(
 
   /** Returns {@code schema} for a backup, which no later correction reaches. */
   static TableSchema exportSchema(TableSchema schema, ClockSteps storedSteps) {
-    long jumpMicros = new PendingClockSteps(storedSteps).computeJumpMicros();
+    var steps = new PendingClockSteps(storedSteps);
+    long jumpMicros = steps.computeJumpMicros();
+    long stepBackMicros = Math.max(0, steps.computeStableTimeMicros(/* clusterTimeMicros= */ 0));
     return mapProvisionalRules(
         schema,
-        rules ->
-            clearRevisionState(rules)
-                .setRetiredAtMicros(clampTime(rules, getTimeByClocksMicros(rules) - jumpMicros))
-                .build());
+        rules -> {
+          long timeMicros = getTimeByClocksMicros(rules);
+          if (isStepBackAfterRetirement(rules, timeMicros)) {
+            timeMicros += stepBackMicros;
+          }
+          return clearRevisionState(rules)
+              .setRetiredAtMicros(clampTime(rules, timeMicros - jumpMicros))
+              .build();
+        });
   }
 
   /** Returns the schema of a backup, whose times contain none of the pending jumps. */
   TableSchema importSchema(TableSchema schema) {
     return mapProvisionalRules(
         schema,
-        rules ->
-            reviseTime(clearRevisionState(rules).setLaterJumpMicros(times.jumpMicros()).build()));
+        rules -> {
+          // A retirement that is in the future without the pending jumps cannot precede them.
+          boolean precedesJumps = !isInFuture(rules.getRetiredAtMicros() + times.jumpMicros());
+          return reviseTime(
+              clearRevisionState(rules)
+                  .setLaterJumpMicros(precedesJumps ? times.jumpMicros() : 0)
+                  .build());
+        });
   }
 
   /** Returns {@code rules} without the fields that a revision adds. */
@@ -94,10 +107,9 @@ record RetirementTimes(
         getTimeByClocksMicros(rules) + (includesDowntime ? Math.min(0, stepMicros) : stepMicros);
     long laterDowntimeMicros =
         rules.getLaterDowntimeMicros() + (includesDowntime ? Math.max(0, stepMicros) : 0);
-    // A step back that is far too large for an error before the retirement corrects a later one.
     long correctionMicros = getMaxTimeMicros(rules) - timeByClocksMicros;
     if (stepMicros < 0
-        && correctionMicros > 2 * (getMaxTimeMicros(rules) - minMicros)
+        && isStepBackAfterRetirement(rules, timeByClocksMicros)
         && correctionMicros <= laterDowntimeMicros) {
       timeByClocksMicros += correctionMicros;
       laterDowntimeMicros -= correctionMicros;
@@ -135,7 +147,7 @@ record RetirementTimes(
     boolean isCorrectionSizeUnknown =
         includesDowntime
             ? stepMicros < 0 && timeByClocksMicros < maxMicros
-            : ClusterTimes.isStep(Math.max(0, timeByClocksMicros - times.nowMicros()));
+            : isInFuture(timeByClocksMicros);
     if (isCorrectionSizeUnknown) {
       return rules.getMinRetiredAtMicros();
     }
@@ -143,6 +155,19 @@ record RetirementTimes(
     return includesDowntime && times.jumpMicros() > 0
         ? clampTime(rules, timeByClocksMicros - times.jumpMicros())
         : maxMicros;
+  }
+
+  private boolean isInFuture(long timeMicros) {
+    return ClusterTimes.isStep(Math.max(0, timeMicros - times.nowMicros()));
+  }
+
+  /**
+   * Returns whether the steps back to {@code timeByClocksMicros} are far too large to correct an
+   * error before the retirement. They are then a later error, or the correction of one.
+   */
+  private static boolean isStepBackAfterRetirement(RetiredRules rules, long timeByClocksMicros) {
+    long maxMicros = getMaxTimeMicros(rules);
+    return maxMicros - timeByClocksMicros > 2 * (maxMicros - rules.getMinRetiredAtMicros());
   }
 
   private static long clampTime(RetiredRules rules, long timeMicros) {
