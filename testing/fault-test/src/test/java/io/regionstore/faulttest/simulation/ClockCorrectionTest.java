@@ -271,13 +271,23 @@ class ClockCorrectionTest {
 
   @Test
   void repeatsNoIncrementWhoseResultWasErased() {
+    assertUnknownOutcomeAfterCompactionDuringError(Duration.ofDays(1));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void retriesIncrementWithLostResponseAfterCompactionDuringStepBack() {
+    assertUnknownOutcomeAfterCompactionDuringError(Duration.ofHours(-1));
+  }
+
+  private void assertUnknownOutcomeAfterCompactionDuringError(Duration clockError) {
     AsyncTable table = script.openTableWithLocationOf("counter");
     NetworkRule lostResponses =
         script.simulation.getNetwork().dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE));
     CompletableFuture<Long> increment = table.increment("counter", FAMILY, "q", 1);
     script.simulation.runFor(Duration.ofSeconds(1));
     compactTable();
-    stepClocks(Duration.ofDays(1));
+    stepClocks(clockError);
     compactTable();
     lostResponses.remove();
 
