@@ -84,9 +84,10 @@ public final class ServerProcess {
     Service service = target.service();
     Service checkedService =
         CertificateCheckedService.wrapService(service, accessControl.orElse(null));
-    if (service instanceof ShardedRegionServer regionServer) {
+    // Without TLS, checkedService is service itself, so the check would recurse infinitely.
+    if (accessControl.isPresent() && service instanceof ShardedRegionServer regionServer) {
       regionServer.setCertificateCheck(() -> !checkedService.hasInvalidCertificate());
-    } else if (service instanceof FileServer fileServer) {
+    } else if (accessControl.isPresent() && service instanceof FileServer fileServer) {
       fileServer.setCertificateCheck(() -> !checkedService.hasInvalidCertificate());
     }
     if (configuration.role() != Role.COORDINATOR && configuration.role() != Role.GATEWAY) {
