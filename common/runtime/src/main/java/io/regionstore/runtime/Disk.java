@@ -39,6 +39,11 @@ public interface Disk {
 
   long getFreeBytes() throws IOException;
 
+  /** Returns the unallocated bytes that only a privileged user may allocate. */
+  default long getPrivilegedFreeBytes() throws IOException {
+    return 0;
+  }
+
   /** An open file. */
   interface DiskFile extends Closeable {
     long getSizeBytes() throws IOException;

@@ -33,6 +33,9 @@ public interface FileWriter {
    */
   long getAdmissibleBytes();
 
+  /** Estimates the least space above {@code file-server.reserved-space} among the replicas. */
+  long getUnreservedBytes();
+
   /** Returns whether an append to a log segment would fail for lack of disk space. */
   boolean isDiskFull();
 

@@ -39,7 +39,9 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   private static final int MAX_APPENDS_IN_FLIGHT = 4;
 
-  /** A segment with no needed entry is left once it exceeds the free space divided by this. */
+  /**
+   * A segment with no needed entry is left once it exceeds the space for flushes divided by this.
+   */
   private static final int MAX_RELEASED_SPACE_DIVISOR = 16;
 
   /** Each such share of a batch lengthens the pause after it by one group commit interval. */
@@ -368,7 +370,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   private boolean isSpaceNeeded(Segment segment) {
     return isOutOfSpace()
-        || segment.getWriter().getAdmissibleBytes() / MAX_RELEASED_SPACE_DIVISOR
+        || segment.getWriter().getUnreservedBytes() / MAX_RELEASED_SPACE_DIVISOR
             < segment.getDurableBytes();
   }
 

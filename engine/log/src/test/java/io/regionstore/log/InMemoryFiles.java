@@ -233,6 +233,11 @@ final class InMemoryFiles {
     }
 
     @Override
+    public long getUnreservedBytes() {
+      return getAdmissibleBytes();
+    }
+
+    @Override
     public long getAdmissibleBytes() {
       return Long.MAX_VALUE;
     }

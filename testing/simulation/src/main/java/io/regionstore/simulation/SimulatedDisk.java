@@ -37,6 +37,7 @@ public final class SimulatedDisk implements Disk {
       new ArrayList<>();
   private Map<String, SimulatedFile> files = new TreeMap<>();
   private Map<String, SimulatedFile> syncedFiles = new TreeMap<>();
+  private long privilegedBytes;
   private long capacityBytes = UNLIMITED_BYTES;
   private @Nullable Runnable powerLossListener;
   private FailureMode failureMode = FailureMode.NONE;
@@ -202,6 +203,18 @@ public final class SimulatedDisk implements Disk {
   public void syncDirectory() {
     syncedFiles = new TreeMap<>(files);
     unsyncedDirectoryChanges.clear();
+  }
+
+  /** Sets the size of the area beyond the capacity that only a privileged user may allocate. */
+  public void setPrivilegedBytes(long privilegedBytes) {
+    this.privilegedBytes = privilegedBytes;
+  }
+
+  @Override
+  public long getPrivilegedFreeBytes() {
+    return privilegedBytes == 0
+        ? 0
+        : Math.max(0, privilegedBytes + Math.min(0, capacityBytes - getUsedBytes()));
   }
 
   @Override

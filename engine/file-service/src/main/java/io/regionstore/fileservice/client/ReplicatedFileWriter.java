@@ -225,6 +225,15 @@ final class ReplicatedFileWriter implements FileWriter {
   }
 
   @Override
+  public long getUnreservedBytes() {
+    long leastBytes = Long.MAX_VALUE;
+    for (RemoteServer server : listedServers) {
+      leastBytes = Math.min(leastBytes, server.estimateLogSpace().getUnreservedBytes());
+    }
+    return isMetadata ? Long.MAX_VALUE : leastBytes;
+  }
+
+  @Override
   public boolean isDiskFull() {
     int acceptingCount = 0;
     for (RemoteServer server : listedServers) {

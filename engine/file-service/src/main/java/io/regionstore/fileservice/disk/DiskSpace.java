@@ -71,7 +71,8 @@ public final class DiskSpace {
   public boolean acceptsWrites(SpaceClass spaceClass) {
     long reserveFileBytes = LogSpace.getReserveFileBytes(reservedBytes);
     return switch (spaceClass) {
-      case STORE_FILE -> data.getFreeBytes() >= Math.max(reservedBytes, reserveFileBytes);
+      case STORE_FILE ->
+          data.getUsableBytes() >= reservedBytes && data.getFreeBytes() >= reserveFileBytes;
       case SPILL_FILE ->
           data.getFreeBytes() >= reserveFileBytes / 4
               && data.getUsableBytes() >= reserveFileBytes / 4 * 3;

@@ -147,6 +147,11 @@ public final class LocalDisk implements Disk, Closeable {
     return fileStore.getUsableSpace();
   }
 
+  @Override
+  public long getPrivilegedFreeBytes() throws IOException {
+    return Math.max(0, fileStore.getUnallocatedSpace() - fileStore.getUsableSpace());
+  }
+
   /** Releases the lock on the directory. */
   @Override
   public void close() throws IOException {

@@ -5,7 +5,7 @@ package io.regionstore.fileservice.disk;
  * their logs' appends are rejected, and the metadata log's last. So admitted writes complete, and
  * the master can still commit the drop that frees space.
  *
- * @param heldBytes the space in the file of a {@link ReservingDisk}, which admits no write
+ * @param heldBytes the space in the file of a {@link ReservingDisk}, which counts as free
  * @param reservedBytes the value of {@code file-server.reserved-space}
  */
 public record LogSpace(long freeBytes, long heldBytes, long reservedBytes) {
@@ -24,7 +24,12 @@ public record LogSpace(long freeBytes, long heldBytes, long reservedBytes) {
 
   /** Returns how many bytes of new writes may be admitted, which is negative on a full disk. */
   public long getAdmissibleBytes() {
-    return freeBytes - Math.max(reservedBytes / 4, MIN_RESERVE_FILE_BYTES);
+    return freeBytes + heldBytes - Math.max(reservedBytes / 4, MIN_RESERVE_FILE_BYTES);
+  }
+
+  /** Returns the space above {@code reservedBytes}, which is negative if flushes may be blocked. */
+  public long getUnreservedBytes() {
+    return freeBytes + heldBytes - reservedBytes;
   }
 
   public boolean acceptsAppends(boolean isMetadata) {

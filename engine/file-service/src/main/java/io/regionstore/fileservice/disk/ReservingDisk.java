@@ -23,6 +23,9 @@ public final class ReservingDisk implements Disk {
   /** Another program can take the released space first. The step doubles after this many tries. */
   private static final int ATTEMPTS_PER_STEP_SIZE = 4;
 
+  /** A disk that has never had space for the whole file holds this share, for a purge. */
+  private static final int MIN_SIZE_DIVISOR = 8;
+
   private final Disk disk;
   private final long reservedBytes;
   private final long targetBytes;
@@ -31,14 +34,21 @@ public final class ReservingDisk implements Disk {
   /** The size of the file, or 0 before its first access. Written under this object's monitor. */
   private volatile long heldBytes;
 
-  /** The largest size at which this process has left the file on a disk with space, or -1. */
-  private long affordableBytes = -1;
+  /** The size up to which the file grows on a disk with less than {@code reservedBytes} free. */
+  private long affordableBytes;
+
+  private final PrivilegedSpace privilegedSpace;
+
+  /** Whether only root could use the file's blocks. Written under this object's monitor. */
+  private volatile boolean isReleaseIneffective;
 
   public ReservingDisk(Disk disk, Settings settings) {
     this.reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);
     this.disk = disk;
     this.targetBytes = LogSpace.getReserveFileBytes(reservedBytes) / BLOCK_BYTES * BLOCK_BYTES;
     this.metadataReserveBytes = LogSpace.getMetadataReserveBytes(reservedBytes);
+    this.affordableBytes = targetBytes / MIN_SIZE_DIVISOR;
+    this.privilegedSpace = new PrivilegedSpace(disk);
   }
 
   /** Returns a view of {@code disk} whose writes never use a reserve. */
@@ -46,8 +56,9 @@ public final class ReservingDisk implements Disk {
     return disk instanceof ReservingDisk reserving ? reserving.disk : disk;
   }
 
+  /** Returns the bytes of the file that writes can obtain. */
   long getHeldBytes() {
-    return heldBytes;
+    return isReleaseIneffective ? 0 : heldBytes;
   }
 
   boolean isReserveComplete() {
@@ -63,6 +74,9 @@ public final class ReservingDisk implements Disk {
     } catch (NoSuchFileException _) {
       heldBytes = 0;
     }
+    affordableBytes = Math.max(affordableBytes, heldBytes);
+    privilegedSpace.measureCapacity();
+    isReleaseIneffective = isReleaseIneffective && privilegedSpace.wouldAbsorbRelease(heldBytes, 0);
   }
 
   /** Brings the file to its full size, as far as that leaves free space. Blocks. */
@@ -123,18 +137,21 @@ public final class ReservingDisk implements Disk {
     return disk.getFreeBytes();
   }
 
+  @Override
+  public long getPrivilegedFreeBytes() throws IOException {
+    return disk.getPrivilegedFreeBytes();
+  }
+
   /**
-   * Returns how far the file may grow. Its growth never makes a disk reject store files, also after
-   * a brief shortage has ended.
+   * Returns how far the file may grow. Other directories on the same disk count it as used space,
+   * so it exceeds {@code affordableBytes} only while {@code reservedBytes} stay free.
    */
   private synchronized long measureSpareBytes() throws IOException {
     long freeBytes = disk.getFreeBytes();
     long spareBytes = freeBytes - metadataReserveBytes;
-    if (freeBytes >= reservedBytes) {
-      affordableBytes = Math.max(affordableBytes, heldBytes);
-      return spareBytes - reservedBytes;
-    }
-    return affordableBytes < 0 ? spareBytes : Math.min(spareBytes, affordableBytes - heldBytes);
+    return freeBytes >= reservedBytes
+        ? spareBytes - reservedBytes
+        : Math.min(spareBytes, affordableBytes - heldBytes);
   }
 
   /** Returns whether the file has grown. */
@@ -161,7 +178,8 @@ public final class ReservingDisk implements Disk {
       } catch (IOException exception) {
         if (exception instanceof NoSuchFileException
             || disk.getFreeBytes() >= byteCount + DiskSpace.MIN_FREE_BYTES
-            || !releaseSpace((long) byteCount << (attemptIndex / ATTEMPTS_PER_STEP_SIZE))) {
+            || !releaseSpace(
+                (long) byteCount << (attemptIndex / ATTEMPTS_PER_STEP_SIZE), byteCount)) {
           throw exception;
         }
       }
@@ -172,9 +190,11 @@ public final class ReservingDisk implements Disk {
    * Returns whether the write may be repeated. The write that reaches the metadata log's part
    * fails, and with it the journal's queue, whose appends were accepted before the disk was full.
    */
-  private synchronized boolean releaseSpace(long byteCount) throws IOException {
+  private synchronized boolean releaseSpace(long byteCount, int writeBytes) throws IOException {
     loadReserve();
-    if (heldBytes == 0) {
+    isReleaseIneffective =
+        isReleaseIneffective || privilegedSpace.wouldAbsorbRelease(heldBytes, writeBytes);
+    if (getHeldBytes() == 0) {
       return false;
     }
     if (isReserveComplete()) {

@@ -140,6 +140,11 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
+  public long getPrivilegedFreeBytes() throws IOException {
+    return disk.getPrivilegedFreeBytes();
+  }
+
+  @Override
   public long getFreeBytes() throws IOException {
     checkAccessible();
     return isActive(FaultPlan.Effect.DISK_FULL) ? 0 : disk.getFreeBytes();

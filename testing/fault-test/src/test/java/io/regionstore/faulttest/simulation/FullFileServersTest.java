@@ -141,6 +141,89 @@ class FullFileServersTest {
   }
 
   @Test
+  void countsReserveAsFreeSpaceForStoreFiles() {
+    setFreeBytes(15 << 20);
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.put("second", "value");
+
+    script.await(script.admin.flushTable(TABLE));
+
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first", "second");
+  }
+
+  @Test
+  void countsReserveAsFreeSpaceForWrites() {
+    setFreeBytes(3 << 20);
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    script.put("second", "value");
+
+    assertThat(script.get("second")).contains("value");
+  }
+
+  /** Other file servers on the same disk count this reserve as used space. */
+  @Test
+  void createsSmallReserveAfterStartBelowReservedSpace() {
+    List<Node> nodes = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    nodes.forEach(node -> node.getProcess().kill());
+    nodes.forEach(node -> node.getDisk().deleteFile("reserve"));
+    setFreeBytes(12 << 20);
+
+    nodes.forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(nodes)
+        .extracting(node -> node.getDisk().getSizeBytes("reserve"))
+        .containsOnly(512L << 10);
+  }
+
+  @Test
+  void flushesOtherTableAfterPurgeOfUnflushedRows() {
+    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
+    script.await(script.admin.createTable(ScriptedCluster.defineTable()));
+    AsyncTable purgedTable = script.createClient().getAsyncTable(TABLE);
+    script.await(purgedTable.put("row", FAMILY, "q", createValue(6)));
+    script.simulation.runFor(Duration.ofSeconds(30));
+    setFreeBytes((12 << 20) - (64 << 10));
+    script.simulation.runFor(Duration.ofSeconds(2));
+
+    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    script.await(script.admin.createTable(ScriptedCluster.defineTable()));
+    script.await(script.createClient().getAsyncTable(TABLE).put("row", FAMILY, "q", "value"));
+    script.await(script.admin.flushTable(TABLE));
+  }
+
+  @Test
+  void keepsReserveWhileReleasedBlocksAreOnlyForRoot() {
+    fillPrivilegedBlocks(16 << 20);
+
+    assertThat(script.cluster.getNodes(Node.Role.FILE_SERVER))
+        .allSatisfy(
+            node -> assertThat(node.getDisk().getSizeBytes("reserve")).isGreaterThan(3L << 20));
+    setFreeBytes(1 << 30);
+    script.put("second", "value");
+    assertCheckAndPurgeSucceed();
+  }
+
+  @Test
+  void purgesWhileReserveExceedsFilledPrivilegedBlocks() {
+    fillPrivilegedBlocks(1 << 20);
+
+    assertCheckAndPurgeSucceed();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void purgesAfterRootHasFilledPrivilegedBlocks() {
+    fillPrivilegedBlocks(16 << 20);
+
+    assertThatThrownBy(() -> script.await(script.admin.dropTable(TABLE, UndoMode.PURGE)))
+        .hasMessageContaining("timed out");
+  }
+
+  @Test
   void servesReadsAfterRestartWithFullMemtables() {
     int rowCount = restartWithFullMemtables("4MiB");
 
@@ -269,6 +352,18 @@ class FullFileServersTest {
       }
       keys.addAll(batchKeys);
     }
+  }
+
+  /** Fills each disk as root would, including {@code privilegedBytes} that only root may use. */
+  private void fillPrivilegedBlocks(long privilegedBytes) {
+    script
+        .cluster
+        .getNodes(Node.Role.FILE_SERVER)
+        .forEach(node -> node.getDisk().setPrivilegedBytes(privilegedBytes));
+    script.simulation.runFor(Duration.ofSeconds(2));
+    setFreeBytes(-privilegedBytes);
+    CompletableFuture<?> _ = script.table.put("row", FAMILY, "q", "value");
+    script.simulation.runFor(Duration.ofSeconds(30));
   }
 
   /** Takes all free space each second, as another program would. */
