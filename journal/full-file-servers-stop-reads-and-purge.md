@@ -18,11 +18,19 @@ Half is for admitted writes, and half for the master. Store files never use it.
 
 **Regression.** Three reserves on one disk of 700 MiB first left it below `file-server.reserved-space`, so nothing could flush. The file no longer grows across that level.
 
+**Second regression.** An independent model tester showed that this rule was not enough. A start below the setting grew the file until 32 MiB were free, so small journal disks and shared disks
+rejected all writes, and emptied disks all flushes. The thresholds for writes and store files now count the directory's own file as free space. A start below the setting creates only an eighth of the file.
+
+**Two more finds of that tester.** After root had filled a default ext4, the released blocks went to root's 5%, and the whole file was lost in vain. `PrivilegedSpace` now detects that: 63.5 of 64 MiB stayed.
+A first attempt still reported the unusable file as space, and a simulation did not end.
+A purge also left its log's last segment in place while flushes needed the space. A released segment is now compared with the space above `file-server.reserved-space`, which costs a roll per release on low disks.
+
 **Measured.** On mounts of 128 MiB with a reserve of 16 MiB, `cat /dev/zero` filled the disks during an import. Reads, `check`, a restart of all processes and the purge worked, and 15.5 MiB of the reserve were left. With `cat` in a loop and no restart, 10.6 MiB were left.
 
 **Cost.** 64 MiB of each disk, written after the first start. 
 
-**What remains.** Admitted writes beyond half of the reserve wait for space, and so do reads of their rows. The purge still works. The master's commit of the cluster time takes a page every 5 s, which exhausts the default reserve in about 20 hours by calculation. A file system that gives released blocks only to root defeats the reserve, if root has filled it.
+**What remains.** Admitted writes beyond half of the reserve wait for space, and so do reads of their rows. The purge still works. The master's commit of the cluster time takes a page every 5 s, which exhausts the default reserve in about 20 hours by calculation. A file system that gives released blocks only to root defeats the reserve, if root has filled it. A server that restarts in that state still gives up its file.
+On a shared disk, the other directories' files count as used space. The limit on unflushed rows counts no reserve file as free.
 Rows of other tables can pin a log until there is space to flush them.
 
 **Test.** `FullFileServersTest` failed before the fix.
