@@ -25,9 +25,9 @@ An independent model tester then showed four defects on real processes. The firs
 | history | cause | outcome |
 | --- | --- | --- |
 | With correct clocks, a crash after a time-range delete returned overwritten versions, which displaced later puts | While a rule change was provisional, a delete that uncovered no stored version was logged without a rewrite of its column. But a memtable drops versions without a log entry, and a replay drops others | That omission is reverted. `replayRevealsNoOverwrittenVersionWhileRuleChangeIsProvisional` |
-| A restore returned expired cells, after the correction of the target's clocks | The pending jump was added to the backup's time, which was then in the future and fell to its minimum | The jump is added only if the change can precede it. `restoreAfterForwardJumpReturnsNoExpiredCell` |
+| A restore returned expired cells, after the correction of the target's clocks | The pending jump was added to the backup's time, which was then in the future and fell to its minimum | The jump is added only if the change can precede it. `restoreAfterForwardJumpReturnsNoExpiredCell`. A failover or backup while the jump is pending still returns them, as in the last row below |
 | After a suspend and a relaxed rule, a master restart or a backup returned expired cells | A suspend stops the monotonic clock, so it is a jump | Open: it is the last row below |
-| A backup while the clocks were behind returned expired cells | It stored the lowered time | It excludes a pending step back of over twice the provisional interval. `backupWhileClocksAreBehindReturnsNoExpiredCell` |
+| A backup while the clocks were behind returned expired cells | It stored the lowered time | Open, as is a restore during that error. Excluding a step back of over twice the provisional interval was tried and reverted: another independent model tester showed that it lost live cells if the step corrected an error since the first start |
 
 The revert reopens two defects, which have expected failures. After a downtime and a rule change, a time-range delete can be rejected for the downtime's length. During an error since the restart, a later one can erase hidden cells, as in the second row below.
 Omitting the rewrite only for columns below their version limit might fix both. It was not tried.

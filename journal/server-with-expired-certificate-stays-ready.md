@@ -27,3 +27,5 @@ could not connect to the file servers to replay their logs, so 6 of 9 regions st
 **Remaining.** An active master with an expired certificate keeps its term, and repair does not replace the replicas of such a file server. Both are not ready.
 
 **Test.** `InvalidCertificateTest`.
+
+A later change made the certificate check call itself without TLS, so no such cluster of real processes started. A model's rerun of unrelated scripts showed it. The check is now installed only with TLS.

@@ -41,20 +41,13 @@ record RetirementTimes(
 
   /** Returns {@code schema} for a backup, which no later correction reaches. */
   static TableSchema exportSchema(TableSchema schema, ClockSteps storedSteps) {
-    var steps = new PendingClockSteps(storedSteps);
-    long jumpMicros = steps.computeJumpMicros();
-    long stepBackMicros = Math.max(0, steps.computeStableTimeMicros(/* clusterTimeMicros= */ 0));
+    long jumpMicros = new PendingClockSteps(storedSteps).computeJumpMicros();
     return mapProvisionalRules(
         schema,
-        rules -> {
-          long timeMicros = getTimeByClocksMicros(rules);
-          if (isStepBackAfterRetirement(rules, timeMicros)) {
-            timeMicros += stepBackMicros;
-          }
-          return clearRevisionState(rules)
-              .setRetiredAtMicros(clampTime(rules, timeMicros - jumpMicros))
-              .build();
-        });
+        rules ->
+            clearRevisionState(rules)
+                .setRetiredAtMicros(clampTime(rules, getTimeByClocksMicros(rules) - jumpMicros))
+                .build());
   }
 
   /** Returns the schema of a backup, whose times contain none of the pending jumps. */
@@ -107,9 +100,10 @@ record RetirementTimes(
         getTimeByClocksMicros(rules) + (includesDowntime ? Math.min(0, stepMicros) : stepMicros);
     long laterDowntimeMicros =
         rules.getLaterDowntimeMicros() + (includesDowntime ? Math.max(0, stepMicros) : 0);
+    // A step back that is far too large for an error before the retirement corrects a later one.
     long correctionMicros = getMaxTimeMicros(rules) - timeByClocksMicros;
     if (stepMicros < 0
-        && isStepBackAfterRetirement(rules, timeByClocksMicros)
+        && correctionMicros > 2 * (getMaxTimeMicros(rules) - minMicros)
         && correctionMicros <= laterDowntimeMicros) {
       timeByClocksMicros += correctionMicros;
       laterDowntimeMicros -= correctionMicros;
@@ -159,15 +153,6 @@ record RetirementTimes(
 
   private boolean isInFuture(long timeMicros) {
     return ClusterTimes.isStep(Math.max(0, timeMicros - times.nowMicros()));
-  }
-
-  /**
-   * Returns whether the steps back to {@code timeByClocksMicros} are far too large to correct an
-   * error before the retirement. They are then a later error, or the correction of one.
-   */
-  private static boolean isStepBackAfterRetirement(RetiredRules rules, long timeByClocksMicros) {
-    long maxMicros = getMaxTimeMicros(rules);
-    return maxMicros - timeByClocksMicros > 2 * (maxMicros - rules.getMinRetiredAtMicros());
   }
 
   private static long clampTime(RetiredRules rules, long timeMicros) {

@@ -688,6 +688,7 @@ class ClockCorrectionTest {
   }
 
   @Test
+  @Tag("expected-failure")
   void backupWhileClocksAreBehindReturnsNoExpiredCell(@TempDir Path directory) {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "expired");
@@ -695,7 +696,23 @@ class ClockCorrectionTest {
     setRetention(Retention.KEEP_ALL);
     stepClocks(Duration.ofHours(-1));
 
-    assertThat(restoreAfterCorrection(directory)).isEmpty();
+    assertExpectedFailure(restoreAfterCorrection(directory), List.of());
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void restoreWhileClocksAreBehindReturnsNoExpiredCell(@TempDir Path directory) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "expired");
+    restartCluster(Duration.ZERO);
+    setRetention(Retention.KEEP_ALL);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    stepClocks(Duration.ofHours(-1));
+
+    script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+    stepClocks(Duration.ZERO);
+
+    assertExpectedFailure(script.scanValues("restored"), List.of());
   }
 
   @Test
