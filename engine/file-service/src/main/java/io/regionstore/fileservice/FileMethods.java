@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.regionstore.fileservice.disk.Page;
+import io.regionstore.fileservice.wire.CatalogVersionRequest;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.CreateRequest;
 import io.regionstore.fileservice.wire.FenceResponse;
@@ -70,6 +71,12 @@ public final class FileMethods {
           TrafficClass.BULK,
           InventoryRequest.parser(),
           InventoryResponse.parser());
+
+  /** Responds once the server has synced this catalog version or a newer one. */
+  public static final RpcMethod<CatalogVersionRequest, NoContent> STORE_CATALOG_VERSION =
+      defineMethod(
+          356, "StoreCatalogVersion", TrafficClass.CONTROL, CatalogVersionRequest.parser());
+
   public static final RpcMethod<RangeRequest, byte[]> READ_SMALL =
       new RpcMethod<>(306, "ReadSmallRange", TrafficClass.DATA, RangeRequest.CODEC, BYTES_CODEC);
   public static final RpcMethod<RangeRequest, byte[]> READ_BULK =
@@ -99,13 +106,13 @@ public final class FileMethods {
   private FileMethods() {}
 
   /**
-   * Returns the methods of {@link DiskBoundCalls}. Releases up to 0.2.0 served each, unbound, at
-   * its id minus 50.
+   * Returns the methods of {@link DiskBoundCalls}. Releases up to 0.2.0 served each that they had,
+   * unbound, at its id minus 50.
    */
   static List<RpcMethod<?, ?>> listDiskBoundMethods() {
     var methods =
         new ArrayList<RpcMethod<?, ?>>(
-            List.of(FENCE, COPY, DELETE, DELETE_IF_UNLISTED, LIST_REPLICAS));
+            List.of(FENCE, COPY, DELETE, DELETE_IF_UNLISTED, LIST_REPLICAS, STORE_CATALOG_VERSION));
     for (WriterMethods writer : List.of(LOG_SEGMENT_WRITER, STORE_FILE_WRITER)) {
       methods.addAll(List.of(writer.create(), writer.append(), writer.barrier(), writer.finish()));
     }

@@ -20,8 +20,10 @@ public interface FileWriter {
   CompletableFuture<Void> confirmNotFenced();
 
   /**
-   * Fails with {@code UNAVAILABLE} if the coordinators are older than this file's servers. Call it
-   * after writing a record on which appends will depend. Its failure leaves the writer usable.
+   * Fails with {@code UNAVAILABLE} if the coordinators are older than this file's servers. That
+   * leaves the writer usable. Otherwise two of the servers will detect coordinators that lack a
+   * write from before this call, or else the writer is closed. Call it after writing a record on
+   * which appends will depend.
    */
   CompletableFuture<Void> checkCoordinatorsAreCurrent();
 

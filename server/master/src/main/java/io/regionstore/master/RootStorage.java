@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.StoredMessages;
-import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.log.LogService;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.KeyRange;
@@ -27,10 +27,13 @@ final class RootStorage implements MetadataStorage {
 
   private final MasterTerm term;
   private final CoordinationStore coordinationStore;
+  private final FileServiceClient fileService;
   private final MetadataState state = new MetadataState(MasterTerm.INCARNATION_ID_BASE);
   private int version = ABSENT_VERSION;
 
-  private RootStorage(MasterTerm term, Optional<VersionedRecord> stored) {
+  private RootStorage(
+      MasterTerm term, FileServiceClient fileService, Optional<VersionedRecord> stored) {
+    this.fileService = fileService;
     this.term = term;
     this.coordinationStore = term.getContext().coordinationStore();
     if (stored.isPresent()) {
@@ -51,7 +54,7 @@ final class RootStorage implements MetadataStorage {
    * {@code FENCED} if a later term has done so.
    */
   static CompletableFuture<MetadataStore> takeOver(
-      MasterTerm term, LogService logService, FileService fileService) {
+      MasterTerm term, LogService logService, FileServiceClient fileService) {
     var verifier = new RootVerifier(logService, fileService);
     return term.retry(
         () ->
@@ -59,12 +62,16 @@ final class RootStorage implements MetadataStorage {
                 .coordinationStore()
                 .read(PATH)
                 .thenCompose(
-                    stored -> new RootStorage(term, stored).attemptTakeOver(logService, verifier)));
+                    stored ->
+                        new RootStorage(term, fileService, stored)
+                            .attemptTakeOver(logService, verifier)));
   }
 
   @Override
   public CompletableFuture<Void> writeChanges(List<RowChange> changes) {
-    return writeState(ErrorCode.FENCED);
+    // An older root may lack the redo point of this term's log, and so every commit in that log.
+    return writeState(ErrorCode.FENCED)
+        .thenCompose(_ -> term.retry(fileService::advanceCatalogVersions));
   }
 
   /**

@@ -47,6 +47,10 @@ public final class Catalog {
     this.store = store;
   }
 
+  public CatalogVersions getVersions() {
+    return new CatalogVersions(store);
+  }
+
   /** Returns the cluster's id, which is {@code proposedId} if it had none. */
   public CompletableFuture<Long> establishClusterId(long proposedId) {
     return store

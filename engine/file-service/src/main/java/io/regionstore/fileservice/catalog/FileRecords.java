@@ -26,6 +26,12 @@ public final class FileRecords {
         .formatted(ROLLBACK_MESSAGE_PREFIX, serverName, recordedEpoch, publishedEpoch);
   }
 
+  public static String describeVersionRollback(
+      String serverName, int recordedVersion, int storedVersion) {
+    return "%s%s: they have catalogVersion=%d, but had stored catalogVersion=%d"
+        .formatted(ROLLBACK_MESSAGE_PREFIX, serverName, recordedVersion, storedVersion);
+  }
+
   public static List<String> getServerNames(FileRecord file) {
     return file.getReplicasList().stream().map(ReplicaLocation::getServerName).toList();
   }

@@ -1,49 +1,98 @@
 package io.regionstore.fileservice.client;
 
 import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.CatalogVersions;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.wire.ServerRecord;
+import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A client's check that the catalog has the disk epochs which file servers have reported. A file
- * server finds a rollback of the coordinators only at its next disk epoch, and only if it reaches
- * them, but file contents must not come to depend on older coordinators meanwhile.
+ * A client's check that the catalog has the disk epochs and {@link CatalogVersions} which file
+ * servers have reported. A file server finds a rollback of the coordinators only at its next disk
+ * epoch, and only if it reaches them, but file contents must not come to depend on older
+ * coordinators meanwhile.
  */
 record CatalogEpochCheck(Catalog catalog) {
-  /** As {@link #checkEpochs}, with the last reported disk epochs of {@code servers}. */
-  CompletableFuture<Void> checkServers(List<RemoteServer> servers) {
-    var diskEpochsByServerName = new TreeMap<String, Long>();
-    servers.forEach(it -> diskEpochsByServerName.put(it.getName(), it.getReportedDiskEpoch()));
-    return checkEpochs(diskEpochsByServerName);
+  /** That of an append to a log segment, which is also one sync. */
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** As {@link #checkStatuses}, with the last status that each of {@code servers} has reported. */
+  CompletableFuture<Map<String, Integer>> checkServers(List<RemoteServer> servers) {
+    return checkStatuses(servers.stream().flatMap(it -> it.getLastStatus().stream()).toList());
   }
 
-  /** Fails with {@code UNAVAILABLE} if a server's record has a lower disk epoch. */
-  CompletableFuture<Void> checkEpochs(Map<String, Long> diskEpochsByServerName) {
-    List<Map.Entry<String, Long>> reports = List.copyOf(diskEpochsByServerName.entrySet());
+  /**
+   * Returns the recorded catalog versions by server name. Fails with {@code UNAVAILABLE} if the
+   * catalog is older than one of {@code statuses}.
+   */
+  CompletableFuture<Map<String, Integer>> checkStatuses(List<ServerStatus> statuses) {
+    List<String> names = statuses.stream().map(ServerStatus::getServerName).toList();
     return catalog
-        .readServers(reports.stream().map(Map.Entry::getKey).toList())
-        .thenAccept(
-            records -> {
-              for (int index = 0; index < reports.size(); index++) {
-                checkEpoch(
-                    reports.get(index).getKey(),
+        .readServers(names)
+        .thenCombine(
+            catalog.getVersions().readVersions(names),
+            (records, versions) -> {
+              var versionsByServerName = new TreeMap<String, Integer>();
+              for (int index = 0; index < names.size(); index++) {
+                checkStatus(
+                    statuses.get(index),
                     records.get(index).map(ServerRecord::getDiskEpoch).orElse(0L),
-                    reports.get(index).getValue());
+                    versions.get(index));
+                versionsByServerName.put(names.get(index), versions.get(index));
               }
+              return versionsByServerName;
             });
   }
 
-  private static void checkEpoch(String serverName, long recordedEpoch, long reportedEpoch) {
-    if (recordedEpoch < reportedEpoch) {
+  /** Runs {@link #checkServers}, and then {@link #storeNextVersions}. */
+  CompletableFuture<Boolean> advanceVersions(List<RemoteServer> servers) {
+    return checkServers(servers).thenCompose(versions -> storeNextVersions(servers, versions));
+  }
+
+  /**
+   * Gives each operational server the successor of its version in a result of {@link
+   * #checkServers}. Returns whether two have synced it. Those detect the loss of any write to the
+   * coordination store that preceded that check.
+   */
+  CompletableFuture<Boolean> storeNextVersions(
+      List<RemoteServer> servers, Map<String, Integer> versionsByServerName) {
+    var increments = new ArrayList<CompletableFuture<Integer>>();
+    var calls = new ArrayList<CompletableFuture<Void>>();
+    for (RemoteServer server : servers) {
+      Integer version = versionsByServerName.get(server.getName());
+      if (version != null && server.isOperational()) {
+        var increment = catalog.getVersions().incrementVersion(server.getName(), version);
+        increments.add(increment);
+        calls.add(increment.thenCompose(it -> server.storeCatalogVersion(it, STORE_TIMEOUT)));
+      }
+    }
+    return Futures.awaitAll(increments)
+        .thenCompose(
+            _ ->
+                Quorum.awaitQuorum(calls, FileRecords.WRITE_QUORUM, "storing a catalog version")
+                    .handle((_, failure) -> failure == null));
+  }
+
+  private static void checkStatus(ServerStatus status, long recordedEpoch, int recordedVersion) {
+    String name = status.getServerName();
+    if (recordedEpoch < status.getDiskEpoch()) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
-          FileRecords.describeRollback(serverName, recordedEpoch, reportedEpoch));
+          FileRecords.describeRollback(name, recordedEpoch, status.getDiskEpoch()));
+    }
+    if (CatalogVersions.isOlder(recordedVersion, status.getCatalogVersion())) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          FileRecords.describeVersionRollback(name, recordedVersion, status.getCatalogVersion()));
     }
   }
 }

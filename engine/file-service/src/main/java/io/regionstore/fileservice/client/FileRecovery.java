@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -153,12 +152,9 @@ final class FileRecovery {
 
     /** Every takeover seals a file first, so none proceeds on old records. */
     private CompletableFuture<Void> checkCatalogIsCurrent() {
-      var diskEpochsByServerName = new TreeMap<String, Long>();
-      responses.stream()
-          .map(Response::server)
-          .forEach(
-              status -> diskEpochsByServerName.put(status.getServerName(), status.getDiskEpoch()));
-      return new CatalogEpochCheck(catalog).checkEpochs(diskEpochsByServerName);
+      return new CatalogEpochCheck(catalog)
+          .checkStatuses(responses.stream().map(Response::server).toList())
+          .thenRun(() -> {});
     }
 
     private SealDecision createDecision() {

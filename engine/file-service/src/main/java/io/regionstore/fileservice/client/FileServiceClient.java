@@ -55,6 +55,7 @@ public final class FileServiceClient implements FileService {
   private final boolean isMetadata;
   private final Environment environment;
   private final Catalog catalog;
+  private final CatalogEpochCheck epochCheck;
   private final SealedFileCache cache;
   private final ServerDirectory directory;
   private final ClusterSpace space;
@@ -87,6 +88,7 @@ public final class FileServiceClient implements FileService {
     this.context = context;
     this.environment = context.environment();
     this.catalog = new Catalog(context.coordinationStore());
+    this.epochCheck = new CatalogEpochCheck(catalog);
     this.cache = new SealedFileCache(environment.getEventLoop(), catalog);
     this.directory = new ServerDirectory(context, catalog);
     this.space = new ClusterSpace(environment.getEventLoop(), directory);
@@ -292,6 +294,22 @@ public final class FileServiceClient implements FileService {
     return directory.discoverServers();
   }
 
+  /**
+   * Makes the responsive servers of this client's open log segments detect coordinators that lack a
+   * write from before this call. Fails with {@code UNAVAILABLE} if the coordinators are older than
+   * those servers.
+   */
+  public CompletableFuture<Void> advanceCatalogVersions() {
+    return epochCheck
+        .advanceVersions(
+            openWriters.values().stream()
+                .filter(ReplicatedFileWriter::isLogSegment)
+                .flatMap(writer -> writer.getListedServers().stream())
+                .distinct()
+                .toList())
+        .thenRun(() -> {});
+  }
+
   public Catalog getCatalog() {
     return catalog;
   }
@@ -367,8 +385,8 @@ public final class FileServiceClient implements FileService {
           }
 
           @Override
-          public CompletableFuture<Void> checkCoordinatorsAreCurrent() {
-            return checkCatalogIsCurrent(file);
+          public CompletableFuture<Boolean> advanceCatalogVersions() {
+            return epochCheck.advanceVersions(directory.getServers(file));
           }
 
           @Override
@@ -437,11 +455,16 @@ public final class FileServiceClient implements FileService {
    * write.
    */
   private CompletableFuture<Long> confirmSeal(long fileId, FileRecord file) {
-    return checkCatalogIsCurrent(file).thenApply(_ -> cacheSealedFile(fileId, file));
-  }
-
-  private CompletableFuture<Void> checkCatalogIsCurrent(FileRecord file) {
-    return new CatalogEpochCheck(catalog).checkServers(directory.getServers(file));
+    List<RemoteServer> servers = directory.getServers(file);
+    return epochCheck
+        .checkServers(servers)
+        .thenApply(
+            versions -> {
+              // No flush waits for this: a lost seal fails the reads of its file, and so is never
+              // silent.
+              var _ = epochCheck.storeNextVersions(servers, versions);
+              return cacheSealedFile(fileId, file);
+            });
   }
 
   private long cacheSealedFile(long fileId, FileRecord file) {
@@ -453,7 +476,12 @@ public final class FileServiceClient implements FileService {
   /** Deletes the record. Repair removes the replicas whose servers miss the call that follows. */
   private CompletableFuture<Void> deleteRecordAndReplicas(long fileId, FileRecord file) {
     FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
-    return checkCatalogIsCurrent(file)
+    // A log's older record would list the segment. References to store files are in the metadata.
+    CompletableFuture<?> check =
+        file.getIsLogSegment()
+            ? epochCheck.advanceVersions(directory.getServers(file))
+            : epochCheck.checkServers(directory.getServers(file));
+    return check
         .thenCompose(_ -> catalog.deleteFile(fileId))
         .thenRun(
             () -> {

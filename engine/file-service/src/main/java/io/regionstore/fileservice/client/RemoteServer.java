@@ -7,8 +7,10 @@ import io.regionstore.fileservice.DiskBoundCalls;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.CatalogVersions;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.disk.LogSpace;
+import io.regionstore.fileservice.wire.CatalogVersionRequest;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
@@ -48,7 +50,7 @@ public final class RemoteServer {
   private @Nullable ServerStatus status;
 
   private @Nullable CompletableFuture<Void> probe;
-  private long reportedDiskEpoch;
+  private @Nullable ServerStatus lastStatus;
   private long lastResponsiveNanos;
   private long recentResponseEndNanos;
   private long writePenaltyEndNanos;
@@ -99,9 +101,9 @@ public final class RemoteServer {
     return Optional.ofNullable(status);
   }
 
-  /** Returns the disk epoch of the last status, even if later probes have failed, or 0. */
-  long getReportedDiskEpoch() {
-    return reportedDiskEpoch;
+  /** Returns the last status, even if later probes have failed. */
+  Optional<ServerStatus> getLastStatus() {
+    return Optional.ofNullable(lastStatus);
   }
 
   public boolean isResponsive() {
@@ -219,6 +221,19 @@ public final class RemoteServer {
             });
   }
 
+  /** Completes once the server has synced {@code version}, which the last status then includes. */
+  CompletableFuture<Void> storeCatalogVersion(int version, Duration timeout) {
+    var request = CatalogVersionRequest.newBuilder().setCatalogVersion(version).build();
+    return call(FileMethods.STORE_CATALOG_VERSION, request, timeout)
+        .thenRun(
+            () -> {
+              if (lastStatus != null
+                  && !CatalogVersions.isOlder(version, lastStatus.getCatalogVersion())) {
+                lastStatus = lastStatus.toBuilder().setCatalogVersion(version).build();
+              }
+            });
+  }
+
   /** Updates the status. The future never fails. */
   public CompletableFuture<Void> probeStatus() {
     if (probe == null || probe.isDone()) {
@@ -278,7 +293,7 @@ public final class RemoteServer {
       writePenaltyEndNanos = lastResponsiveNanos;
     }
     status = newStatus;
-    reportedDiskEpoch = newStatus.getDiskEpoch();
+    lastStatus = newStatus;
     appendedBytesSinceProbe = 0;
     isDeclaredLost &= !isOperational();
   }

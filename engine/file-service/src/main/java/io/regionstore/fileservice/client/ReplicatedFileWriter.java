@@ -56,8 +56,8 @@ final class ReplicatedFileWriter implements FileWriter {
     /** Records the file's length in the catalog, and returns the length that is recorded. */
     CompletableFuture<Long> sealRecord(long length);
 
-    /** See {@link FileWriter#checkCoordinatorsAreCurrent}. */
-    CompletableFuture<Void> checkCoordinatorsAreCurrent();
+    /** See {@link CatalogEpochCheck#advanceVersions}. */
+    CompletableFuture<Boolean> advanceCatalogVersions();
 
     /**
      * Called when {@code serverNames} count for no later barrier, nor beyond {@code durableLength}.
@@ -187,7 +187,25 @@ final class ReplicatedFileWriter implements FileWriter {
 
   @Override
   public CompletableFuture<Void> checkCoordinatorsAreCurrent() {
-    return listener.checkCoordinatorsAreCurrent();
+    return listener
+        .advanceCatalogVersions()
+        .thenAccept(
+            isStored -> {
+              if (!isStored) {
+                close(
+                    ErrorCode.UNAVAILABLE,
+                    "fewer than two servers of fileId=%d have stored a catalog version"
+                        .formatted(fileId));
+              }
+            });
+  }
+
+  boolean isLogSegment() {
+    return kind == FileKind.LOG_SEGMENT;
+  }
+
+  List<RemoteServer> getListedServers() {
+    return listedServers;
   }
 
   @Override

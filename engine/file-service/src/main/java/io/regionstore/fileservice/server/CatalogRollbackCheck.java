@@ -1,6 +1,8 @@
 package io.regionstore.fileservice.server;
 
+import io.regionstore.fileservice.catalog.CatalogVersions;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.wire.DiskIdentity;
 import io.regionstore.fileservice.wire.DiskRecord;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -12,7 +14,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects coordinators that have returned to an older state. A file server stores each disk epoch
  * again after its publication, and no other process raises that epoch. So a record with a lower one
- * proves that the coordinators have lost writes, however long they have run since.
+ * proves that the coordinators have lost writes, however long they have run since. A lower one of
+ * the {@link CatalogVersions} proves it for the writes since the last disk epoch.
  */
 final class CatalogRollbackCheck {
   /** An operator creates this file in the data directory to skip the check at one start. */
@@ -32,9 +35,13 @@ final class CatalogRollbackCheck {
     return Optional.ofNullable(failureReason);
   }
 
-  /** Throws {@code UNAVAILABLE} if {@code history} precedes any of {@code publishedDisks}. */
-  void checkHistory(DiskHistory history, DiskRecord... publishedDisks) {
-    for (DiskRecord published : publishedDisks) {
+  /**
+   * Throws {@code UNAVAILABLE} if {@code history} or {@code catalogVersion} precedes any of {@code
+   * identities}, which must date from before the read of both.
+   */
+  void checkHistory(DiskHistory history, int catalogVersion, DiskIdentity... identities) {
+    for (DiskIdentity identity : identities) {
+      DiskRecord published = identity.getPublishedDisk();
       // A start on another disk raises the server's epoch, but not that of the disk it replaces.
       long recordedEpoch =
           history
@@ -42,19 +49,23 @@ final class CatalogRollbackCheck {
               .orElseGet(history::getPublishedDisk)
               .getDiskEpoch();
       if (recordedEpoch < published.getDiskEpoch()) {
-        throw reportRollback(recordedEpoch, published.getDiskEpoch());
+        throw reportRollback(
+            FileRecords.describeRollback(serverName, recordedEpoch, published.getDiskEpoch()));
+      }
+      if (CatalogVersions.isOlder(catalogVersion, identity.getCatalogVersion())) {
+        throw reportRollback(
+            FileRecords.describeVersionRollback(
+                serverName, catalogVersion, identity.getCatalogVersion()));
       }
     }
     failureReason = null;
   }
 
-  private StoreException reportRollback(long recordedEpoch, long publishedEpoch) {
+  private StoreException reportRollback(String description) {
     String reason =
         ("%s. Do not erase this disk. Start the coordinators on their current directories, or restore all directories from one copy."
                 + " To discard the later writes, create the file '%s' in this data directory. Then restart every process")
-            .formatted(
-                FileRecords.describeRollback(serverName, recordedEpoch, publishedEpoch),
-                OVERRIDE_FILE_NAME);
+            .formatted(description, OVERRIDE_FILE_NAME);
     if (failureReason == null) {
       LOGGER.error("{}", reason);
     }

@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.server;
 
+import io.regionstore.fileservice.catalog.CatalogVersions;
 import io.regionstore.fileservice.disk.BadSectors;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.wire.DiskIdentity;
@@ -24,7 +25,8 @@ public final class IdentityFile {
   private static final int PAGE_COUNT = 2;
   private static final Comparator<DiskIdentity> WRITE_ORDER =
       Comparator.comparingLong(DiskIdentity::getDiskEpoch)
-          .thenComparingLong(identity -> identity.getPublishedDisk().getDiskEpoch());
+          .thenComparingLong(identity -> identity.getPublishedDisk().getDiskEpoch())
+          .thenComparing(DiskIdentity::getCatalogVersion, CatalogVersions::compareStoredVersions);
 
   private final Disk disk;
   private final String name;

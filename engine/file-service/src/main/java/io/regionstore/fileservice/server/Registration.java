@@ -7,6 +7,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.CatalogVersions;
 import io.regionstore.fileservice.catalog.Versioned;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.disk.DiskScheduler;
@@ -56,6 +57,9 @@ final class Registration {
   private DiskIdentity journalIdentity = DiskIdentity.getDefaultInstance();
   private List<DiskRecord> previousDisks = List.of();
   private ServerRecord published = ServerRecord.getDefaultInstance();
+
+  /** The newest catalog version that a client has sent to this incarnation, or 0. */
+  private int receivedCatalogVersion;
 
   Registration(
       ProcessContext context,
@@ -126,13 +130,34 @@ final class Registration {
         });
   }
 
+  int getCatalogVersion() {
+    return identity.getCatalogVersion();
+  }
+
+  /** Syncs {@code version} or a newer one. The calls that wait for one write share the next. */
+  CompletableFuture<Void> storeCatalogVersion(int version) {
+    if (!CatalogVersions.isOlder(version, receivedCatalogVersion)) {
+      receivedCatalogVersion = version;
+    }
+    return identityWrites.submit(
+        () -> {
+          int storedVersion = identity.getCatalogVersion();
+          if (version == storedVersion || CatalogVersions.isOlder(version, storedVersion)) {
+            return Futures.completedVoid();
+          }
+          DiskIdentity nextIdentity =
+              identity.toBuilder().setCatalogVersion(receivedCatalogVersion).build();
+          return scheduler
+              .run(Priority.URGENT, () -> dataIdentityFile.write(nextIdentity))
+              .thenRun(() -> identity = nextIdentity);
+        });
+  }
+
   /** Publishes the next disk epoch. Fails with {@code FENCED} if another process has this name. */
   CompletableFuture<Void> advanceDiskEpoch(Supplier<JournalCheckpoint> checkpoint) {
-    return catalog
-        .readServer(context.name())
+    return readCurrentRecord(identity)
         .thenCompose(
             stored -> {
-              rollbackCheck.checkHistory(getHistory(stored), identity.getPublishedDisk());
               if (stored.isEmpty()
                   || stored.get().value().getIncarnation() != published.getIncarnation()) {
                 return Futures.fail(
@@ -140,6 +165,21 @@ final class Registration {
                     "another process has registered as file server " + context.name());
               }
               return publishDiskEpoch(stored, published.toBuilder(), checkpoint);
+            });
+  }
+
+  /**
+   * Reads this server's record, and fails if the catalog is older than one of {@code identities}.
+   */
+  private CompletableFuture<Optional<Versioned<ServerRecord>>> readCurrentRecord(
+      DiskIdentity... identities) {
+    return catalog
+        .readServer(context.name())
+        .thenCombine(
+            catalog.getVersions().readVersions(List.of(context.name())),
+            (stored, versions) -> {
+              rollbackCheck.checkHistory(getHistory(stored), versions.getFirst(), identities);
+              return stored;
             });
   }
 
@@ -154,8 +194,9 @@ final class Registration {
   private void applyRollbackOverride(StartupListing listing) {
     if (listing.dataNames().contains(CatalogRollbackCheck.OVERRIDE_FILE_NAME)) {
       LOGGER.warn("{} accepts coordinators that are older than its data", context.name());
-      identity = identity.toBuilder().clearPublishedDisk().build();
-      journalIdentity = journalIdentity.toBuilder().clearPublishedDisk().build();
+      identity = identity.toBuilder().clearPublishedDisk().clearCatalogVersion().build();
+      journalIdentity =
+          journalIdentity.toBuilder().clearPublishedDisk().clearCatalogVersion().build();
     }
   }
 
@@ -172,16 +213,9 @@ final class Registration {
 
   private CompletableFuture<Void> publishIncarnation(JournalStartCheck journal) {
     journal.checkJournalHasMoved();
-    return catalog
-        .readServer(context.name())
+    return readCurrentRecord(identity, journalIdentity)
         .thenCompose(
-            stored -> {
-              rollbackCheck.checkHistory(
-                  getHistory(stored),
-                  identity.getPublishedDisk(),
-                  journalIdentity.getPublishedDisk());
-              return checkNameIsUnused(stored).thenCompose(_ -> checkDisk(stored, journal));
-            })
+            stored -> checkNameIsUnused(stored).thenCompose(_ -> checkDisk(stored, journal)))
         .thenCompose(
             stored -> {
               previousDisks = getHistory(stored).listPreviousDisks(identity, journalIdentity);

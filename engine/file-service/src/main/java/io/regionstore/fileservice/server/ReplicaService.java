@@ -15,6 +15,7 @@ import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.SpaceClass;
+import io.regionstore.fileservice.wire.CatalogVersionRequest;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.CreateRequest;
 import io.regionstore.fileservice.wire.FenceResponse;
@@ -100,6 +101,7 @@ final class ReplicaService {
     serve(FileMethods.READ_FOR_REPLAY, request -> read(Priority.REPLAY_READ, request));
     serve(FileMethods.READ_FOR_REPAIR, copier::readForRepair);
     serveCommand(FileMethods.COPY, this::copyReplica);
+    serveCommand(FileMethods.STORE_CATALOG_VERSION, this::storeCatalogVersion);
     serveCommand(
         FileMethods.DELETE,
         request -> Futures.completedVoid().thenRun(() -> deleteReplica(request.getFileId())));
@@ -184,6 +186,11 @@ final class ReplicaService {
                     .setStatus(createStatus())
                     .setReplica(summarizeReplica(request.getFileId(), extent))
                     .build());
+  }
+
+  private CompletableFuture<Void> storeCatalogVersion(CatalogVersionRequest request) {
+    checkDisk();
+    return registration.storeCatalogVersion(request.getCatalogVersion());
   }
 
   private CompletableFuture<Void> copyReplica(CopyRequest request) {
@@ -271,6 +278,7 @@ final class ReplicaService {
         .setDiskId(published.getDiskId())
         .setMountId(published.getMountId())
         .setDiskEpoch(published.getDiskEpoch())
+        .setCatalogVersion(registration.getCatalogVersion())
         .setAcceptsLogSegments(acceptsReplicas && store.getSpace().acceptsLogSegments())
         .setAcceptsStoreFiles(
             acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.STORE_FILE))

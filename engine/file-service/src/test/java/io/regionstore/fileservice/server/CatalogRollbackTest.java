@@ -2,14 +2,19 @@ package io.regionstore.fileservice.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.fileservice.FileWriter;
 import io.regionstore.fileservice.SimulatedFileCluster;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file server does not serve under coordinators that are older than its disk. */
 class CatalogRollbackTest {
@@ -85,8 +90,7 @@ class CatalogRollbackTest {
     cluster.await(writer.seal());
     Runnable oldRestoration = saveRecords();
     cluster.runForSeconds(10);
-    cluster.nodes.forEach(
-        it -> cluster.simulation.getCoordination().partition(it.process.getAddress()));
+    partitionFileServersFromCoordinators();
     Runnable currentRestoration = saveRecords();
     oldRestoration.run();
 
@@ -102,6 +106,91 @@ class CatalogRollbackTest {
     assertThat(deletion).isCompletedExceptionally();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void detectsLostSealOrDeletionWithoutReachingCoordinators(boolean deletesSegment) {
+    var client = cluster.startClient();
+    FileWriter writer = cluster.createLogSegment(client);
+    partitionFileServersFromCoordinators();
+    cluster.runForSeconds(1);
+    Runnable restoration = saveRecords();
+    if (deletesSegment) {
+      cluster.await(client.files().deleteFile(writer.getFileId()));
+    } else {
+      cluster.writeStoreFile(client, new byte[1]);
+    }
+    cluster.runForSeconds(1);
+
+    restoration.run();
+    cluster.simulation.getCoordination().healAll();
+    cluster.runForSeconds(20);
+
+    assertReportsRollback(node);
+    node.losePower();
+    var _ = assertStartWaits(node);
+  }
+
+  @Test
+  void waitsWhileOtherServersServeOlderCoordinators() throws IOException {
+    var client = cluster.startClient();
+    partitionFileServersFromCoordinators();
+    cluster.runForSeconds(1);
+    Runnable restoration = saveRecords();
+    cluster.writeStoreFile(client, new byte[1]);
+    cluster.runForSeconds(1);
+    cluster.nodes.forEach(Node::losePower);
+    restoration.run();
+    cluster.simulation.getCoordination().healAll();
+
+    for (Node other : cluster.nodes.subList(1, 3)) {
+      other.disk.createFile(CatalogRollbackCheck.OVERRIDE_FILE_NAME);
+      other.start();
+      other.restartAfter(other.disk::losePower);
+    }
+    cluster.runForSeconds(10);
+    var laterClient = cluster.startClient();
+    cluster.writeStoreFile(laterClient, new byte[1]);
+    cluster.writeStoreFile(laterClient, new byte[1]);
+
+    var _ = assertStartWaits(node);
+  }
+
+  @Test
+  void closesSegmentWhoseServersCannotStoreCatalogVersion() {
+    FileWriter writer = cluster.createLogSegment(cluster.startClient());
+    List<Node> blockedNodes = cluster.nodes.subList(1, 3);
+    blockedNodes.forEach(it -> it.process.setDiskBlocked(true));
+
+    cluster.await(writer.checkCoordinatorsAreCurrent());
+    blockedNodes.forEach(it -> it.process.setDiskBlocked(false));
+
+    assertThat(cluster.awaitFailure(writer.append(new byte[1], 0, 1)))
+        .hasMessageContaining("have stored a catalog version");
+  }
+
+  @Test
+  void detectsOnlyRealRollbackWhenCatalogVersionWraps() {
+    var records = new TreeMap<>(cluster.simulation.getCoordination().takeSnapshot());
+    records.put("/file-service/catalog-versions", new VersionedRecord(new byte[0], 0));
+    records.put(
+        "/file-service/catalog-versions/" + node.name,
+        new VersionedRecord(new byte[0], Integer.MAX_VALUE - 3));
+    cluster.simulation.getCoordination().restoreSnapshot(records);
+    for (int index = 0; index < 4; index++) {
+      cluster.writeStoreFile(cluster.startClient(), new byte[1]);
+      cluster.runForSeconds(1);
+      node.restartAfter(node.disk::losePower);
+    }
+    assertThat(cluster.getStatus(cluster.startClient(), node).getCatalogVersion()).isEqualTo(1);
+
+    node.losePower();
+    String serverPath = "/file-service/servers/" + node.name;
+    records.put(serverPath, cluster.simulation.getCoordination().read(serverPath).orElseThrow());
+    cluster.simulation.getCoordination().restoreSnapshot(records);
+
+    var _ = assertStartWaits(node);
+  }
+
   @Test
   void overrideAppliesToOneStart() throws IOException {
     rollBackRecords();
@@ -114,6 +203,11 @@ class CatalogRollbackTest {
     rollBackRecords();
 
     var _ = assertStartWaits(node);
+  }
+
+  private void partitionFileServersFromCoordinators() {
+    cluster.nodes.forEach(
+        it -> cluster.simulation.getCoordination().partition(it.process.getAddress()));
   }
 
   /** Leaves {@link #node} stopped. */

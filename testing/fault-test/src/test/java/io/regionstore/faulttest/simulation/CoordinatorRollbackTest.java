@@ -3,18 +3,20 @@ package io.regionstore.faulttest.simulation;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Scan;
+import io.regionstore.client.TableDefinition;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import io.regionstore.simulation.SimulatedCoordination;
+import io.regionstore.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All coordinators return to an older copy, and the file servers keep their data. */
 class CoordinatorRollbackTest {
   private static final int ROW_COUNT = 50;
+  private static final String ROOT_PATH = "/metadata-root";
 
   /** Exceeds every delay of a deletion. */
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(200);
@@ -122,23 +125,62 @@ class CoordinatorRollbackTest {
         .isInstanceOf(RequestRefusedException.class);
   }
 
-  @Test
-  @Tag("expected-failure")
-  void detectsCopyAfterWhichNoFileServerReachedCoordinators() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void detectsCopyAfterWhichNoFileServerReachedCoordinators(int fileServerCount) {
+    script =
+        new ScriptedCluster(
+            new SimulatedCluster(
+                new Simulation(1),
+                Map.of("log.segment-size", "1KiB", "region.flush-size", "1MiB"),
+                fileServerCount));
+    script.await(script.admin.createTable(ScriptedCluster.defineTable()));
     partitionFileServersFromCoordinators();
     script.simulation.runFor(Duration.ofSeconds(1));
     var oldRecords = script.simulation.getCoordination().takeSnapshot();
     writeRows();
+    var currentRecords = script.simulation.getCoordination().takeSnapshot();
 
     restartOnRecords(oldRecords);
-    var scan = script.table.scanToList(Scan.ALL);
-    script.simulation.runFor(OBSERVATION_PERIOD);
 
-    assertThatThrownBy(
-            () ->
-                assertThat(scan.isCompletedExceptionally() || scan.join().size() == ROW_COUNT)
-                    .isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(
+            script.simulation.awaitFailure(script.table.scanToList(Scan.ALL), OBSERVATION_PERIOD))
+        .isInstanceOf(RequestRefusedException.class);
+    restartOnRecords(currentRecords);
+    assertThat(script.scanValues(TABLE)).hasSize(ROW_COUNT);
+  }
+
+  /** The restored copy precedes only the last write of the root, which adds the new term's log. */
+  @Test
+  void detectsCopyThatPrecedesOnlyRootOfNewTerm() {
+    script = createClusterWithLargeSegments();
+    SimulatedCoordination coordination = script.simulation.getCoordination();
+    partitionFileServersFromCoordinators();
+    script.simulation.runFor(Duration.ofSeconds(1));
+    IntSupplier rootVersion = () -> coordination.read(ROOT_PATH).orElseThrow().version();
+    int takeoverVersion = rootVersion.getAsInt() + 1;
+    script.cluster.getActiveMaster().getProcess().kill();
+    script.simulation.runUntil(() -> rootVersion.getAsInt() == takeoverVersion, OBSERVATION_PERIOD);
+    // The retries let the new log list all of its spare segments first, as a long replay does.
+    for (int index = 0; index < 15; index++) {
+      coordination.failNextWrite(
+          ROOT_PATH::equals, SimulatedCoordination.UnknownOutcome.NOT_APPLIED);
+    }
+    script.simulation.runFor(Duration.ofMillis(500));
+    assertThat(rootVersion.getAsInt()).isEqualTo(takeoverVersion);
+    var oldRecords = coordination.takeSnapshot();
+
+    script.await(script.admin.createTable(TableDefinition.create("later").withFamily(FAMILY)));
+    script.await(script.createClient().getAsyncTable("later").put("key", FAMILY, "q", "value"));
+    var currentRecords = coordination.takeSnapshot();
+
+    restartOnRecords(oldRecords);
+
+    var scan = script.createClient().getAsyncTable("later").scanToList(Scan.ALL);
+    assertThat(script.simulation.awaitFailure(scan, OBSERVATION_PERIOD))
+        .isInstanceOf(RequestRefusedException.class);
+    restartOnRecords(currentRecords);
+    assertThat(script.scanValues("later")).containsExactly("value");
   }
 
   @Test
