@@ -36,9 +36,26 @@ A copy that precedes that write, or that an earlier version made, lacks the valu
 **Messages advised `declare-lost`**, which the manual forbids here. `check` omits it for a server that reports older coordinators (`NodeWaitsTest`).
 A master cannot tell why a server is absent, so its messages refer to that server's `/health/ready` first.
 
+## A copy after which no file server reached the coordinators
+
+A model's reading of the fix left this as a known issue. On real processes, with the file servers partitioned from the coordinators since the copy, `count` gave 1,100 of 10,100 rows, and `check` was ok.
+
+**Cause.** The only evidence was the disk epoch, which a file server must publish itself.
+
+**Fix.** The client that changes the catalog delivers the evidence: it increments a counter per file server, and the server syncs the value in its identity file (`CatalogVersions`).
+The same script now ends with three waiting file servers, and with all rows after the current directories, or one copy of all directories, have returned.
+
+**Rejected.** A zxid, as above. One counter for the cluster, because the servers without evidence would raise it past the others. A wait for the next disk epoch, because writes would stop in such a partition.
+
+**Failed attempts.** Seals first waited for the sync too. That prolonged flushes, and failed two seeds of `ClusterSimulationTest.hidesFileServerFailureWithin100Milliseconds`.
+A lost seal fails reads, and is never silent, so no seal waits now. The first order of the identity file's pages ignored that the counter wraps.
+
+**Cost.** Three writes to ZooKeeper, three calls and up to three synced pages per sealed file, and per listed or deleted log segment. A commit to the root has one of each per server of the master's log.
+The start of a log and a master's activation wait for them. The time was not measured.
+
+**Tests.** `CoordinatorRollbackTest.detectsCopyAfterWhichNoFileServerReachedCoordinators` and `detectsCopyThatPrecedesOnlyRootOfNewTerm`, and four tests of `CatalogRollbackTest`, failed without the fix.
+
 ## What remains
 
-An old `/metadata-root` or a lost file record beside *current* server records is undetected. ZooKeeper has one history, and a restore yields a prefix of it, so this needs a copy after which no file server
-published a disk epoch. That is a copy from the last 2 s before a stop, a partition of all file servers from the coordinators for the whole interval, or disks that only 0.2.0 or earlier has used.
-The checks by clients also miss the epochs since their last probe. Later rows can then be lost without an error, which `CoordinatorRollbackTest.detectsCopyAfterWhichNoFileServerReachedCoordinators` shows as an expected failure.
-A fix would make each new file wait for its servers' next epoch, so writes would stop in such a partition. It was not attempted.
+Disks that only 0.2.0 or earlier has used detect nothing. A crash within milliseconds of a seal can leave that seal without evidence, and its file then fails reads under older coordinators.
+With over three file servers, a crash as soon after a log's first roll past its copied spares can leave the evidence only on the new segment's servers. They wait and report it, but the recovery of the log does not ask them. That case was not run.
