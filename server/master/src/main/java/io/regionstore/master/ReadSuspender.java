@@ -1,17 +1,15 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.row.Retention;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Suspends a table's reads before the commit that relaxes an age limit. A server that lacks the new
- * schema would otherwise omit cells that expire after the commit, and return them later.
+ * Suspends a table's reads before the commit that relaxes a rule. A server that lacks the new
+ * schema would otherwise omit cells that expire after the commit, and return them later. The mark
+ * also suspends the puts to which it would apply the retired rule.
  */
 final class ReadSuspender {
   /** Bounds how long an unreachable server keeps the reads of the other servers suspended. */
@@ -25,20 +23,17 @@ final class ReadSuspender {
     this.monitor = monitor;
   }
 
-  /** Returns whether {@code next} may keep a cell that {@code current} expires by its age. */
-  static boolean canRelaxAgeLimit(TableSchema current, TableSchema next) {
-    List<FamilySchema> relaxedFamilies =
-        current.getFamiliesList().stream()
-            .filter(
-                family ->
-                    DestructiveChanges.findFamily(next, family.getFamilyId())
-                        .filter(
-                            successor ->
-                                !DestructiveChanges.retainsAtLeast(
-                                    family.getRetention(), successor.getRetention()))
-                        .isPresent())
-            .toList();
-    return Retention.hasAgeLimit(TableSchema.newBuilder().addAllFamilies(relaxedFamilies).build());
+  /** Returns whether {@code next} may keep a cell that {@code current} expires. */
+  static boolean canRelaxRule(TableSchema current, TableSchema next) {
+    return current.getFamiliesList().stream()
+        .anyMatch(
+            family ->
+                DestructiveChanges.findFamily(next, family.getFamilyId())
+                    .filter(
+                        successor ->
+                            !DestructiveChanges.retainsAtLeast(
+                                family.getRetention(), successor.getRetention()))
+                    .isPresent());
   }
 
   /**
@@ -70,7 +65,7 @@ final class ReadSuspender {
                 new StoreException(
                     ErrorCode.UNAVAILABLE,
                     ("table '%s' is unchanged, because a region server that could still apply its"
-                            + " age limit has neither responded nor been fenced within %d s")
+                            + " retention rule has neither responded nor been fenced within %d s")
                         .formatted(tableName, PROPAGATION_TIMEOUT.toSeconds())));
   }
 }

@@ -135,7 +135,7 @@ final class TableAdmin {
     }
     TableSchema next = SchemaRules.alterSchema(current, request, clock::getConfirmedTimes);
     Function<MetadataEdit, TableSchema> change = edit -> changeTable(request, edit);
-    boolean suspendsReads = ReadSuspender.canRelaxAgeLimit(current, next);
+    boolean suspendsReads = ReadSuspender.canRelaxRule(current, next);
     if (request.getIsPurge() || !DestructiveChanges.canDestroyCells(current, next)) {
       return suspendsReads
           ? undoSnapshots.commitWithSuspendedReads(current.getTableId(), change)

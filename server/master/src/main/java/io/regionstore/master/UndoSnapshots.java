@@ -108,7 +108,7 @@ final class UndoSnapshots {
         .exceptionallyCompose(failure -> rollBackMark(tableId, failure));
   }
 
-  /** Commits {@code change}, which relaxes an age limit, without a snapshot. */
+  /** Commits {@code change}, which relaxes a rule, without a snapshot. */
   <T> CompletableFuture<T> commitWithSuspendedReads(
       long tableId, Function<MetadataEdit, T> change) {
     return suspender

@@ -9,12 +9,12 @@ import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.RegionRecord;
-import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.CompactionPlan;
+import io.regionstore.storage.row.ProvisionalRetirements;
 import io.regionstore.storage.row.RetentionVersions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -209,25 +209,13 @@ final class Compactor {
             () ->
                 host.regions().getRanges(region.getTableId()).getValues().stream()
                     .flatMap(hosted -> hosted.getRecord().getFilesList().stream()),
-            maximizeRetirementTimes(host.getSchema(region.getTableId())),
+            ProvisionalRetirements.maximizeRetirementTimes(host.getSchema(region.getTableId())),
             host.cluster().getClusterTimes())
         .thenApply(
             output ->
                 new JobOutput(
                     output.files().stream().map(annotator).toList(),
                     output.discardedOperationTimeNanos()));
-  }
-
-  /**
-   * A compaction leaves the cells unresolved that depend on a time between the minimum and {@code
-   * retired_at_micros}. That interval must include every time to which the master can return.
-   */
-  private static TableSchema maximizeRetirementTimes(TableSchema schema) {
-    TableSchema.Builder latest = schema.toBuilder();
-    latest.getRetiredRulesBuilderList().stream()
-        .filter(RetiredRules.Builder::hasMaxRetiredAtMicros)
-        .forEach(rules -> rules.setRetiredAtMicros(rules.getMaxRetiredAtMicros()));
-    return latest.build();
   }
 
   /** Describes the rules of a job that was planned and started in this turn of the event loop. */

@@ -17,6 +17,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.row.MutationSorter;
+import io.regionstore.storage.row.ProvisionalRetirements;
 import io.regionstore.storage.row.Retention;
 import io.regionstore.storage.row.RowMerger;
 import java.util.Objects;
@@ -121,10 +122,11 @@ final class MutationResolver {
     if (region.getStore().mayExceedRowLimit(output.getLength() - entryOffset)) {
       wasEntryCostly = true;
       seekEntry(output, entryOffset);
+      ClusterTimes times = host.cluster().getClusterTimes();
       ByteWriter wholeRow =
           region
               .getStore()
-              .limitRowSize(copy, setsCell, schema, host.cluster().getClusterTimes(), context);
+              .limitRowSize(copy, setsCell, selectRewriteSchema(schema, times), times, context);
       if (wholeRow != null) {
         replaceMutations(output, wholeRow);
       }
@@ -199,6 +201,9 @@ final class MutationResolver {
             "table '%s' has millisecond granularity, and timestamp=%d is not a multiple of 1000"
                 .formatted(schema.getName(), timestampMicros));
       }
+      if (schema.hasPendingDrop() && canExpireCell(schema, timestampMicros)) {
+        Retention.checkNoPendingRelaxation(schema);
+      }
       if (timestampMicros >= MIN_MISSCALED_TIMESTAMP && timestampMicros < MAX_MISSCALED_TIMESTAMP) {
         checkUnitOfTimestamp(schema, timestampMicros);
       }
@@ -209,6 +214,15 @@ final class MutationResolver {
           "the time range [%d, %d) of a delete is invalid"
               .formatted(timestampMicros, mutations.getEndTimestampMicros()));
     }
+  }
+
+  /** Returns whether the current put can expire an older version, or its own cell at once. */
+  private boolean canExpireCell(TableSchema schema, long timestampMicros) {
+    int familyId = mutations.getFamilyId();
+    return hasVersionLimit(getFamily(schema, familyId).getRetention())
+        || (timestampMicros != PackedMutations.SERVER_TIMESTAMP
+            && RowMerger.isExpired(
+                familyId, timestampMicros, schema, host.cluster().getClusterTimeMicros()));
   }
 
   /** A time in seconds or milliseconds lies in 1970, so an age limit would drop the cell unseen. */
@@ -254,7 +268,10 @@ final class MutationResolver {
         rewritten.writeBytes(copy.getArray(), mutations.getOffset(), mutations.getLength());
       }
     }
-    if (region.getStore().hasProvisionalExpiry(key, selection, schema, erasureMicros, context)) {
+    if (region
+        .getStore()
+        .hasProvisionalExpiry(
+            key, selection, selectRewriteSchema(schema, times), erasureMicros, context)) {
       throw ClusterTimes.createPendingStepError("the delete of a time range would also erase");
     }
     byte[] oldCells = region.getStore().readRow(key, selection, schema, erasureMicros, context);
@@ -275,6 +292,16 @@ final class MutationResolver {
     }
 
     return rewritten;
+  }
+
+  /**
+   * Clocks that are behind lower the provisional retirement times of {@code schema}. A rewrite must
+   * not store the cells that this reveals, because no retired rule applies to its output.
+   */
+  private static TableSchema selectRewriteSchema(TableSchema schema, ClusterTimes times) {
+    return ClusterTimes.isStep(times.latestMicros() - times.nowMicros())
+        ? ProvisionalRetirements.maximizeRetirementTimes(schema)
+        : schema;
   }
 
   /**

@@ -57,6 +57,23 @@ public final class ProvisionalRetirements {
         schema, rules -> rules.hasMinRetiredAtMicros() && !rules.getIsFinalForWrites());
   }
 
+  /**
+   * A rewrite resolves no cell that depends on a time between the minimum and {@code
+   * retired_at_micros}. In the result, that interval has every time to which the master can return.
+   */
+  public static TableSchema maximizeRetirementTimes(TableSchema schema) {
+    if (schema.getRetiredRulesList().stream().noneMatch(RetiredRules::hasMaxRetiredAtMicros)) {
+      return schema;
+    }
+    TableSchema.Builder latest = schema.toBuilder();
+    latest.getRetiredRulesBuilderList().stream()
+        .filter(RetiredRules.Builder::hasMaxRetiredAtMicros)
+        .forEach(
+            rules ->
+                rules.setRetiredAtMicros(rules.getMaxRetiredAtMicros()).clearIsFinalForWrites());
+    return latest.build();
+  }
+
   private static Optional<TableSchema> minimizeTimes(
       TableSchema schema, Predicate<RetiredRules> isProvisional) {
     if (schema.getRetiredRulesList().stream().noneMatch(isProvisional)) {

@@ -33,14 +33,14 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
   }
 
   /**
-   * Throws {@code UNAVAILABLE} if a write must not erase by age, because the master may already
-   * have relaxed an age limit of {@code schema}.
+   * Throws {@code UNAVAILABLE} if a write must not expire a cell, because the master may already
+   * have relaxed a rule of {@code schema}.
    */
   public static void checkNoPendingRelaxation(TableSchema schema) {
     if (schema.getPendingDrop().getSuspendsReads()) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
-          "an age limit of table '" + schema.getName() + "' is being relaxed");
+          "a retention rule of table '" + schema.getName() + "' is being relaxed");
     }
   }
 

@@ -260,7 +260,7 @@ class SchemaFencingTest {
     CompletableFuture<?> alteration = relaxAgeLimit();
     NetworkRule lostHeartbeats = dropHeartbeatsAfterSuspension();
     // The client fetches the schema that suspends reads, which the owner then requires.
-    script.await(staleTable.put("b", FAMILY, "q", "value"));
+    script.await(staleTable.mutate(RowMutation.create("b").deleteColumn(FAMILY, "q")));
     script.simulation.runFor(MAX_AGE);
 
     // Under a version limit, this delete rewrites the column without its expired cells.
@@ -274,6 +274,63 @@ class SchemaFencingTest {
     script.await(deletion);
 
     assertThat(script.get("a")).contains("initial");
+  }
+
+  @Test
+  void suspendedServerExpiresNoPutByRetiredAgeLimit() {
+    startCluster(Map.of("master.failure-timeout", "10m"));
+
+    mutateOnStaleServer(RowMutation.create("c").setCell(FAMILY, "q", 1, "backfill"));
+
+    assertThat(script.get("c")).contains("backfill");
+  }
+
+  @Test
+  void suspendedServerExpiresNoVersionByRetiredVersionLimit() {
+    startCluster(Map.of("master.failure-timeout", "10m"));
+    script.await(
+        changeRule(
+            Retention.expireOnAny(
+                Retention.keepFor(Duration.ofDays(1)), Retention.keepVersions(1))));
+    script.put("c", "older");
+
+    mutateOnStaleServer(RowMutation.create("c").setCell(FAMILY, "q", "newer"));
+
+    assertThat(script.readVersions("c")).containsExactly("newer", "older");
+  }
+
+  @Test
+  void serverWithoutRelaxedVersionLimitExpiresNoVersion() {
+    startCluster(Map.of("master.failure-timeout", "10m"));
+    script.await(changeRule(Retention.keepVersions(1)));
+    script.await(staleTable.put("a", FAMILY, "q", "older"));
+    NetworkRule lostHeartbeats = dropHeartbeatsToOwner();
+    CompletableFuture<?> alteration = changeRule(Retention.KEEP_ALL);
+    script.simulation.runFor(Duration.ofSeconds(2));
+    boolean isCommitted = script.getSchema().getRetiredRulesCount() == 2;
+
+    script.await(staleTable.put("a", FAMILY, "q", "newer"));
+    lostHeartbeats.remove();
+    script.await(alteration);
+
+    assertThat(script.readVersions("a"))
+        .isEqualTo(isCommitted ? List.of("newer", "older") : List.of("newer"));
+  }
+
+  /** Sends {@code mutation} after the commit of a relaxation, which the owner has not received. */
+  private void mutateOnStaleServer(RowMutation mutation) {
+    int retiredRuleCount = script.getSchema().getRetiredRulesCount();
+    CompletableFuture<?> alteration = relaxAgeLimit();
+    NetworkRule lostHeartbeats = dropHeartbeatsAfterSuspension();
+    script.await(staleTable.mutate(RowMutation.create("b").deleteColumn(FAMILY, "q")));
+    script.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(script.getSchema().getRetiredRulesCount()).isEqualTo(retiredRuleCount + 1);
+
+    CompletableFuture<?> write = staleTable.mutate(mutation);
+    script.simulation.runFor(Duration.ofSeconds(2));
+    lostHeartbeats.remove();
+    script.await(alteration);
+    script.await(write);
   }
 
   /** Returns whether the read succeeds without row "a". A client would retry at the next owner. */
