@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class NettyEnvironment implements Environment, EventLoop {
   private final Executor diskExecutor;
   private final long startNanos = System.nanoTime();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private volatile LongSupplier uptimeNanos = System::nanoTime;
 
   NettyEnvironment(
       EventExecutor loop,
@@ -77,6 +79,15 @@ final class NettyEnvironment implements Environment, EventLoop {
   @Override
   public long getWallClockMicros() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  @Override
+  public long getUptimeMicros() {
+    return uptimeNanos.getAsLong() / 1_000;
+  }
+
+  void setUptimeClock(LongSupplier uptimeNanos) {
+    this.uptimeNanos = uptimeNanos;
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,11 @@ public final class NettyRuntime implements AutoCloseable {
 
   public Environment getEnvironment() {
     return environment;
+  }
+
+  /** Sets the source of {@link Environment#getUptimeMicros} in shard 0. The JDK has none. */
+  public void setUptimeClock(LongSupplier uptimeNanos) {
+    environment.setUptimeClock(uptimeNanos);
   }
 
   public Transport getTransport() {

@@ -28,6 +28,12 @@ public interface Environment {
   /** Returns microseconds since the Unix epoch. The clock may be wrong and may step either way. */
   long getWallClockMicros();
 
+  /**
+   * Returns a monotonic time that also advances during a suspend of the machine. Without such a
+   * clock, it advances as {@link EventLoop#getMonotonicNanos} does.
+   */
+  long getUptimeMicros();
+
   /** Returns the generator for ids and jitter. It is confined to the event loop. */
   RandomGenerator getRandom();
 

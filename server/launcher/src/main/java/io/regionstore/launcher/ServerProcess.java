@@ -70,11 +70,16 @@ public final class ServerProcess {
     if (configuration.role().hostsRegions()) {
       Codec.loadLibraries();
     }
+    if (configuration.role() == Role.MASTER) {
+      // The first call links the function, which would otherwise delay a failover.
+      var _ = SystemCalls.getUptimeNanos();
+    }
     NettyRuntime runtime =
         NettyRuntime.create(
             configuration.name(),
             settings.get(ServerSettings.BACKGROUND_THREADS),
             settings.get(ServerSettings.DISK_THREADS));
+    runtime.setUptimeClock(SystemCalls::getUptimeNanos);
     IntStream.range(1, selectShardCount(configuration)).forEach(_ -> runtime.addShard());
     // Binding comes first, so that a second process with this configuration touches no data.
     Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);

@@ -22,6 +22,7 @@ final class SystemCalls {
   private static final int CPU_SET_BYTES = 1280;
 
   private static final int PRIO_PROCESS = 0;
+  private static final int CLOCK_BOOTTIME = 7;
   private static final Map<String, MethodHandle> FUNCTIONS_BY_NAME = new ConcurrentHashMap<>();
 
   private SystemCalls() {}
@@ -38,6 +39,21 @@ final class SystemCalls {
 
   static int getNiceValue(int threadId) {
     return callFunction("getpriority", List.of(JAVA_INT, JAVA_INT), PRIO_PROCESS, threadId);
+  }
+
+  /**
+   * Returns {@code CLOCK_BOOTTIME}, which includes suspends, or {@link System#nanoTime} if the
+   * kernel rejects that clock. A container can emulate {@code /proc/uptime} by the wall clock.
+   */
+  static long getUptimeNanos() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment timespec = arena.allocate(JAVA_LONG, 2);
+      if (callFunction("clock_gettime", List.of(JAVA_INT, ADDRESS), CLOCK_BOOTTIME, timespec)
+          != 0) {
+        return System.nanoTime();
+      }
+      return timespec.getAtIndex(JAVA_LONG, 0) * 1_000_000_000 + timespec.getAtIndex(JAVA_LONG, 1);
+    }
   }
 
   /** Returns the CPUs on which the calling thread may run. */

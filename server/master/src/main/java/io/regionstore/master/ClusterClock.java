@@ -49,6 +49,7 @@ final class ClusterClock {
   private final ClockVoters voters;
   private final CompletableFuture<Void> availability = new CompletableFuture<>();
   private final PendingClockSteps pendingSteps;
+  private final SuspendDetector suspendDetector;
   private State state = State.UNKNOWN;
   private long offsetMicros;
   private long maxLagMicros = Long.MAX_VALUE;
@@ -70,6 +71,7 @@ final class ClusterClock {
     this.store = store;
     this.voters = voters;
     pendingSteps = new PendingClockSteps(store.getState().getClockSteps());
+    suspendDetector = new SuspendDetector(term);
   }
 
   void start() {
@@ -140,7 +142,8 @@ final class ClusterClock {
 
   /** See {@link RetirementTimes#importSchema}. */
   TableSchema importSchema(TableSchema schema) {
-    return createRetirementTimes(estimateTimeMicros(), /* stepMicros= */ 0).importSchema(schema);
+    return createRetirementTimes(estimateTimeMicros(), /* stepMicros= */ 0, /* suspendMicros= */ 0)
+        .importSchema(schema);
   }
 
   /**
@@ -213,13 +216,29 @@ final class ClusterClock {
       }
     }
     offsetMicros = median.clampOffset(offsetMicros);
-    storeTimeIfDue(updatePendingSteps(median));
+    long changeMicros = offsetMicros - recordedOffsetMicros;
+    long suspendMicros = ClusterTimes.isStep(changeMicros) ? recordSuspend(changeMicros) : 0;
+    storeTimeIfDue(updatePendingSteps(median), suspendMicros);
     maxLagMicros = median.computeMaxLagMicros(offsetMicros);
     uncertaintyMicros = Math.min(uncertaintyMicros, maxLagMicros);
     if (maxLagMicros <= MAX_CONFIRMED_LAG_MICROS) {
       state = State.CONFIRMED;
       availability.complete(null);
     }
+  }
+
+  /** Records and returns the part of {@code changeMicros} that a suspend explains, or 0. */
+  private long recordSuspend(long changeMicros) {
+    long suspendMicros = suspendDetector.consumeSuspendMicros(changeMicros);
+    // Before the confirmation, the whole step counts as a downtime.
+    if (suspendMicros == 0 || !isConfirmed()) {
+      return 0;
+    }
+    recordedOffsetMicros += suspendMicros;
+    pendingSteps.recordSuspend(suspendMicros);
+    LOGGER.info(
+        "Cluster time has stepped by {} ms after a suspend of this machine", suspendMicros / 1_000);
+    return suspendMicros;
   }
 
   /** Returns the step that the offset has made, or 0. */
@@ -249,18 +268,19 @@ final class ClusterClock {
   }
 
   /** One edit stores a step and its effects, so that a failover neither repeats nor omits them. */
-  private void storeTimeIfDue(long stepMicros) {
+  private void storeTimeIfDue(long stepMicros, long suspendMicros) {
     long timeMicros = getMonotonicMicros() + offsetMicros;
     MetadataState metadata = store.getState();
     // The first vote of a term always counts: a correction can cancel its downtime exactly.
     if (stepMicros == 0
+        && suspendMicros == 0
         && hasStoredTime
         && Math.abs(timeMicros - metadata.getClusterTimeMicros()) < STORE_INTERVAL_MICROS) {
       return;
     }
     hasStoredTime = true;
     ClockSteps steps = pendingSteps.toMessage();
-    RetirementTimes retirementTimes = createRetirementTimes(timeMicros, stepMicros);
+    RetirementTimes retirementTimes = createRetirementTimes(timeMicros, stepMicros, suspendMicros);
     term.runInBackground(
         store.update(
             edit -> {
@@ -273,10 +293,13 @@ final class ClusterClock {
         "storing the cluster time");
   }
 
-  private RetirementTimes createRetirementTimes(long timeMicros, long stepMicros) {
+  private RetirementTimes createRetirementTimes(
+      long timeMicros, long stepMicros, long suspendMicros) {
     return new RetirementTimes(
         pendingSteps.computeTimes(timeMicros),
         stepMicros,
+        suspendMicros,
+        pendingSteps.computeUnexplainedJumpMicros(),
         /* includesDowntime= */ !isConfirmed(),
         pendingSteps.hasForwardJump(),
         getStepDelayMicros());

@@ -27,6 +27,7 @@ final class PendingClockSteps {
   // The last step is reverted first. The steps of one list have the same sign.
   private final List<ClockStep> stableTimeSteps;
   private final List<ClockStep> erasureTimeSteps;
+  private final List<ClockStep> stepsWithoutSuspends;
 
   private final FormerTimelines formerTimelines;
   private final FormerTimelines laterTimelines;
@@ -36,6 +37,7 @@ final class PendingClockSteps {
     laterTimelines = new FormerTimelines(storedSteps.getLaterTimelinesList());
     stableTimeSteps = new ArrayList<>(storedSteps.getStableTimeStepsList());
     erasureTimeSteps = new ArrayList<>(storedSteps.getErasureTimeStepsList());
+    stepsWithoutSuspends = new ArrayList<>(storedSteps.getStepsWithoutSuspendsList());
   }
 
   ClusterTimes computeTimes(long clusterTimeMicros) {
@@ -82,6 +84,23 @@ final class PendingClockSteps {
    */
   void recordStep(long sizeMicros, boolean includesDowntime, long delayMicros) {
     recordTimelines(sizeMicros, includesDowntime, delayMicros);
+    recordErasureTimeStep(sizeMicros, includesDowntime);
+    recordStableTimeStep(stableTimeSteps, sizeMicros, includesDowntime);
+    recordStableTimeStep(stepsWithoutSuspends, sizeMicros, includesDowntime);
+  }
+
+  /**
+   * Records a forward step that a suspend explains. The hardware clock that has measured {@code
+   * sizeMicros} can be wrong, so erasure and writes treat the step as a jump.
+   */
+  void recordSuspend(long sizeMicros) {
+    formerTimelines.updateLags(lagMicros -> lagMicros + sizeMicros);
+    formerTimelines.addTimeline(sizeMicros);
+    recordErasureTimeStep(sizeMicros, /* includesDowntime= */ false);
+    recordStableTimeStep(stableTimeSteps, sizeMicros, /* includesDowntime= */ false);
+  }
+
+  private void recordErasureTimeStep(long sizeMicros, boolean includesDowntime) {
     ClockStep.Builder step = ClockStep.newBuilder().setIncludesDowntime(includesDowntime);
     // The newest steps are reverted first, so what remains of a corrected jump is a later downtime.
     if (sizeMicros < 0
@@ -91,17 +110,22 @@ final class PendingClockSteps {
     appendStep(
         erasureTimeSteps,
         step.setSizeMicros(Math.max(0, revertSteps(erasureTimeSteps, sizeMicros))).build());
+  }
+
+  private static void recordStableTimeStep(
+      List<ClockStep> steps, long sizeMicros, boolean includesDowntime) {
+    ClockStep.Builder step = ClockStep.newBuilder().setIncludesDowntime(includesDowntime);
     // Clocks that are still far behind have measured a downtime, which the stable time must
     // include.
-    if (includesDowntime && sizeMicros > 0 && sizeMicros < -sumSizes(stableTimeSteps) / 2) {
+    if (includesDowntime && sizeMicros > 0 && sizeMicros < -sumSizes(steps) / 2) {
       return;
     }
     long remainderMicros =
-        sizeMicros < 0 && sumSizes(stableTimeSteps) > 0
-            ? revertForwardStableTimeSteps(sizeMicros)
-            : revertSteps(stableTimeSteps, sizeMicros);
+        sizeMicros < 0 && sumSizes(steps) > 0
+            ? revertForwardStableTimeSteps(steps, sizeMicros)
+            : revertSteps(steps, sizeMicros);
     step.setMaxDowntimeMicros(includesDowntime ? Math.max(0, -sizeMicros) : 0);
-    appendStep(stableTimeSteps, step.setSizeMicros(remainderMicros).build());
+    appendStep(steps, step.setSizeMicros(remainderMicros).build());
   }
 
   /** Returns whether the erasure time lags by a jump, and not only by downtimes. */
@@ -111,7 +135,16 @@ final class PendingClockSteps {
 
   /** Returns the sum of the forward jumps that have reverted no step back, or 0 for drift. */
   long computeJumpMicros() {
-    long sumMicros = sumJumpSizes(stableTimeSteps);
+    return sumForwardJumps(stableTimeSteps);
+  }
+
+  /** As {@link #computeJumpMicros}, without the steps that a suspend explains. */
+  long computeUnexplainedJumpMicros() {
+    return sumForwardJumps(stepsWithoutSuspends);
+  }
+
+  private static long sumForwardJumps(List<ClockStep> steps) {
+    long sumMicros = sumJumpSizes(steps);
     return sumMicros > 0 && ClusterTimes.isStep(sumMicros) ? sumMicros : 0;
   }
 
@@ -130,6 +163,7 @@ final class PendingClockSteps {
         List.of(
             stableTimeSteps,
             erasureTimeSteps,
+            stepsWithoutSuspends,
             formerTimelines.getSteps(),
             laterTimelines.getSteps())) {
       steps.replaceAll(
@@ -142,6 +176,7 @@ final class PendingClockSteps {
     return ClockSteps.newBuilder()
         .addAllStableTimeSteps(stableTimeSteps)
         .addAllErasureTimeSteps(erasureTimeSteps)
+        .addAllStepsWithoutSuspends(stepsWithoutSuspends)
         .addAllFormerTimelines(formerTimelines.getSteps())
         .addAllLaterTimelines(laterTimelines.getSteps())
         .build();
@@ -157,7 +192,8 @@ final class PendingClockSteps {
       laterTimelines.updateLags(lagMicros -> Math.max(0, lagMicros));
     }
     formerTimelines.addTimeline(sizeMicros);
-    long remainderMicros = sizeMicros + computeJumpMicros();
+    long remainderMicros =
+        sizeMicros + Math.min(computeJumpMicros(), computeUnexplainedJumpMicros());
     if (remainderMicros < 0 && ClusterTimes.isStep(remainderMicros)) {
       laterTimelines.addTimeline(remainderMicros);
     }
@@ -168,18 +204,18 @@ final class PendingClockSteps {
    * reverts a downtime that it matches. Otherwise it is probably a new error, so the stable time
    * adopts the downtimes.
    */
-  private long revertForwardStableTimeSteps(long sizeMicros) {
-    long remainderMicros = Math.min(0, sizeMicros + sumJumpSizes(stableTimeSteps));
-    stableTimeSteps.sort(Comparator.comparing(step -> !step.getIncludesDowntime()));
-    revertSteps(stableTimeSteps, sizeMicros);
+  private static long revertForwardStableTimeSteps(List<ClockStep> steps, long sizeMicros) {
+    long remainderMicros = Math.min(0, sizeMicros + sumJumpSizes(steps));
+    steps.sort(Comparator.comparing(step -> !step.getIncludesDowntime()));
+    revertSteps(steps, sizeMicros);
     boolean matchesDowntime =
-        !stableTimeSteps.isEmpty()
-            && stableTimeSteps.getLast().getSizeMicros()
+        !steps.isEmpty()
+            && steps.getLast().getSizeMicros()
                 <= -remainderMicros / MIN_CORRECTION_TO_DOWNTIME_RATIO;
     if (matchesDowntime || !ClusterTimes.isStep(remainderMicros)) {
       return 0;
     }
-    stableTimeSteps.clear();
+    steps.clear();
     return remainderMicros;
   }
 

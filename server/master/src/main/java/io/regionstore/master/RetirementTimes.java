@@ -15,13 +15,18 @@ import java.util.function.UnaryOperator;
  * missed, it excludes the pending jumps permanently, which keeps the cells.
  *
  * @param stepMicros the step of cluster time that the same edit stores, or 0
- * @param includesDowntime whether that step starts from the time that an earlier term stored
+ * @param suspendMicros a further step in that edit, which a suspend explains, or 0
+ * @param jumpMicros see {@link PendingClockSteps#computeUnexplainedJumpMicros}
+ * @param includesDowntime whether {@code stepMicros} starts from the time that an earlier term
+ *     stored
  * @param hasForwardJump see {@link PendingClockSteps#hasForwardJump}
  * @param stepDelayMicros how long a retirement time can be corrected
  */
 record RetirementTimes(
     ClusterTimes times,
     long stepMicros,
+    long suspendMicros,
+    long jumpMicros,
     boolean includesDowntime,
     boolean hasForwardJump,
     long stepDelayMicros) {
@@ -41,12 +46,12 @@ record RetirementTimes(
 
   /** Returns {@code schema} for a backup, which no later correction reaches. */
   static TableSchema exportSchema(TableSchema schema, ClockSteps storedSteps) {
-    long jumpMicros = new PendingClockSteps(storedSteps).computeJumpMicros();
+    long jumpMicros = new PendingClockSteps(storedSteps).computeUnexplainedJumpMicros();
     return mapProvisionalRules(
         schema,
         rules ->
             clearRevisionState(rules)
-                .setRetiredAtMicros(clampTime(rules, getTimeByClocksMicros(rules) - jumpMicros))
+                .setRetiredAtMicros(excludeJumps(rules, getTimeByClocksMicros(rules), jumpMicros))
                 .build());
   }
 
@@ -55,12 +60,14 @@ record RetirementTimes(
     return mapProvisionalRules(
         schema,
         rules -> {
-          // A retirement that is in the future without the pending jumps cannot precede them.
-          boolean precedesJumps = !isInFuture(rules.getRetiredAtMicros() + times.jumpMicros());
-          return reviseTime(
-              clearRevisionState(rules)
-                  .setLaterJumpMicros(precedesJumps ? times.jumpMicros() : 0)
-                  .build());
+          RetiredRules.Builder imported = clearRevisionState(rules).setLaterJumpMicros(jumpMicros);
+          // A retirement that follows its restore is wrong. The restore's time follows the jumps.
+          if (isLater(rules.getRetiredAtMicros() + jumpMicros, times.nowMicros())) {
+            imported
+                .setLaterJumpMicros(times.nowMicros() - rules.getRetiredAtMicros())
+                .setJumpBeforeRestoreMicros(jumpMicros);
+          }
+          return reviseTime(imported.build());
         });
   }
 
@@ -70,6 +77,7 @@ record RetirementTimes(
         .clearMaxRetiredAtMicros()
         .clearLaterDowntimeMicros()
         .clearLaterJumpMicros()
+        .clearJumpBeforeRestoreMicros()
         .clearIsFinalForWrites();
   }
 
@@ -98,8 +106,7 @@ record RetirementTimes(
     long minMicros = rules.getMinRetiredAtMicros();
     long timeByClocksMicros =
         getTimeByClocksMicros(rules) + (includesDowntime ? Math.min(0, stepMicros) : stepMicros);
-    long laterDowntimeMicros =
-        rules.getLaterDowntimeMicros() + (includesDowntime ? Math.max(0, stepMicros) : 0);
+    long laterDowntimeMicros = rules.getLaterDowntimeMicros();
     // A step back that is far too large for an error before the retirement corrects a later one.
     long correctionMicros = getMaxTimeMicros(rules) - timeByClocksMicros;
     if (stepMicros < 0
@@ -109,17 +116,28 @@ record RetirementTimes(
       laterDowntimeMicros -= correctionMicros;
     }
     long maxMicros = computeMaxTimeMicros(rules, timeByClocksMicros);
-    long timeMicros = Math.clamp(timeByClocksMicros, minMicros, maxMicros);
+    long timeMicros = Math.min(clampTime(rules, timeByClocksMicros), maxMicros);
+    if (!mayContainJump(maxMicros, timeByClocksMicros)) {
+      laterDowntimeMicros += suspendMicros + (includesDowntime ? Math.max(0, stepMicros) : 0);
+    }
     RetiredRules.Builder revised = clearRevisionState(rules);
-    if (maxMicros == minMicros || timeMicros <= times.erasureMicros() - stepDelayMicros) {
+    if (maxMicros == minMicros
+        || Math.clamp(timeByClocksMicros, minMicros, maxMicros)
+            <= times.erasureMicros() - stepDelayMicros) {
       return revised
           .setRetiredAtMicros(
-              Math.min(timeMicros, clampTime(rules, timeByClocksMicros - times.jumpMicros())))
+              Math.min(timeMicros, excludeJumps(rules, timeByClocksMicros, jumpMicros)))
           .clearMinRetiredAtMicros()
           .build();
     }
     if (timeMicros < maxMicros) {
       revised.setMaxRetiredAtMicros(maxMicros);
+    }
+    if (rules.hasJumpBeforeRestoreMicros()) {
+      boolean followsRestore = timeMicros < maxMicros;
+      revised.setJumpBeforeRestoreMicros(
+          followsRestore ? 0 : Math.min(rules.getJumpBeforeRestoreMicros(), jumpMicros));
+      laterDowntimeMicros = followsRestore ? 0 : laterDowntimeMicros;
     }
     // As without a rule change, a downtime rejects writes for at most its own length.
     boolean isFinalForWrites =
@@ -134,29 +152,43 @@ record RetirementTimes(
         .build();
   }
 
+  /** The reversal of a later downtime restores {@code maxMicros}, so that must not be ahead. */
+  private boolean mayContainJump(long maxMicros, long timeByClocksMicros) {
+    long stepBackMicros = times.latestMicros() - times.nowMicros();
+    return isLater(maxMicros, timeByClocksMicros - jumpMicros + stepBackMicros);
+  }
+
   private long computeMaxTimeMicros(RetiredRules rules, long timeByClocksMicros) {
     long maxMicros = getMaxTimeMicros(rules);
-    // A downtime hides part of a correction. A backup has missed those since its creation, so its
-    // time can be in the future.
+    // A downtime hides part of a correction.
     boolean isCorrectionSizeUnknown =
         includesDowntime
-            ? stepMicros < 0 && timeByClocksMicros < maxMicros
-            : isInFuture(timeByClocksMicros);
+            && stepMicros < 0
+            && (timeByClocksMicros < maxMicros || rules.hasJumpBeforeRestoreMicros());
     if (isCorrectionSizeUnknown) {
       return rules.getMinRetiredAtMicros();
     }
     // A downtime hides the whole correction of a jump that is shorter.
-    return includesDowntime && times.jumpMicros() > 0
-        ? clampTime(rules, timeByClocksMicros - times.jumpMicros())
+    return includesDowntime && jumpMicros > 0
+        ? excludeJumps(rules, timeByClocksMicros, jumpMicros)
         : maxMicros;
   }
 
-  private boolean isInFuture(long timeMicros) {
-    return ClusterTimes.isStep(Math.max(0, timeMicros - times.nowMicros()));
+  private static boolean isLater(long timeMicros, long referenceMicros) {
+    return ClusterTimes.isStep(Math.max(0, timeMicros - referenceMicros));
+  }
+
+  private static long excludeJumps(RetiredRules rules, long timeByClocksMicros, long jumpMicros) {
+    return clampTime(
+        rules, timeByClocksMicros - Math.max(0, jumpMicros - rules.getJumpBeforeRestoreMicros()));
   }
 
   private static long clampTime(RetiredRules rules, long timeMicros) {
-    return Math.clamp(timeMicros, rules.getMinRetiredAtMicros(), getMaxTimeMicros(rules));
+    long maxMicros = getMaxTimeMicros(rules);
+    // A backup has missed the corrections since its creation, so the size of its error is unknown.
+    return rules.hasJumpBeforeRestoreMicros() && isLater(maxMicros, timeMicros)
+        ? rules.getMinRetiredAtMicros()
+        : Math.clamp(timeMicros, rules.getMinRetiredAtMicros(), maxMicros);
   }
 
   private static long getTimeByClocksMicros(RetiredRules rules) {

@@ -64,6 +64,13 @@ class ClockHistoryTest {
       applyStep(stepMicros, /* includesDowntime= */ true);
     }
 
+    void suspendMachine() {
+      long suspendMicros = chooseDurationMicros();
+      trueMicros += suspendMicros;
+      steps.recordSuspend(suspendMicros);
+      reviseSchema(/* stepMicros= */ 0, suspendMicros, /* includesDowntime= */ false);
+    }
+
     void retireRule() {
       ClusterTimes times = computeTimes();
       RetiredRules.Builder rules = RetiredRules.newBuilder().setRetiredAtMicros(times.nowMicros());
@@ -102,10 +109,16 @@ class ClockHistoryTest {
       if (stepMicros != 0) {
         steps.recordStep(stepMicros, includesDowntime, DELAY_MICROS);
       }
+      reviseSchema(stepMicros, /* suspendMicros= */ 0, includesDowntime);
+    }
+
+    private void reviseSchema(long stepMicros, long suspendMicros, boolean includesDowntime) {
       schema =
           new RetirementTimes(
                   computeTimes(),
                   stepMicros,
+                  suspendMicros,
+                  steps.computeUnexplainedJumpMicros(),
                   includesDowntime,
                   steps.hasForwardJump(),
                   DELAY_MICROS)
@@ -125,6 +138,34 @@ class ClockHistoryTest {
             assertThat(history.computeTimes().jumpMicros()).isZero();
           }
           assertThat(history.finalizeRetirementErrors()).allMatch(error -> error == 0);
+        });
+  }
+
+  @Test
+  void suspendsAndDowntimesChangeNoTimeOfRuleChanges() {
+    runHistories(
+        history -> {
+          for (int index = 0; index < EVENT_COUNT; index++) {
+            history.suspendMachine();
+            history.runOrdinaryEvents(/* includesDowntimes= */ true);
+          }
+          assertThat(history.finalizeRetirementErrors()).allMatch(error -> error == 0);
+        });
+  }
+
+  @Test
+  void suspendsBetweenJumpsExpireNoCellEarly() {
+    runHistories(
+        history -> {
+          for (int index = 0; index < EVENT_COUNT; index++) {
+            history.setError(history.random.nextInt(-1, 2) * history.chooseErrorMicros() / 10);
+            history.runOrdinaryEvents(/* includesDowntimes= */ false);
+            history.suspendMachine();
+            assertThat(history.computeTimes().latestMicros())
+                .isGreaterThanOrEqualTo(history.trueMicros);
+          }
+          history.setError(0);
+          assertThat(history.finalizeRetirementErrors()).allMatch(error -> error <= 0);
         });
   }
 

@@ -52,6 +52,7 @@ public final class SimulatedProcess {
   private long diskLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
   private long backgroundLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
   private long nanosPerClockRead;
+  private long suspendedNanos;
   private double loopBusyShare;
   private long idleNanos;
   private long lastIdleUpdateNanos;
@@ -138,6 +139,11 @@ public final class SimulatedProcess {
   /** Steps the wall clock to the true time plus {@code offset}. */
   public void setClockOffset(Duration offset) {
     clockOffset = offset;
+  }
+
+  /** Advances the uptime and not the monotonic clock, as a suspend of the machine does. */
+  public void advanceUptime(Duration duration) {
+    suspendedNanos += duration.toNanos();
   }
 
   /** Sets the least delay of a task on the disk executor. */
@@ -281,6 +287,11 @@ public final class SimulatedProcess {
       return START_TIME_MICROS
           + simulation.getNowNanos() / 1_000
           + TimeUnit.MICROSECONDS.convert(clockOffset);
+    }
+
+    @Override
+    public long getUptimeMicros() {
+      return (getMonotonicNanos() + suspendedNanos) / 1_000;
     }
 
     @Override

@@ -114,6 +114,11 @@ public final class FaultyServer implements ProcessHooks {
       }
 
       @Override
+      public long getUptimeMicros() {
+        return environment.getUptimeMicros();
+      }
+
+      @Override
       public RandomGenerator getRandom() {
         return environment.getRandom();
       }

@@ -651,8 +651,7 @@ class ClockCorrectionTest {
     stepClocks(Duration.ZERO);
     setRetention(Retention.KEEP_ALL);
 
-    script.cluster.getActiveMaster().getProcess().kill();
-    script.simulation.runFor(Duration.ofSeconds(20));
+    killActiveMaster();
 
     assertExpectedFailure(script.scanValues(TABLE), List.of());
   }
@@ -666,12 +665,7 @@ class ClockCorrectionTest {
 
   @Test
   void restoreKeepsCellIfRuleChangeIsStillInFuture(@TempDir Path directory) {
-    setRetention(SHORT_AGE_LIMIT);
-    script.put("row", "value");
-    restartCluster(Duration.ofMinutes(10));
-    setRetention(Retention.KEEP_ALL);
-    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
-    stepClocks(Duration.ZERO);
+    createBackupWithFutureRuleChange(directory);
     script.simulation.runFor(Duration.ofMinutes(7));
 
     assertThat(restoreAndScan(directory)).containsExactly("value");
@@ -700,7 +694,6 @@ class ClockCorrectionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void restoreWhileClocksAreBehindReturnsNoExpiredCell(@TempDir Path directory) {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "expired");
@@ -710,9 +703,10 @@ class ClockCorrectionTest {
     stepClocks(Duration.ofHours(-1));
 
     script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+    script.await(script.admin.compactTable("restored"));
     stepClocks(Duration.ZERO);
 
-    assertExpectedFailure(script.scanValues("restored"), List.of());
+    assertThat(script.scanValues("restored")).isEmpty();
   }
 
   @Test
@@ -724,7 +718,8 @@ class ClockCorrectionTest {
   }
 
   @Test
-  void restoreAfterForwardJumpReturnsNoExpiredCell(@TempDir Path directory) {
+  void restoreAfterForwardJumpReturnsNoExpiredCell(
+      @TempDir Path directory, @TempDir Path secondDirectory) {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "expired");
     restartCluster(Duration.ZERO);
@@ -736,20 +731,125 @@ class ClockCorrectionTest {
     stepClocks(Duration.ZERO);
 
     assertThat(restoreAndScan(directory)).isEmpty();
+
+    script.await(script.admin.createBackup("restored", secondDirectory, BackupOptions.DEFAULT));
+    killActiveMaster();
+    assertThat(script.scanValues("restored")).isEmpty();
+    script.await(script.admin.dropTable("restored"));
+    assertThat(restoreAndScan(secondDirectory)).isEmpty();
   }
 
-  /** A suspend advances the wall clock and not the monotonic clock, as a jump does. */
   @Test
-  @Tag("expected-failure")
+  void restoreDuringJumpKeepsCellIfRuleChangeIsInFutureWithoutJump(@TempDir Path directory) {
+    createBackupWithFutureRuleChange(directory);
+    script.simulation.runFor(Duration.ofSeconds(550));
+    stepClocks(Duration.ofMinutes(10));
+    assertThat(restoreAndScan(directory)).isEmpty();
+    // The correction follows the time of the rule change in the backup.
+    script.simulation.runFor(Duration.ofMinutes(2));
+
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.scanValues("restored")).containsExactly("value");
+  }
+
+  @Test
+  void jumpAfterRestoreKeepsCellIfCorrectedDuringLongerDowntime(@TempDir Path directory) {
+    createBackupWithFutureRuleChange(directory);
+    script.simulation.runFor(Duration.ofSeconds(550));
+    assertThat(restoreAndScan(directory)).containsExactly("value");
+
+    stepClocks(Duration.ofSeconds(55));
+    assertThat(script.scanValues("restored")).isEmpty();
+    restartCluster(Duration.ZERO);
+
+    assertThat(script.scanValues("restored")).containsExactly("value");
+  }
+
+  @Test
   void failoverAndBackupRevertNoExpiryDuringSuspend(@TempDir Path directory) {
+    relaxRuleBeforeBackupAndFailover(() -> suspendMachines(Duration.ofHours(8)), directory);
+
+    assertThat(script.scanValues(TABLE)).isEmpty();
+    assertThat(restoreAndScan(directory)).isEmpty();
+  }
+
+  @Test
+  void suspendAfterCorrectedJumpExpiresNoCellByRetiredRule() {
+    relaxRuleWhileCounterIsHidden(() -> stepClocks(Duration.ofMinutes(1)));
+    stepClocks(Duration.ZERO);
+
+    suspendMachines(Duration.ofHours(8));
+
+    assertThat(script.get("row")).isPresent();
+  }
+
+  @Test
+  void secondErrorAfterCorrectedJumpExpiresNoCellByRetiredRule() {
+    relaxRuleWhileCounterIsHidden(() -> stepClocks(Duration.ofMinutes(1)));
+    stepClocks(Duration.ZERO);
+
+    restartCluster(Duration.ofHours(1));
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.get("row")).isPresent();
+  }
+
+  /** The kernel measures a suspend by the hardware clock, which can be wrong too. */
+  @Test
+  void correctionOfWrongSuspendDurationKeepsCell() {
+    relaxRuleWhileCounterIsHidden(() -> suspendMachines(Duration.ofMinutes(1)));
+    compactTable();
+    assertRefused(incrementCounter("row"));
+
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspendConfirmsNoJumpBeyondItsDuration(boolean isSameStep, @TempDir Path directory) {
+    Duration duration = Duration.ofSeconds(isSameStep ? 10 : 3_600);
+    advanceUptimes(duration);
+    if (!isSameStep) {
+      stepClocks(duration);
+    }
+    relaxRuleWhileCounterIsHidden(() -> stepClocks(duration.plusMinutes(1)));
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+
+    stepClocks(duration);
+
+    assertThat(restoreAndScan(directory)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewriteWhileClocksAreBehindKeepsNoExpiredCell(boolean rewritesRow) {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "expired");
-    stepClocks(Duration.ofHours(8));
-    setRetention(Retention.KEEP_ALL);
+    restartCluster(Duration.ZERO);
+    setRetention(Retention.keepVersions(1));
+    String largeValue = "v".repeat(600_000);
+    script.await(script.table.put("row", FAMILY, "other", largeValue));
 
-    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
-    script.cluster.getActiveMaster().getProcess().kill();
-    script.simulation.runFor(Duration.ofSeconds(20));
+    stepClocks(Duration.ofHours(-1));
+    CompletableFuture<?> write =
+        rewritesRow
+            ? script.table.put("row", FAMILY, "other", largeValue)
+            : deleteEarliestTimestamp();
+    script.simulation.runUntil(write::isDone, Duration.ofMinutes(1));
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.await(script.table.get("row")).orElseThrow().getCells().size()).isEqualTo(1);
+    assertRefused(write);
+  }
+
+  /** No clock of a virtual machine advances during its pause, so the master observes a jump. */
+  @Test
+  @Tag("expected-failure")
+  void failoverAndBackupRevertNoExpiryDuringVirtualMachinePause(@TempDir Path directory) {
+    relaxRuleBeforeBackupAndFailover(() -> stepClocks(Duration.ofHours(8)), directory);
 
     assertExpectedFailure(script.scanValues(TABLE), List.of());
     assertExpectedFailure(restoreAndScan(directory), List.of());
@@ -913,6 +1013,40 @@ class ClockCorrectionTest {
   private List<String> restoreAndScan(Path directory) {
     script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
     return script.scanValues("restored");
+  }
+
+  private void relaxRuleBeforeBackupAndFailover(Runnable advanceClocks, Path directory) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "expired");
+    advanceClocks.run();
+    setRetention(Retention.KEEP_ALL);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    killActiveMaster();
+  }
+
+  /** Returns about 590 s before the backup's wrong time of the rule change. */
+  private void createBackupWithFutureRuleChange(Path directory) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "value");
+    restartCluster(Duration.ofMinutes(10));
+    setRetention(Retention.KEEP_ALL);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    stepClocks(Duration.ZERO);
+  }
+
+  private void killActiveMaster() {
+    script.cluster.getActiveMaster().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(20));
+  }
+
+  /** Requires a clock offset of 0. Afterwards, the correct offset is {@code duration}. */
+  private void suspendMachines(Duration duration) {
+    advanceUptimes(duration);
+    stepClocks(duration);
+  }
+
+  private void advanceUptimes(Duration duration) {
+    script.cluster.getNodes().forEach(node -> node.getProcess().advanceUptime(duration));
   }
 
   private void restartOneMinuteAhead() {
