@@ -304,7 +304,8 @@ public final class LsmStorageEngine implements StorageEngine {
       CompactionPlan plan,
       Supplier<Stream<FileReference>> hostedFiles,
       TableSchema schema,
-      ClusterTimes times) {
+      ClusterTimes times,
+      long maxResultTimeNanos) {
     // A retention version is resolved only by a merge that sees all of it.
     boolean keepsDeletes =
         !plan.includesOldestFile()
@@ -357,7 +358,7 @@ public final class LsmStorageEngine implements StorageEngine {
                   keepsDeletes,
                   minOperationTimeNanos,
                   selectMinResultTimeNanos(plan.inputs(), times),
-                  selectMaxResultTimeNanos(plan.inputs(), times),
+                  selectMaxResultTimeNanos(plan.inputs(), maxResultTimeNanos),
                   FileHistory.ofMerge(files, times.nowMicros()));
           var job =
               new MergeJob(
@@ -466,9 +467,9 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   /** A time far in the future came from a wrong clock, and must not delay an erasure. */
-  private long selectMaxResultTimeNanos(List<FileReference> files, ClusterTimes times) {
+  private static long selectMaxResultTimeNanos(List<FileReference> files, long maxResultTimeNanos) {
     return files.stream().anyMatch(FileReference::hasErasableOperationTimeNanos)
-        ? TimeUnit.MICROSECONDS.toNanos(times.nowMicros()) + deduplicationRetention.toNanos()
+        ? maxResultTimeNanos
         : Long.MAX_VALUE;
   }
 

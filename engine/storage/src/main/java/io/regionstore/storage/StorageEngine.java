@@ -113,13 +113,16 @@ public interface StorageEngine {
    *
    * @param hostedFiles lists the references of the table's regions on this server, in key order.
    *     Those to one file share the reading of its deduplication records
+   * @param maxResultTimeNanos if an input has erasable results, those of later operations are
+   *     erased
    */
   CompletableFuture<JobOutput> compact(
       RegionStore store,
       CompactionPlan plan,
       Supplier<Stream<FileReference>> hostedFiles,
       TableSchema schema,
-      ClusterTimes times);
+      ClusterTimes times,
+      long maxResultTimeNanos);
 
   /**
    * Returns references to the parts of {@code files} in {@code range}, in the same order, with new

@@ -256,7 +256,8 @@ public final class TestRegion {
             plan,
             () -> fixture.hostedRegions.stream().flatMap(region -> region.files.stream()),
             fixture.schema,
-            fixture.getTimes()));
+            fixture.getTimes(),
+            /* maxResultTimeNanos= */ Long.MAX_VALUE));
   }
 
   private void replaceFiles(int startIndex, int endIndex, CompletableFuture<JobOutput> job) {

@@ -200,8 +200,9 @@ final class Compactor {
 
   private CompletableFuture<JobOutput> writeFiles(
       Region region, CompactionPlan plan, boolean isRequested) {
+    var erasurePolicy = new ErasurePolicy(host);
     UnaryOperator<FileReference> annotator =
-        new ErasurePolicy(host).createOutputAnnotator(region.getRecord(), plan, isRequested);
+        erasurePolicy.createOutputAnnotator(region.getRecord(), plan, isRequested);
     return host.engine()
         .compact(
             region.getStore(),
@@ -210,7 +211,8 @@ final class Compactor {
                 host.regions().getRanges(region.getTableId()).getValues().stream()
                     .flatMap(hosted -> hosted.getRecord().getFilesList().stream()),
             ProvisionalRetirements.maximizeRetirementTimes(host.getSchema(region.getTableId())),
-            host.cluster().getClusterTimes())
+            host.cluster().getClusterTimes(),
+            erasurePolicy.getMaxResultTimeNanos())
         .thenApply(
             output ->
                 new JobOutput(

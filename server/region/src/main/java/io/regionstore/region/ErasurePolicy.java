@@ -125,10 +125,18 @@ final class ErasurePolicy {
             || file.getErasableOperationTimeNanos() > getMaxResultTimeNanos());
   }
 
-  /** A rewrite erases the results of later operations at once, since a wrong clock dated them. */
-  private long getMaxResultTimeNanos() {
-    return TimeUnit.MICROSECONDS.toNanos(host.cluster().getClusterTimeMicros())
-        + host.settings().get(StorageSettings.DEDUPLICATION_RETENTION).toNanos();
+  /**
+   * A rewrite erases the results of later operations, since they precede a step back. It erases
+   * none while clients can still retry those operations.
+   */
+  long getMaxResultTimeNanos() {
+    long retryWindowNanos =
+        host.settings().get(StorageSettings.DEDUPLICATION_RETENTION).toNanos() / 2;
+    long nowNanos = TimeUnit.MICROSECONDS.toNanos(host.cluster().getClusterTimeMicros());
+    long lastStepNanos = TimeUnit.MICROSECONDS.toNanos(host.cluster().getLastStepTimeMicros());
+    return nowNanos - lastStepNanos < retryWindowNanos
+        ? Long.MAX_VALUE
+        : nowNanos + retryWindowNanos;
   }
 
   /** A time far in the future came from a wrong clock, and must not delay a rewrite. */

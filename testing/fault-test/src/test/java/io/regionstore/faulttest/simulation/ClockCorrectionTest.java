@@ -271,16 +271,20 @@ class ClockCorrectionTest {
 
   @Test
   void repeatsNoIncrementWhoseResultWasErased() {
-    assertUnknownOutcomeAfterCompactionDuringError(Duration.ofDays(1));
+    CompletableFuture<Long> increment = retryIncrementAfterCompaction(Duration.ofDays(1));
+
+    assertThat(script.simulation.awaitFailure(increment, Duration.ofMinutes(1)))
+        .hasMessageContaining("no longer has deduplication records");
+    assertThat(script.await(incrementCounter("counter"))).isEqualTo(2);
   }
 
   @Test
-  @Tag("expected-failure")
   void retriesIncrementWithLostResponseAfterCompactionDuringStepBack() {
-    assertUnknownOutcomeAfterCompactionDuringError(Duration.ofHours(-1));
+    assertThat(script.await(retryIncrementAfterCompaction(Duration.ofHours(-1)))).isEqualTo(1);
+    assertThat(script.await(incrementCounter("counter"))).isEqualTo(2);
   }
 
-  private void assertUnknownOutcomeAfterCompactionDuringError(Duration clockError) {
+  private CompletableFuture<Long> retryIncrementAfterCompaction(Duration clockError) {
     AsyncTable table = script.openTableWithLocationOf("counter");
     NetworkRule lostResponses =
         script.simulation.getNetwork().dropMessages(NetworkRule.matchReplies(DataMethods.UPDATE));
@@ -290,10 +294,7 @@ class ClockCorrectionTest {
     stepClocks(clockError);
     compactTable();
     lostResponses.remove();
-
-    assertThat(script.simulation.awaitFailure(increment, Duration.ofMinutes(1)))
-        .hasMessageContaining("no longer has deduplication records");
-    assertThat(script.await(incrementCounter("counter"))).isEqualTo(2);
+    return increment;
   }
 
   @Test
