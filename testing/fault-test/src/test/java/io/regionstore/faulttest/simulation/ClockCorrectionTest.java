@@ -768,6 +768,19 @@ class ClockCorrectionTest {
   }
 
   @Test
+  @Tag("expected-failure")
+  void restoreDuringJumpKeepsCellIfCorrectedDuringLongerDowntime(@TempDir Path directory) {
+    createBackupWithFutureRuleChange(directory);
+    script.simulation.runFor(Duration.ofSeconds(550));
+    stepClocks(Duration.ofSeconds(55));
+    assertThat(restoreAndScan(directory)).isEmpty();
+
+    restartCluster(Duration.ZERO);
+
+    assertExpectedFailure(script.scanValues("restored"), List.of("value"));
+  }
+
+  @Test
   void failoverAndBackupRevertNoExpiryDuringSuspend(@TempDir Path directory) {
     relaxRuleBeforeBackupAndFailover(() -> suspendMachines(Duration.ofHours(8)), directory);
 
