@@ -185,6 +185,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A split stalls for over 2 s although every role has its quorum](overlapping-faults-prolong-failure-detection.md)
 - [One oversized administrative request killed both masters](oversized-request-kills-masters.md)
 - [A pattern with alternation selected the wrong rows](pattern-alternation-selects-wrong-rows.md)
+- [A put after the commit of a relaxed rule is subject to the old one](put-during-relaxation-is-expired.md)
 - [A range compaction keeps a deleted value](range-compaction-keeps-deleted-value.md)
 - [A range delete of one large row starts no compaction](range-delete-of-a-large-row-is-not-compacted.md)
 - [Range deletes starve a table's flush, so a snapshot hangs and an undo snapshot lacks rows](range-deletes-starve-flush.md)
@@ -200,6 +201,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A requested split at an existing boundary was merged away](requested-split-at-existing-boundary-is-merged.md)
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](restart-on-full-disks-stops-reads.md)
 - [A restore failed in an outage that was shorter than its timeout](restore-fails-within-its-timeout.md)
+- [A restore returns expired cells if the clocks are, or were, behind](restore-misdates-rule-change.md)
 - [A restore moves or overflows the timestamps of other tables](restore-moves-timestamps-of-other-tables.md)
 - [A counter that was written during a clock jump is not erased](result-from-clock-jump-is-not-erased.md)
 - [After many retention changes, one scan gets servers declared dead](retention-changes-make-a-scan-stall-servers.md)
@@ -225,6 +227,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A copy of the data directories, started at other addresses, destroyed rows of the original](started-copy-of-cluster-destroys-original-rows.md)
 - [After a downtime, puts during a step back expire at the correction](step-back-after-restart-loses-new-puts.md)
 - [A scan of stored keys ignored its filter, columns and time range](stored-keys-ignore-their-filter.md)
+- [After a suspend, a master restart or a backup returns expired cells](suspend-returns-expired-cells.md)
 - [A server compacts under an old schema, and deletes rows that a relaxed age limit keeps](takeover-under-stale-schema-deletes-rows.md)
 - [The tarball lacked the upgrade steps](tarball-lacks-changelog.md)
 - [With TLS, a client gives up on a paused seed after 2 s instead of `connectTimeout`](tls-client-ignores-connect-timeout.md)

@@ -15,7 +15,7 @@ After 5 s it removes the mark and fails with `UNAVAILABLE`. A retry waits for th
 | --- | --- |
 | Date the retirement in the future | Cells disappear before their age limit, and a late server still returns some |
 | Stop the table's clock instead of its reads | A read returns a cell past the old limit, which the commit then expires |
-| Suspend writes too, as a first draft did | Puts do not depend on what has expired |
+| Suspend writes too, as a first draft did | Puts do not depend on what has expired. That was [wrong for some](put-during-relaxation-is-expired.md) |
 
 ## The first fix was incomplete
 
