@@ -16,10 +16,12 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Writes and large reads use direct I/O where the file system has it, so they neither fill the
  * page cache nor leave dirty pages for a sync to flush. Small reads use the page cache.
+ *
+ * <p>After a mount or a lazy unmount, the path names another directory. Every call that uses the
+ * path then fails, so that neither directory receives a file or a page of the other.
  */
 public final class LocalDisk implements Disk, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalDisk.class);
@@ -49,13 +54,18 @@ public final class LocalDisk implements Disk, Closeable {
   private final FileStore fileStore;
   private final FileChannel lockChannel;
   private final OpenOption[] writeOptions;
+  private final Map<String, Object> directoryIdentity;
+  private final Map<String, Object> lockFileIdentity;
 
   private LocalDisk(
-      Path directory, FileStore fileStore, FileChannel lockChannel, OpenOption[] writeOptions) {
+      Path directory, FileStore fileStore, FileChannel lockChannel, OpenOption[] writeOptions)
+      throws IOException {
     this.directory = directory;
     this.fileStore = fileStore;
     this.lockChannel = lockChannel;
     this.writeOptions = writeOptions;
+    this.directoryIdentity = readDirectoryIdentity(directory);
+    this.lockFileIdentity = readLockFileIdentity(directory);
   }
 
   /**
@@ -92,14 +102,16 @@ public final class LocalDisk implements Disk, Closeable {
 
   @Override
   public void createFile(String name) throws IOException {
-    FileChannel.open(directory.resolve(name), CREATE, WRITE).close();
+    FileChannel.open(resolvePath(name), CREATE, WRITE).close();
   }
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    Path path = directory.resolve(name);
+    Path path = resolvePath(name);
     FileChannel directChannel = FileChannel.open(path, writeOptions);
     try {
+      // A mount may have occurred between the first check and the open call.
+      checkDirectory();
       return new LocalFile(directChannel, FileChannel.open(path, READ));
     } catch (IOException exception) {
       directChannel.close();
@@ -109,6 +121,7 @@ public final class LocalDisk implements Disk, Closeable {
 
   @Override
   public List<String> listFiles() throws IOException {
+    checkDirectory();
     try (Stream<Path> paths = Files.list(directory)) {
       return paths
           .map(path -> path.getFileName().toString())
@@ -121,14 +134,12 @@ public final class LocalDisk implements Disk, Closeable {
   @Override
   public void renameFile(String sourceName, String targetName) throws IOException {
     Files.move(
-        directory.resolve(sourceName),
-        directory.resolve(targetName),
-        StandardCopyOption.ATOMIC_MOVE);
+        resolvePath(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
-    Path path = directory.resolve(name);
+    Path path = resolvePath(name);
     if (Files.exists(path)) {
       try (FileChannel channel = FileChannel.open(path, WRITE)) {
         truncateInSteps(channel, TRUNCATION_STEP_BYTES);
@@ -140,10 +151,12 @@ public final class LocalDisk implements Disk, Closeable {
   @Override
   public void syncDirectory() throws IOException {
     DurableFiles.syncDirectory(directory);
+    checkDirectory();
   }
 
   @Override
   public long getFreeBytes() throws IOException {
+    checkDirectory();
     return fileStore.getUsableSpace();
   }
 
@@ -156,6 +169,40 @@ public final class LocalDisk implements Disk, Closeable {
   @Override
   public void close() throws IOException {
     lockChannel.close();
+  }
+
+  private Path resolvePath(String name) throws IOException {
+    checkDirectory();
+    return directory.resolve(name);
+  }
+
+  /** Never throws {@link NoSuchFileException}, which callers take for the absence of their file. */
+  private void checkDirectory() throws IOException {
+    if (!isSameDirectory()) {
+      throw new IOException(
+          "%s is no longer the directory that the file server started on: mount that disk again, or restart the file server"
+              .formatted(directory));
+    }
+  }
+
+  private boolean isSameDirectory() throws IOException {
+    try {
+      return readDirectoryIdentity(directory).equals(directoryIdentity)
+          || readLockFileIdentity(directory).equals(lockFileIdentity);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  private static Map<String, Object> readDirectoryIdentity(Path directory) throws IOException {
+    return Files.readAttributes(directory, "unix:dev,ino");
+  }
+
+  /**
+   * Identifies a disk that was reattached with another device number. The file is never written.
+   */
+  private static Map<String, Object> readLockFileIdentity(Path directory) throws IOException {
+    return Files.readAttributes(directory.resolve(LOCK_FILE_NAME), "unix:ino,lastModifiedTime");
   }
 
   private static void truncateInSteps(FileChannel channel, long sizeBytes) throws IOException {

@@ -1,6 +1,7 @@
 package io.regionstore.fileservice.disk;
 
 import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,8 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalDiskTest {
   @TempDir Path directory;
@@ -32,6 +36,43 @@ class LocalDiskTest {
     Path file = Files.createFile(directory.resolve("file"));
 
     assertThatThrownBy(() -> LocalDisk.open(file)).hasMessageContaining("cannot open");
+  }
+
+  /** A rename has the effect of a mount or a lazy unmount: the path names another directory. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsCallsWhilePathNamesAnotherDirectory(boolean hasLockFile) throws IOException {
+    Path path = directory.resolve("data");
+    try (LocalDisk disk = LocalDisk.open(path)) {
+      Path original = Files.move(path, directory.resolve("original"));
+      Files.createFile(Files.createDirectory(path).resolve("identity"));
+      if (hasLockFile) {
+        Files.copy(original.resolve("lock"), path.resolve("lock"), COPY_ATTRIBUTES);
+      }
+
+      assertThat(
+              List.<ThrowingCallable>of(
+                  () -> disk.createFile("reserve"),
+                  () -> disk.openFile("identity").close(),
+                  () -> disk.openFile("absent").close(),
+                  () -> disk.renameFile("identity", "renamed"),
+                  () -> disk.deleteFile("identity"),
+                  disk::listFiles,
+                  disk::syncDirectory,
+                  disk::getFreeBytes))
+          .allSatisfy(
+              call ->
+                  assertThatThrownBy(call)
+                      .isExactlyInstanceOf(IOException.class)
+                      .hasMessageContaining("is no longer the directory"));
+      assertThat(path.resolve("reserve")).doesNotExist();
+      assertThat(path.resolve("identity")).exists();
+
+      Files.move(path, directory.resolve("other"));
+      Files.move(original, path);
+      disk.createFile("reserve");
+      assertThat(disk.listFiles()).containsExactly("reserve");
+    }
   }
 
   @Test
