@@ -76,6 +76,7 @@ public final class ReservingDisk implements Disk {
     }
     affordableBytes = Math.max(affordableBytes, heldBytes);
     privilegedSpace.measureCapacity();
+    privilegedSpace.synchronizeCapacity(heldBytes);
     isReleaseIneffective = isReleaseIneffective && privilegedSpace.wouldAbsorbRelease(heldBytes, 0);
   }
 
