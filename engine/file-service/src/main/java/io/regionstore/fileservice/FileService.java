@@ -37,6 +37,11 @@ public interface FileService {
     return Long.MAX_VALUE;
   }
 
+  /** Returns whether too few file servers have space for a store file that is not a spill. */
+  default boolean lacksStoreFileSpace() {
+    return false;
+  }
+
   /**
    * Returns exactly {@code length} verified bytes of a sealed file. Fails with {@code NOT_FOUND} if
    * the file was deleted.

@@ -18,16 +18,21 @@ import java.util.stream.IntStream;
 
 /** Writes regions' memtables to files, and advances their redo points in the same commit. */
 final class Flusher {
+  /** Bounds the number of files that flushes add while no compaction has space. */
+  private static final long MIN_FREED_LOG_BYTES = 1 << 20;
+
   private final HostContext host;
   private final JobCommitter jobCommitter;
+  private final SpillSpace spillSpace;
   private int runningCount;
 
   /** The calls of {@link #flushRegions} in progress. */
   private int waiterCount;
 
-  Flusher(HostContext host, JobCommitter jobCommitter) {
+  Flusher(HostContext host, JobCommitter jobCommitter, SpillSpace spillSpace) {
     this.host = host;
     this.jobCommitter = jobCommitter;
+    this.spillSpace = spillSpace;
   }
 
   int getRunningCount() {
@@ -135,8 +140,20 @@ final class Flusher {
 
   /** Writes {@code inputs} to files, and leaves their commit to the caller. */
   private CompletableFuture<List<JobOutput>> writeFiles(
-      List<FlushInput> inputs, Throttle throttle) {
-    return host.engine().flush(inputs, host.cluster().getClusterTimes(), throttle);
+      List<Region> regions, List<FlushInput> inputs, Throttle throttle) {
+    return freesLogSpace(regions)
+            && spillSpace.acceptsOnlyAsSpill(host.engine().getUnflushedBytes())
+        ? host.engine().spill(inputs, host.cluster().getClusterTimes())
+        : host.engine().flush(inputs, host.cluster().getClusterTimes(), throttle);
+  }
+
+  /**
+   * Returns whether unflushed rows keep an earlier owner's log, or log entries that no region
+   * needs, such as those of a purged table. Full disks must not block the flush that frees them.
+   */
+  private boolean freesLogSpace(List<Region> regions) {
+    return host.log().getRetainedBytes() - host.engine().getUnflushedBytes() >= MIN_FREED_LOG_BYTES
+        || regions.stream().anyMatch(region -> region.getRecord().getRedoPointsCount() > 1);
   }
 
   private CompletableFuture<Void> startJob(List<Region> regions, Throttle throttle) {
@@ -153,6 +170,7 @@ final class Flusher {
             .thenCompose(
                 _ ->
                     writeFiles(
+                        regions,
                         snapshots.stream()
                             .map(snapshot -> createInput(snapshot.region, snapshot.listMemtables()))
                             .toList(),

@@ -130,7 +130,7 @@ public final class RegionHost {
 
     var commitQueue = new CommitQueue(host, committer);
     var jobCommitter = new JobCommitter(host, commitQueue);
-    flusher = new Flusher(host, jobCommitter);
+    flusher = new Flusher(host, jobCommitter, spillSpace);
     compactor = new Compactor(host, jobCommitter);
     rangeDeleteHandler = new RangeDeleteHandler(host, router, flusher, commitQueue);
     var idAllocator = new RegionIdAllocator(host);

@@ -22,6 +22,11 @@ record SpillSpace(FileService fileService, ClusterView cluster) {
         + (fileService.getSpillCapacityBytes() - usage.getTotalBytes()) / getServerCount();
   }
 
+  /** Returns whether files of {@code byteCount} fit as spills, but not as other store files. */
+  boolean acceptsOnlyAsSpill(long byteCount) {
+    return fileService.lacksStoreFileSpace() && byteCount <= fileService.getSpillCapacityBytes();
+  }
+
   private int getServerCount() {
     return Math.max(1, cluster.getMemtableUsage().getServerCount());
   }

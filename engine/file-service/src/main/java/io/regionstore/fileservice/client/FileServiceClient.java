@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -139,6 +140,13 @@ public final class FileServiceClient implements FileService {
   @Override
   public long getSpillCapacityBytes() {
     return isMetadata ? Long.MAX_VALUE : space.getSpillCapacityBytes();
+  }
+
+  @Override
+  public boolean lacksStoreFileSpace() {
+    return !isMetadata
+        && !listBlockingServers(it -> it.getStatus().orElseThrow().getAcceptsStoreFiles())
+            .isEmpty();
   }
 
   private CompletableFuture<FileWriter> createFile(
@@ -271,12 +279,14 @@ public final class FileServiceClient implements FileService {
    * space.
    */
   public List<String> listServersBlockingMetadata() {
+    return listBlockingServers(it -> it.estimateLogSpace().acceptsAppends(/* isMetadata= */ true));
+  }
+
+  private List<String> listBlockingServers(Predicate<RemoteServer> hasSpace) {
     Map<Boolean, List<RemoteServer>> serversByAcceptance =
         directory.getServers().stream()
             .filter(RemoteServer::isOperational)
-            .collect(
-                Collectors.partitioningBy(
-                    it -> it.estimateLogSpace().acceptsAppends(/* isMetadata= */ true)));
+            .collect(Collectors.partitioningBy(hasSpace));
     long domainCount =
         requireNonNull(serversByAcceptance.get(true)).stream()
             .map(RemoteServer::getFailureDomain)

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
+import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.region.RegionSettings;
@@ -195,6 +196,44 @@ class FullFileServersTest {
     script.await(script.admin.flushTable(TABLE));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void freesPurgedRowsBehindUnflushedRowOfOtherTable(boolean restartsServer) {
+    Node server = writeRowsBehindRowOfOtherTable();
+    setFreeBytes(6 << 20);
+    script.simulation.runFor(Duration.ofSeconds(2));
+    if (restartsServer) {
+      server.getProcess().kill();
+      server.start();
+      assertThat(script.get("first")).contains("value");
+    }
+
+    assertPurgeFreesLog();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void freesPurgedRowsBehindUnflushedRowOfOtherTableWithoutFreeSpace() {
+    writeRowsBehindRowOfOtherTable();
+    runWithoutFreeSpace(Duration.ofSeconds(5));
+
+    assertThatThrownBy(this::assertPurgeFreesLog).hasMessageContaining("unfreed bytes");
+  }
+
+  @Test
+  void keepsReserveAfterRestartWhileReleasedBlocksAreOnlyForRoot() {
+    List<Node> nodes = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    fillPrivilegedBlocks(16 << 20);
+
+    nodes.forEach(node -> node.getProcess().kill());
+    nodes.forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(nodes)
+        .allSatisfy(
+            node -> assertThat(node.getDisk().getSizeBytes("reserve")).isGreaterThan(3L << 20));
+  }
+
   @Test
   void keepsReserveWhileReleasedBlocksAreOnlyForRoot() {
     fillPrivilegedBlocks(16 << 20);
@@ -323,6 +362,34 @@ class FullFileServersTest {
     assertThat(script.cluster.getNodes(Node.Role.FILE_SERVER))
         .extracting(node -> node.getDisk().getSizeBytes("reserve"))
         .containsOnly(4L << 20);
+  }
+
+  /** Leaves about 20 MB of unflushed rows in the log of the only region server, and returns it. */
+  private Node writeRowsBehindRowOfOtherTable() {
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    servers.forEach(node -> node.getProcess().kill());
+    servers.getFirst().overrideSetting(RegionSettings.FLUSH_SIZE, "64MiB");
+    servers.getFirst().start();
+    script.await(script.admin.createTable(TableDefinition.create("other").withFamily(FAMILY)));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.await(script.createClient().getAsyncTable("other").put("row", FAMILY, "q", "value"));
+    for (int index = 0; index < 200; index++) {
+      script.put("row-" + index, createValue());
+    }
+    return servers.getFirst();
+  }
+
+  private void assertPurgeFreesLog() {
+    assertCheckAndPurgeSucceed();
+    // A log's rows are flushed after 4 minutes at the latest.
+    script.simulation.runFor(Duration.ofSeconds(270));
+
+    assertThat(script.scanValues("other")).containsExactly("value");
+    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
+      assertThat(node.getDisk().getUsedBytes() - node.getDisk().getSizeBytes("reserve"))
+          .as("unfreed bytes")
+          .isLessThan(4L << 20);
+    }
   }
 
   /** Returns the acknowledged keys. */
