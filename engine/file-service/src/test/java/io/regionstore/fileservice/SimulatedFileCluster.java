@@ -86,6 +86,18 @@ public final class SimulatedFileCluster {
       start();
     }
 
+    /** Starts on empty disks, even if another server's disk is lost too. */
+    public void declareLostAndReplaceDisks() {
+      restartAfter(
+          () -> {
+            Client operator = startClient();
+            await(operator.files().declareServerLost(name));
+            operator.process().kill();
+            disk.wipe();
+            journalDisk.wipe();
+          });
+    }
+
     public void restartWithSetting(Setting<?> setting, String value) {
       settings = settings.withValue(setting, value);
       restartAfter(() -> {});

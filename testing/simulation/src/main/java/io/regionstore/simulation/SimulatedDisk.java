@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class SimulatedDisk implements Disk {
   private long capacityBytes = UNLIMITED_BYTES;
   private @Nullable Runnable powerLossListener;
   private FailureMode failureMode = FailureMode.NONE;
+  private @Nullable BiPredicate<String, Integer> readErrorCondition;
 
   public SimulatedDisk(RandomGenerator random) {
     this.random = random;
@@ -111,6 +113,11 @@ public final class SimulatedDisk implements Disk {
     requireNonNull(files.get(name), name)
         .blocks
         .set((int) (offset / BLOCK_BYTES), UNREADABLE_BLOCK);
+  }
+
+  /** Fails reads of the blocks whose file name and index meet {@code condition}, unless null. */
+  public void setReadErrorCondition(@Nullable BiPredicate<String, Integer> condition) {
+    readErrorCondition = condition;
   }
 
   /** Inverts a random byte of a random file, unless all files are empty. */
@@ -273,7 +280,7 @@ public final class SimulatedDisk implements Disk {
       checkReadable();
       int index = toBlockIndex(offset, target);
       for (; target.hasRemaining() && index < blocks.size(); index++) {
-        if (blocks.get(index).length == 0) {
+        if (blocks.get(index).length == 0 || hasReadError(index)) {
           throw new IOException(IO_ERROR_MESSAGE);
         }
         target.put(blocks.get(index));
@@ -333,6 +340,14 @@ public final class SimulatedDisk implements Disk {
           (index, oldBlock) -> blocks.set(index, tearBlock(oldBlock, blocks.get(index))));
       blocks.subList(random.nextInt(syncedBlockCount, blocks.size() + 1), blocks.size()).clear();
       markSynced();
+    }
+
+    private boolean hasReadError(int blockIndex) {
+      BiPredicate<String, Integer> condition = readErrorCondition;
+      return condition != null
+          && files.entrySet().stream()
+              .anyMatch(
+                  file -> equals(file.getValue()) && condition.test(file.getKey(), blockIndex));
     }
 
     private byte[] tearBlock(byte[] oldBlock, byte[] newBlock) {

@@ -34,6 +34,10 @@ record SealDecision(
       return FileRecords.isCurrent(location, server);
     }
 
+    boolean isLengthKnown() {
+      return isCurrent() && !replica.getIsLengthUnknown();
+    }
+
     boolean hasRestarted() {
       return server.getIncarnation() != location.getIncarnation();
     }
@@ -59,7 +63,8 @@ record SealDecision(
     }
     // Several replicas are damaged. Each knows its length, and their good pages may cover it.
     if (responses.size() == replicas.size()
-        && responses.stream().filter(it -> !it.isCurrent()).count() < FileRecords.WRITE_QUORUM) {
+        && responses.stream().filter(it -> !it.isLengthKnown()).count()
+            < FileRecords.WRITE_QUORUM) {
       return findLongest(responses.stream());
     }
     return OptionalLong.empty();

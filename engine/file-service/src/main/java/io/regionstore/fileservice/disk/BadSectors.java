@@ -6,19 +6,36 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a page with a bad sector as zeros, so that it fails its checksum and is handled as any
- * corrupt page is. A failure of the whole disk remains an exception: it may be transient, and
- * recovery and relocation discard corrupt bytes permanently. Calls block.
+ * Reads a page with a bad sector as a marker, which fails its checksum as any corrupt page does. A
+ * failure of the whole disk remains an exception. The error of a single page may be transient too,
+ * so a caller must check {@link #isUnreadable} before it discards an invalid page. Calls block.
  */
 public final class BadSectors {
   private static final Logger LOGGER = LoggerFactory.getLogger(BadSectors.class);
   private static final String PROBE_FILE_NAME = "bad-sector-probe";
 
+  private static final byte[] MARKER_PAGE =
+      "unreadable page ".repeat(Page.BYTES / 16).getBytes(StandardCharsets.US_ASCII);
+
+  /** The bytes of a page are unknown, but may still be on the disk. */
+  public static final class UnreadablePageException extends IOException {
+    public UnreadablePageException(long fileId, int pageIndex) {
+      super("pageIndex=%d, with bytes of fileId=%d, is unreadable".formatted(pageIndex, fileId));
+    }
+  }
+
   private BadSectors() {}
+
+  /** Returns whether {@link #readPages} could not read the page at {@code position}. */
+  public static boolean isUnreadable(ByteBuffer buffer, int position) {
+    return buffer.limit() - position >= Page.BYTES
+        && buffer.slice(position, Page.BYTES).equals(ByteBuffer.wrap(MARKER_PAGE));
+  }
 
   /** Behaves as {@link DiskFile#read}, except for pages that only a bad sector makes unreadable. */
   public static void readPages(Disk disk, DiskFile file, long offset, ByteBuffer target)
@@ -33,8 +50,8 @@ public final class BadSectors {
         probeDisk(disk, fillWithZeros(page));
         // A transient failure may have ended before the probe.
         if (!tryRead(file, pageOffset, page.clear())) {
-          LOGGER.warn("treating the unreadable page at offset={} as corrupt", pageOffset);
-          fillWithZeros(page).position(Page.BYTES);
+          LOGGER.warn("the page at offset={} is unreadable", pageOffset);
+          page.put(MARKER_PAGE);
         }
       }
       target.position(target.position() + page.position());
@@ -56,12 +73,13 @@ public final class BadSectors {
     }
   }
 
-  /** Throws if {@code disk} has failed. It writes, because a read could hit the page cache. */
+  /** Throws if {@code disk} has failed. Its writes or its reads may fail alone. */
   private static void probeDisk(Disk disk, ByteBuffer page) throws IOException {
     disk.createFile(PROBE_FILE_NAME);
     try (DiskFile file = disk.openFile(PROBE_FILE_NAME)) {
       file.write(0, page);
       file.sync();
+      file.getUncachedView().read(0, page.clear());
     }
   }
 

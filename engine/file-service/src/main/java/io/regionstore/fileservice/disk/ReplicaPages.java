@@ -2,6 +2,7 @@ package io.regionstore.fileservice.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import io.regionstore.fileservice.disk.BadSectors.UnreadablePageException;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
 import io.regionstore.runtime.ErrorCode;
@@ -9,6 +10,7 @@ import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -140,14 +142,25 @@ public record ReplicaPages(Disk disk, DiskFile file, long fileId) {
     file.truncate((long) extent.pageCount() * Page.BYTES);
   }
 
-  /** Finds the extent of a replica that an earlier incarnation wrote, and makes it durable. */
+  /**
+   * Finds the extent of a replica that an earlier incarnation wrote, and makes it durable.
+   *
+   * @throws UnreadablePageException if a read error hides the length. The file is then unchanged.
+   */
   public Extent recoverExtent() throws IOException {
     Extent extent = findDurableExtent();
     int filePageCount = getFilePageCount();
+    if (extent.isDamaged() || filePageCount <= extent.pageCount()) {
+      return extent;
+    }
+    var unreadablePages = new BitSet();
+    int validPageCount =
+        visitPages(extent.pageCount(), filePageCount, (_, _) -> {}, unreadablePages);
+    if (!unreadablePages.isEmpty()) {
+      return extent.withDamage();
+    }
     // A tail without a page of this file is the rest of a recycled one, which must be erased.
-    if (!extent.isDamaged()
-        && filePageCount > extent.pageCount()
-        && visitPages(extent.pageCount(), filePageCount, (_, _) -> {}) == 0) {
+    if (validPageCount == 0) {
       truncateAfter(extent);
     }
     return extent;
@@ -209,18 +222,29 @@ public record ReplicaPages(Disk disk, DiskFile file, long fileId) {
    */
   private Extent scanExtent() throws IOException {
     var extent = new AtomicReference<>(Extent.EMPTY);
-    scanPages((page, _) -> extent.updateAndGet(previous -> extendExtent(previous, page)));
-    return requireNonNull(extent.get());
+    BitSet unreadablePages =
+        scanPages((page, _) -> extent.updateAndGet(previous -> extendExtent(previous, page)));
+    Extent validPrefix = requireNonNull(extent.get());
+    if (unreadablePages.get(validPrefix.pageCount())) {
+      throw new UnreadablePageException(fileId, validPrefix.pageCount());
+    }
+    return validPrefix;
   }
 
-  /** Visits the valid content pages in order. */
-  public void scanPages(PageVisitor visitor) throws IOException {
+  /** Visits the valid content pages in order, and returns the indexes of the unreadable ones. */
+  public BitSet scanPages(PageVisitor visitor) throws IOException {
+    var unreadablePages = new BitSet();
     int filePageCount = getFilePageCount();
     int pageIndex = FIRST_CONTENT_PAGE_INDEX;
-    while (visitPages(pageIndex, Math.min(filePageCount, pageIndex + MAX_INVALID_PAGE_RUN), visitor)
+    while (visitPages(
+            pageIndex,
+            Math.min(filePageCount, pageIndex + MAX_INVALID_PAGE_RUN),
+            visitor,
+            unreadablePages)
         > 0) {
       pageIndex += MAX_INVALID_PAGE_RUN;
     }
+    return unreadablePages;
   }
 
   /**
@@ -228,6 +252,11 @@ public record ReplicaPages(Disk disk, DiskFile file, long fileId) {
    * number.
    */
   public int visitPages(int firstIndex, int endIndex, PageVisitor visitor) throws IOException {
+    return visitPages(firstIndex, endIndex, visitor, new BitSet());
+  }
+
+  private int visitPages(int firstIndex, int endIndex, PageVisitor visitor, BitSet unreadablePages)
+      throws IOException {
     int validPageCount = 0;
     for (int pageIndex = firstIndex; pageIndex < endIndex; ) {
       ByteBuffer buffer = readPages(pageIndex, endIndex - pageIndex);
@@ -237,6 +266,8 @@ public record ReplicaPages(Disk disk, DiskFile file, long fileId) {
         if (page != null) {
           validPageCount++;
           visitor.visitPage(page, buffer.slice(position + Page.HEADER_BYTES, page.payloadLength()));
+        } else if (BadSectors.isUnreadable(buffer, position)) {
+          unreadablePages.set(pageIndex - 1);
         }
         position += Page.BYTES;
       } while (position < buffer.limit());

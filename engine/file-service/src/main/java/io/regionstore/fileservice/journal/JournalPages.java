@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.journal;
 
+import io.regionstore.fileservice.disk.BadSectors;
 import io.regionstore.fileservice.disk.Extent;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.ReplicaPages;
@@ -135,6 +136,10 @@ record JournalPages(ReplicaPages pages, long fileSequence) {
           buffer = pages.readPages(pageIndex, findEndOfRun(entries, index) - pageIndex);
         }
         int pagePosition = (pageIndex - bufferPageIndex) * Page.BYTES;
+        if (BadSectors.isUnreadable(buffer, pagePosition)) {
+          // Relocation discards corrupt bytes. These stay until repair has replaced the replica.
+          throw new BadSectors.UnreadablePageException(entry.fileId(), pageIndex);
+        }
         if (Page.decode(buffer, pagePosition, pages.fileId(), pageIndex) == null) {
           throw new StoreException(
               ErrorCode.CORRUPTED,

@@ -32,14 +32,16 @@ public final class JournalRecovery {
    * The recovered state of a journal.
    *
    * @param files oldest first
-   * @param hasLostCommits whether both manifests of a synced commit are lost, so that any replica
-   *     may be longer than {@code index} shows
+   * @param hasLostCommits whether both manifests of a synced commit are lost, or a read error hides
+   *     the end of the journal, so that any replica may be longer than {@code index} shows
+   * @param hasUnreadablePages whether a later start may recover more
    */
   public record Result(
       List<JournalFile> files,
       JournalIndex index,
       JournalManifest lastManifest,
-      boolean hasLostCommits) {
+      boolean hasLostCommits,
+      boolean hasUnreadablePages) {
     public JournalCheckpoint createCheckpoint() {
       return Journal.createCheckpoint(files, lastManifest);
     }
@@ -82,7 +84,8 @@ public final class JournalRecovery {
       scansBySequence.put(file.fileSequence(), scan);
     }
     var manifests = new ArrayList<JournalManifest>();
-    file.pages().scanPages((page, payload) -> manifests.addAll(scan.addPage(page, payload)));
+    scan.unreadablePages.or(
+        file.pages().scanPages((page, payload) -> manifests.addAll(scan.addPage(page, payload))));
     // A killed process may have left its last commit unsynced.
     file.pages().file().sync();
     // The first commit repeats a manifest of an earlier file, which may be released or have a
@@ -108,6 +111,8 @@ public final class JournalRecovery {
   private Result createResult(List<JournalFile> files) {
     var manifests = new ArrayList<>(manifestsByFirstCommit.values());
     boolean hasLostCommits = hasGap(manifests);
+    hasLostCommits |=
+        isEndUnreadable(manifests.isEmpty() ? JournalManifest.NONE : manifests.getLast());
     if (!manifests.isEmpty() && isTorn(manifests.getLast())) {
       manifests.removeLast();
     }
@@ -117,7 +122,24 @@ public final class JournalRecovery {
         files,
         index,
         manifests.isEmpty() ? JournalManifest.NONE : manifests.getLast(),
-        hasLostCommits);
+        hasLostCommits,
+        scansBySequence.values().stream().anyMatch(scan -> !scan.unreadablePages.isEmpty()));
+  }
+
+  /** Returns whether a read error hides a part of {@code lastManifest}'s commit, or a successor. */
+  private boolean isEndUnreadable(JournalManifest lastManifest) {
+    for (Map.Entry<Long, FileScan> entry : scansBySequence.entrySet()) {
+      FileScan scan = entry.getValue();
+      int firstPageIndex =
+          entry.getKey() == lastManifest.fileSequence()
+              ? lastManifest.firstPageIndex()
+              : JournalPages.FIRST_PAGE_INDEX;
+      if (entry.getKey() >= lastManifest.fileSequence()
+          && scan.unreadablePages.get(scan.validPages.nextClearBit(firstPageIndex))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -154,6 +176,7 @@ public final class JournalRecovery {
   /** What the valid pages of one file show. */
   private static final class FileScan {
     final BitSet validPages = new BitSet();
+    final BitSet unreadablePages = new BitSet();
     int syncedPageCount;
 
     /** The incomplete header of the current commit, unless one of its pages is invalid. */

@@ -16,7 +16,8 @@ import java.nio.ByteBuffer;
  * which {@link Registration} finds it empty or old.
  */
 final class DiskProbe {
-  private static final String FILE_NAME = "probe";
+  static final String FILE_NAME = "probe";
+
   private static final long PAGE_FILE_ID = -2;
 
   private final Disk disk;

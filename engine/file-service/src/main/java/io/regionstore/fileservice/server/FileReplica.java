@@ -36,6 +36,9 @@ final class FileReplica extends Replica {
   /** Null until the disk file of an earlier incarnation has been examined. */
   private @Nullable Extent extent;
 
+  /** Concurrent reads share one scan, because one that has failed is repeated. */
+  private @Nullable CompletableFuture<Extent> extentLoad;
+
   /** The commit that has not started yet, which new appends join. */
   private @Nullable PendingCommit pendingCommit;
 
@@ -174,7 +177,13 @@ final class FileReplica extends Replica {
 
   @Override
   CompletableFuture<Extent> loadExtent(Priority priority) {
-    return extent != null ? completedFuture(extent) : loadExtentAfterWrites(priority);
+    if (extent != null) {
+      return completedFuture(extent);
+    }
+    if (extentLoad == null || extentLoad.isDone()) {
+      extentLoad = loadExtentAfterWrites(priority);
+    }
+    return extentLoad;
   }
 
   @Override

@@ -35,6 +35,7 @@ public final class IdentityFile {
   private int nextPageIndex = PAGE_COUNT - 1;
 
   private boolean isCreated;
+  private volatile boolean hasUnreadablePage;
 
   IdentityFile(Disk disk, String name) {
     this.disk = disk;
@@ -53,9 +54,13 @@ public final class IdentityFile {
       file.sync();
     }
     buffer.flip();
+    hasUnreadablePage = false;
     DiskIdentity newest = null;
     for (int index = 0; index < PAGE_COUNT; index++) {
       int position = index * Page.BYTES;
+      if (BadSectors.isUnreadable(buffer, position)) {
+        hasUnreadablePage = true;
+      }
       Page page = Page.decode(buffer, position, PAGE_FILE_ID, index);
       if (page != null) {
         DiskIdentity identity =
@@ -68,6 +73,11 @@ public final class IdentityFile {
       }
     }
     return Optional.ofNullable(newest);
+  }
+
+  /** Returns whether a read error may have hidden a newer identity from the last {@link #read}. */
+  boolean hasUnreadablePage() {
+    return hasUnreadablePage;
   }
 
   void write(DiskIdentity identity) throws IOException {

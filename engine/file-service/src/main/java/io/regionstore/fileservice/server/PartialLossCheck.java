@@ -25,15 +25,29 @@ import java.util.concurrent.CompletableFuture;
 final class PartialLossCheck {
   private static final int MAX_CONCURRENT_BUCKETS = 16;
 
+  /** Why the disk does not count as current. */
+  enum Cause {
+    MISSING_PART,
+    /** They may be mount points, on which two servers would acknowledge appends. */
+    EMPTY_DIRECTORIES,
+    /** Sealed segments count too, because the start discards commits that may be intact. */
+    READ_ERRORS
+  }
+
   private final ProcessContext context;
   private final Catalog catalog;
   private final List<IncarnationRange> lostIncarnations;
+  private final Cause cause;
 
   PartialLossCheck(
-      ProcessContext context, Catalog catalog, List<IncarnationRange> lostIncarnations) {
+      ProcessContext context,
+      Catalog catalog,
+      List<IncarnationRange> lostIncarnations,
+      Cause cause) {
     this.context = context;
     this.catalog = catalog;
     this.lostIncarnations = lostIncarnations;
+    this.cause = cause;
   }
 
   /**
@@ -74,16 +88,16 @@ final class PartialLossCheck {
     return Futures.awaitAll(
         files.stream()
             .flatMap(Optional::stream)
-            .filter(this::isOpenSegmentOnDisk)
+            .filter(this::isAffectedSegment)
             .flatMap(file -> file.getReplicasList().stream())
             .filter(replica -> !isOwnReplica(replica))
             .map(this::checkReplicaIsCurrent)
             .toList());
   }
 
-  private boolean isOpenSegmentOnDisk(FileRecord file) {
+  private boolean isAffectedSegment(FileRecord file) {
     return file.getIsLogSegment()
-        && !file.hasSealedLength()
+        && (cause == Cause.READ_ERRORS || !file.hasSealedLength())
         && file.getReplicasList().stream()
             .anyMatch(it -> isOwnReplica(it) && FileRecords.isCreatedIn(it, lostIncarnations));
   }
@@ -104,12 +118,22 @@ final class PartialLossCheck {
                             new DiskHistory(server.get().value())
                                 .getPublishedDisk()
                                 .getIncarnationsList()),
-                    ("the data directory or the journal of %s is empty, old or damaged, and so is the disk of %s, which shares an open log segment with it:"
-                            + " mount or restore the directories. If they are lost, delete the files '%s' and '%s' to start with an old disk")
-                        .formatted(
-                            context.name(),
-                            replica.getServerName(),
-                            IdentityFile.DATA_NAME,
-                            IdentityFile.JOURNAL_NAME)));
+                    describeRefusal(replica.getServerName())));
+  }
+
+  private String describeRefusal(String otherServerName) {
+    String remedy =
+        cause == Cause.EMPTY_DIRECTORIES
+            ? "run 'regionstore node declare-lost %s' before the start".formatted(context.name())
+            : "delete the files '%s' and '%s' to start with an old disk"
+                .formatted(IdentityFile.DATA_NAME, IdentityFile.JOURNAL_NAME);
+    return ("the data directory or the journal of %s is %s, and the disk of %s, which shares %s log segment with it, counts as lost too:"
+            + " mount or restore the directories. If they are lost, %s")
+        .formatted(
+            context.name(),
+            cause == Cause.READ_ERRORS ? "unreadable" : "empty, old or damaged",
+            otherServerName,
+            cause == Cause.READ_ERRORS ? "a" : "an open",
+            remedy);
   }
 }

@@ -234,19 +234,44 @@ final class Registration {
       journal.checkJournalIsComplete();
     }
     Optional<DiskRecord> currentDisk = findCurrentDisk(history, journal.lacksCommits());
+    boolean isIdentityUnreadable =
+        currentDisk.isEmpty()
+            && (dataIdentityFile.hasUnreadablePage() || journalIdentityFile.hasUnreadablePage());
+    boolean hasReadErrors =
+        isIdentityUnreadable
+            || (journal.lacksCommits() && journal.recovered().hasUnreadablePages());
+    boolean mayBeUnmounted =
+        areDirectoriesUnused(journal.listing()) && !history.server().getIsDeclaredLost();
+    PartialLossCheck.Cause cause =
+        hasReadErrors
+            ? PartialLossCheck.Cause.READ_ERRORS
+            : mayBeUnmounted
+                ? PartialLossCheck.Cause.EMPTY_DIRECTORIES
+                : PartialLossCheck.Cause.MISSING_PART;
     // The two directories may be parts of different disks.
     List<IncarnationRange> lostIncarnations =
         history.listIncarnations(
             disk ->
                 !currentDisk.equals(Optional.of(disk))
-                    && (isCurrent(identity, disk) || isCurrent(journalIdentity, disk)));
+                    && (isIdentityUnreadable
+                        || mayBeUnmounted
+                        || isCurrent(identity, disk)
+                        || isCurrent(journalIdentity, disk)));
     CompletableFuture<Optional<Versioned<ServerRecord>>> checked =
         lostIncarnations.isEmpty()
             ? completedFuture(stored)
-            : new PartialLossCheck(context, catalog, lostIncarnations)
+            : new PartialLossCheck(context, catalog, lostIncarnations, cause)
                 .checkLossIsTolerable(stored.orElseThrow())
                 .thenCompose(_ -> catalog.readServer(context.name()));
     return checked.thenCompose(server -> checkJournalIsUsable(journal).thenApply(_ -> server));
+  }
+
+  /** A directory whose identity an operator has deleted still has its other files. */
+  private boolean areDirectoriesUnused(StartupListing listing) {
+    return identity.getDiskId() == 0
+        && journalIdentity.getDiskId() == 0
+        && !listing.dataNames().contains(DiskProbe.FILE_NAME)
+        && !listing.journalNames().contains(DiskProbe.FILE_NAME);
   }
 
   private CompletableFuture<Void> checkJournalIsUsable(JournalStartCheck journal) {

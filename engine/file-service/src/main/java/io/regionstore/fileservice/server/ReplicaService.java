@@ -11,6 +11,7 @@ import io.regionstore.fileservice.FileMethods.WriterMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.RangeRequest;
 import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.disk.BadSectors;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
 import io.regionstore.fileservice.disk.Page;
@@ -180,12 +181,22 @@ final class ReplicaService {
     Replica replica = fenceFile(request.getFileId());
     checkDisk();
     return (replica == null ? completedFuture(Extent.EMPTY) : replica.loadExtent(Priority.URGENT))
+        .thenApply(extent -> summarizeReplica(request.getFileId(), extent))
+        .exceptionallyCompose(failure -> summarizeUnreadableReplica(request.getFileId(), failure))
         .thenApply(
-            extent ->
-                FenceResponse.newBuilder()
-                    .setStatus(createStatus())
-                    .setReplica(summarizeReplica(request.getFileId(), extent))
-                    .build());
+            summary ->
+                FenceResponse.newBuilder().setStatus(createStatus()).setReplica(summary).build());
+  }
+
+  /** A failed fence would make the seal wait for a bad sector, as for an absent server. */
+  private static CompletableFuture<ReplicaSummary> summarizeUnreadableReplica(
+      long fileId, Throwable failure) {
+    return Futures.unwrap(failure).getCause() instanceof BadSectors.UnreadablePageException
+        ? completedFuture(
+            summarizeReplica(fileId, Extent.EMPTY.withDamage()).toBuilder()
+                .setIsLengthUnknown(true)
+                .build())
+        : CompletableFuture.failedFuture(failure);
   }
 
   private CompletableFuture<Void> storeCatalogVersion(CatalogVersionRequest request) {

@@ -98,7 +98,7 @@ class FileRecoveryTest extends OpenSegmentFixture {
   @Test
   void doesNotSealWhenTwoDisksAreLost() {
     first.restartAfter(first.disk::wipe);
-    second.restartAfter(second.disk::wipe);
+    second.declareLostAndReplaceDisks();
 
     assertThat(cluster.awaitFailure(cluster.startClient().files().fenceAndSeal(fileId)))
         .hasMessageContaining("damaged, empty or old")

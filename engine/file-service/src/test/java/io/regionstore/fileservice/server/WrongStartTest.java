@@ -1,6 +1,7 @@
 package io.regionstore.fileservice.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.OpenSegmentFixture;
@@ -10,6 +11,7 @@ import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,10 +35,39 @@ class WrongStartTest extends OpenSegmentFixture {
   void countsReturnedDisksAsCurrentAfterStartsOnEmptyOnes() {
     Runnable restoration = saveDisks(node -> node.disk);
     for (int startCount = 0; startCount < 20; startCount++) {
-      cluster.nodes.forEach(node -> node.restartAfter(node.disk::wipe));
+      cluster.nodes.forEach(Node::declareLostAndReplaceDisks);
     }
 
     assertRecoversAfter(restoration);
+  }
+
+  @Test
+  void acknowledgesNoAppendOnEmptyMountPoints() {
+    Runnable restoration = saveDisks(node -> node.disk);
+    cluster.nodes.forEach(node -> node.disk.wipe());
+
+    first.start();
+    for (Node node : List.of(second, lagging)) {
+      assertThat(cluster.awaitFailure(node.beginStart()))
+          .hasMessageContaining("node declare-lost " + node.name);
+      node.process.kill();
+    }
+
+    assertThatThrownBy(() -> cluster.createLogSegment(cluster.startClient()))
+        .isInstanceOf(StoreException.class);
+    assertRecoversAfter(restoration);
+  }
+
+  @Test
+  void startsWithOldDisksAfterDeletionOfIdentities() {
+    for (Node node : cluster.nodes) {
+      node.disk.deleteFile(IdentityFile.DATA_NAME);
+      node.disk.deleteFile(IdentityFile.JOURNAL_NAME);
+      node.start();
+
+      assertThat(cluster.getStatus(cluster.startClient(), node).getFirstCurrentIncarnation())
+          .isEqualTo(2);
+    }
   }
 
   @Test
@@ -122,11 +153,7 @@ class WrongStartTest extends OpenSegmentFixture {
     killServers();
     Runnable dataRestoration = saveDisks(node -> node.disk);
     Runnable journalRestoration = saveDisks(node -> node.journalDisk);
-    for (Node node : cluster.nodes) {
-      node.disk.wipe();
-      node.journalDisk.wipe();
-      node.start();
-    }
+    cluster.nodes.forEach(Node::declareLostAndReplaceDisks);
     killServers();
     dataRestoration.run();
 
