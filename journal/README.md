@@ -143,6 +143,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [One flipped bit in `acceptedEpoch` keeps a coordinator out of the quorum](flipped-epoch-bit-keeps-coordinator-out.md)
 - [One coordinator on another cluster's directory stops the healthy ones for good](foreign-directory-stops-healthy-coordinators.md)
 - [The results of appends stayed on disk in an idle region](append-results-stay-on-disk.md)
+- [File servers mixed their disks with the mount points beneath them](file-servers-write-to-the-wrong-mount.md)
 - [One completely full file server kept every master from becoming active](full-file-server-cannot-be-fenced.md)
 - [With full file servers, reads, `check` and `table drop --purge` hung](full-file-servers-stop-reads-and-purge.md)
 - [One request with millions of entries killed the gateway, also from a client with no right](gateway-exits-on-request-with-many-fields.md)
@@ -198,6 +199,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [Removing a line from the host list made intact disks count as lost](renamed-file-servers-lose-intact-disks.md)
 - [When a corrected clock error recurs, an increment overwrites a live counter](repeated-clock-error-overwrites-counter.md)
 - [A client reads and overwrites a table of another cluster](request-reaches-another-cluster.md)
+- [On full disks, one row of another table kept a purged table's log](purge-frees-no-log-space.md)
 - [A requested split at an existing boundary was merged away](requested-split-at-existing-boundary-is-merged.md)
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](restart-on-full-disks-stops-reads.md)
 - [A restore failed in an outage that was shorter than its timeout](restore-fails-within-its-timeout.md)
@@ -223,6 +225,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [After a restart with 40,000 regions, splitting ranges served late](splits-settle-late-after-restart.md)
 - [A standby is ready while no master is active](standby-is-ready-without-active-master.md)
 - [One start without the data device emptied the journal into the mount point](start-without-data-device-empties-journal.md)
+- [Transient read errors made file servers discard intact replicas](transient-read-errors-destroy-replicas.md)
 - [A started copy of the directories destroys rows of the original](started-copy-destroys-rows-of-original.md)
 - [A copy of the data directories, started at other addresses, destroyed rows of the original](started-copy-of-cluster-destroys-original-rows.md)
 - [After a downtime, puts during a step back expire at the correction](step-back-after-restart-loses-new-puts.md)

@@ -29,8 +29,12 @@ A purge also left its log's last segment in place while flushes needed the space
 
 **Cost.** 64 MiB of each disk, written after the first start. 
 
-**What remains.** Admitted writes beyond half of the reserve wait for space, and so do reads of their rows. The purge still works. The master's commit of the cluster time takes a page every 5 s, which exhausts the default reserve in about 20 hours by calculation. A file system that gives released blocks only to root defeats the reserve, if root has filled it. A server that restarts in that state still gives up its file.
-On a shared disk, the other directories' files count as used space. The limit on unflushed rows counts no reserve file as free.
-Rows of other tables can pin a log until there is space to flush them.
+**Third cause and fix.** The size of root's blocks is visible only while the disk has free space, so a server that restarted on a disk that root had filled still gave up its file. The file's first page now stores that size. Each start still releases about 260 KiB to detect the state.
 
-**Test.** `FullFileServersTest` failed before the fix.
+**What remains.** Admitted writes beyond half of the reserve wait for space, and so do reads of their rows. The purge still works. A file system that gives released blocks only to root defeats the reserve, if root has filled it.
+Renaming the reserve file to a journal file would free no block, but was rejected without a trial. A start never appends to an existing journal file, and a file that has expired needs space for its relocation, so the blocks would serve only once.
+
+**Not bugs.** On a shared disk, the other directories' files count as used space, as they do for `df`. No threshold applies while `df` shows more than it.
+The limit on unflushed rows excludes the reserve file because spills cannot use that file.
+
+**Tests.** `FullFileServersTest` failed before the first fix. `keepsReserveAfterRestartWhileReleasedBlocksAreOnlyForRoot` failed before the third.

@@ -91,6 +91,7 @@ Submitting both from the event loop through io_uring would remove one thread and
 One unreadable page in a scanned journal file or an identity file stopped every start, and one in a relocated entry stopped the freeing of files. It now reads as zeros, and so counts as corrupt.
 Treating every read error that way was rejected: a transient failure of the whole disk would discard intact commits permanently. So a page counts as corrupt only if it
 is unreadable both before and after a synced write to the same disk. `BadSectorTest` covers this on a simulated disk. No real device with bad sectors was tested.
+That rule [was not enough](transient-read-errors-destroy-replicas.md).
 
 ## A fault test that missed its split limit
 

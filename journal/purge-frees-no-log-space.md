@@ -1,0 +1,16 @@
+# On full disks, one row of another table kept a purged table's log
+
+A model's reading of the code found this. In a simulation, a purge freed none of its table's 20 MB of unflushed rows. Three real file servers showed the same.
+
+**Cause.** A log is truncated only up to its oldest unflushed row. The flush of that row needs a store file, which the disks reject until the log is freed. The log of a crashed server stayed for the same reason.
+
+**Fix.** While file servers reject store files, a flush is written as a spill if it releases an earlier owner's log, or if its server's log exceeds the memtables by 1 MiB.
+The space for spills already covers all memtables, and such a flush removes from them at least what it writes.
+
+**Rejected.** Writing every flush as a spill would add files to each region every 4 minutes, while no compaction has space.
+
+**Cost.** Such a flush ignores `storage.max-file-size`. The space returns when the segment expires, after up to 4 minutes.
+
+**What remains.** If another program has taken the space for spills, the log stays until the other table is purged too. `freesPurgedRowsBehindUnflushedRowOfOtherTableWithoutFreeSpace` is its expected failure.
+
+**Test.** `FullFileServersTest.freesPurgedRowsBehindUnflushedRowOfOtherTable` failed before the fix.
