@@ -152,6 +152,43 @@ class ScriptedRaceTest {
     assertThat(readValue(staleTable, "row")).contains("new");
   }
 
+  /** HBASE-5100. Lost commits, unlike delayed ones, leave the owner connected to the master. */
+  @Test
+  void moveWaitsUntilLiveOwnerHasRolledBackItsSplit() {
+    script.put("row", "old");
+    AsyncTable staleTable = script.openTableWithLocationOf("row");
+    RegionRecord parent = readRegionRecord();
+    List<String> expectedLogIds = script.simulation.getCoordination().listChildren("/logs");
+    NetworkRule lostCommits =
+        network.dropMessages(NetworkRule.matchRequests(ClusterMethods.COMMIT));
+    CompletableFuture<Void> offline =
+        script.runAtFailpoint(firstOwner, Failpoint.SPLIT_PARENT_OFFLINE, () -> {});
+    CompletableFuture<Void> split = script.admin.splitRegion(TABLE, new byte[] {'m'});
+    script.await(offline);
+    NetworkRule splitRetries =
+        network.dropMessages(NetworkRule.matchRequests(ClusterMethods.SPLIT_AT_KEY));
+    CompletableFuture<Void> move = startMove();
+    runForSeconds(13);
+    assertThat(readRegionRecord().getOwnerId()).isEqualTo(parent.getOwnerId());
+    assertThat(readRegionRecord().getEpoch()).isEqualTo(parent.getEpoch() + 1);
+    assertThat(move).isNotDone();
+
+    lostCommits.remove();
+    script.await(move);
+    script.put("row", "new");
+
+    assertThat(script.listRegions())
+        .extracting(RegionInfo::id)
+        .containsExactly(parent.getRegionId());
+    assertThat(script.findOwner("row")).isEqualTo(otherServer);
+    assertThat(readValue(staleTable, "row")).contains("new");
+    splitRetries.remove();
+    script.await(split);
+    runForSeconds(3);
+    assertThat(script.listRegions()).hasSize(2);
+    assertThat(script.simulation.getCoordination().listChildren("/logs")).isEqualTo(expectedLogIds);
+  }
+
   /** HBASE-13811. */
   @ParameterizedTest
   @EnumSource(names = {"FLUSH_WRITTEN", "FLUSH_COMMITTED"})
