@@ -24,13 +24,20 @@ final class GrowthLimiter {
   private static final Logger LOGGER = LoggerFactory.getLogger(GrowthLimiter.class);
   static final double SPLIT_HEAP_FRACTION = 0.48;
   private static final double WRITE_HEAP_FRACTION = 0.5;
-  private static final double FLUSH_HEAP_FRACTION = 0.6;
+  static final double FLUSH_HEAP_FRACTION = 0.6;
+
+  /** What tables and snapshots together may take while writes are accepted. */
+  private static final double REQUESTED_FLUSH_HEAP_FRACTION =
+      WRITE_HEAP_FRACTION + 1.0 / SnapshotQuota.HEAP_DIVISOR;
 
   private final MetadataState state;
   private final long heapBytes;
 
   /** The regions of the requested merges in progress, once for each request. */
   private final List<Long> mergingRegionIds = new ArrayList<>();
+
+  /** The tables of the requested flushes in progress, once for each request. */
+  private final List<Long> flushingTableIds = new ArrayList<>();
 
   /** See {@link RetainedSnapshots}. */
   private long excessSnapshotBytes;
@@ -77,6 +84,22 @@ final class GrowthLimiter {
         .whenComplete((_, _) -> regionIds.forEach(mergingRegionIds::remove));
   }
 
+  /**
+   * While {@code flush} runs, admits the flushes of {@code tableId} as long as {@link
+   * #hasCapacityForRequestedFlush}.
+   */
+  <T> CompletableFuture<T> runRequestedFlush(long tableId, Supplier<CompletableFuture<T>> flush) {
+    flushingTableIds.add(tableId);
+    return Futures.invoke(flush).whenComplete((_, _) -> flushingTableIds.remove(tableId));
+  }
+
+  /** A requested flush may use the part of the snapshots' share that no snapshot occupies. */
+  boolean hasCapacityForRequestedFlush() {
+    return state.getTablesSize().heapBytes()
+            + SnapshotQuota.estimateTotalBytes(state.getSnapshots())
+        <= REQUESTED_FLUSH_HEAP_FRACTION * heapBytes;
+  }
+
   List<String> listViolations() {
     return getRestriction() == GrowthRestriction.NO_RESTRICTION
         ? List.of()
@@ -111,7 +134,14 @@ final class GrowthLimiter {
         || request.hasAppliedRetention()
         || request.getExpectedList().stream()
             .map(RegionVersion::getRegionId)
-            .allMatch(mergingRegionIds::contains);
+            .allMatch(mergingRegionIds::contains)
+        || (isRequestedFlush(request) && hasCapacityForRequestedFlush());
+  }
+
+  private boolean isRequestedFlush(CommitRequest request) {
+    return request.getReplacementsList().stream()
+        .map(RegionRecord::getTableId)
+        .allMatch(flushingTableIds::contains);
   }
 
   private boolean addsReferences(CommitRequest request) {

@@ -163,7 +163,8 @@ final class RegionAdmin {
 
   private CompletableFuture<Void> maintainRegions(
       long tableId, KeyRange range, boolean isCompaction) {
-    return new TableMaintenance(term, store, monitor, tableId, isCompaction).maintainRange(range);
+    return new TableMaintenance(term, store, monitor, growthLimiter, tableId, isCompaction)
+        .maintainRange(range);
   }
 
   private CompletableFuture<List<RegionRecord>> readRegions(long tableId) {

@@ -12,6 +12,10 @@ import java.util.function.Predicate;
  */
 final class SnapshotQuota {
   static final int HEAP_DIVISOR = 4;
+  private static final int TEMPORARY_RESERVE_DIVISOR = 4;
+
+  /** The snapshots' share of the heap, with the reserve for backups and restores. */
+  static final double MAX_HEAP_FRACTION = (1 + 1.0 / TEMPORARY_RESERVE_DIVISOR) / HEAP_DIVISOR;
 
   /**
    * What a snapshot counts for by itself. It bounds the number of snapshots, and so the size of
@@ -33,7 +37,7 @@ final class SnapshotQuota {
     maxBytes =
         Math.min(
             term.getSetting(MasterSettings.SNAPSHOT_MEMORY), term.getHeapBytes() / HEAP_DIVISOR);
-    temporaryReserveBytes = maxBytes / 4;
+    temporaryReserveBytes = maxBytes / TEMPORARY_RESERVE_DIVISOR;
   }
 
   static long estimateRegionBytes(RegionRecord record) {
@@ -46,6 +50,10 @@ final class SnapshotQuota {
         + snapshot.getSummary().getMemoryBytes();
   }
 
+  static long estimateTotalBytes(SnapshotIndex snapshots) {
+    return snapshots.getRecords().stream().mapToLong(SnapshotQuota::estimateSnapshotBytes).sum();
+  }
+
   static boolean isUndoCause(SnapshotSummary.Cause cause) {
     return cause == SnapshotSummary.Cause.DROP || cause == SnapshotSummary.Cause.ALTER;
   }
@@ -56,7 +64,7 @@ final class SnapshotQuota {
 
   /** Returns the bytes above the limit. It is negative while there is free capacity. */
   long computeExcessBytes() {
-    return sumBytes(_ -> true)
+    return estimateTotalBytes(snapshots)
         - Math.min(sumBytes(SnapshotQuota::isTemporaryCause), temporaryReserveBytes)
         - maxBytes;
   }

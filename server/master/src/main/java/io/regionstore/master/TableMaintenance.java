@@ -33,6 +33,7 @@ final class TableMaintenance {
   private final MasterTerm term;
   private final MetadataStore store;
   private final ServerMonitor monitor;
+  private final GrowthLimiter growthLimiter;
   private final long tableId;
   private final boolean isCompaction;
 
@@ -48,11 +49,13 @@ final class TableMaintenance {
       MasterTerm term,
       MetadataStore store,
       ServerMonitor monitor,
+      GrowthLimiter growthLimiter,
       long tableId,
       boolean isCompaction) {
     this.term = term;
     this.store = store;
     this.monitor = monitor;
+    this.growthLimiter = growthLimiter;
     this.tableId = tableId;
     this.isCompaction = isCompaction;
   }
@@ -60,7 +63,7 @@ final class TableMaintenance {
   /** Completes once the work is confirmed for every region that overlaps {@code range}. */
   CompletableFuture<Void> maintainRange(KeyRange range) {
     pendingRangesByStartKey.put(range.start(), range);
-    return runRound();
+    return growthLimiter.runRequestedFlush(tableId, this::runRound);
   }
 
   private CompletableFuture<Void> runRound() {
@@ -134,7 +137,8 @@ final class TableMaintenance {
         MaintainTableRequest.newBuilder()
             .setServerId(batch.getFirst().getOwnerId())
             .setTableId(tableId)
-            .setIsCompaction(isCompaction);
+            .setIsCompaction(isCompaction)
+            .setIsFlushAdmitted(growthLimiter.hasCapacityForRequestedFlush());
     batch.forEach(
         record ->
             request

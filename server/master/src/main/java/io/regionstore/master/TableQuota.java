@@ -47,16 +47,35 @@ final class TableQuota {
             .formatted(tableName, totalSize.heapBytes(), maxBytes));
   }
 
-  /** Throws {@code INVALID_ARGUMENT} if a snapshot of {@code tableId} would cause a restriction. */
+  /**
+   * Throws {@code INVALID_ARGUMENT} if a snapshot of {@code tableId} would cause a restriction, or
+   * exhaust the heap.
+   */
   void checkSnapshotCapacity(SnapshotSummary.Cause cause, long tableId) {
     RetainedSnapshots snapshots = RetainedSnapshots.of(state.getSnapshots());
     long newBytes =
         state.getTableRegions(tableId).stream().mapToLong(SnapshotQuota::estimateRegionBytes).sum();
     long excessBytes = snapshots.addSnapshot(cause, newBytes).computeExcessBytes(heapBytes);
-    long totalBytes = state.getTablesSize().heapBytes() + excessBytes;
-    long limitBytes = (long) (GrowthLimiter.SPLIT_HEAP_FRACTION * heapBytes);
+    long tableBytes = state.getTablesSize().heapBytes();
+    if (excessBytes > snapshots.computeExcessBytes(heapBytes)) {
+      checkSnapshotLimit(
+          cause, tableId, tableBytes + excessBytes, GrowthLimiter.SPLIT_HEAP_FRACTION);
+    }
+    // Requested flushes and replays can take the tables into the snapshots' share.
+    if (tableBytes > GrowthLimiter.FLUSH_HEAP_FRACTION * heapBytes) {
+      checkSnapshotLimit(
+          cause,
+          tableId,
+          tableBytes + SnapshotQuota.estimateTotalBytes(state.getSnapshots()) + newBytes,
+          GrowthLimiter.FLUSH_HEAP_FRACTION + SnapshotQuota.MAX_HEAP_FRACTION);
+    }
+  }
+
+  private void checkSnapshotLimit(
+      SnapshotSummary.Cause cause, long tableId, long totalBytes, double heapFraction) {
+    long limitBytes = (long) (heapFraction * heapBytes);
     checkArgument(
-        excessBytes <= snapshots.computeExcessBytes(heapBytes) || totalBytes <= limitBytes,
+        totalBytes <= limitBytes,
         ("with a snapshot of tableId=%d, the metadata would take %d bytes of the master's heap, and the limit is %d:"
                 + " compact a table, drop a snapshot, or raise the heap of every master%s")
             .formatted(

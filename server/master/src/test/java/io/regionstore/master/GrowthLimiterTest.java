@@ -8,7 +8,10 @@ import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RegionRecord;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GrowthLimiterTest {
   private final MetadataFixture metadata = new MetadataFixture();
@@ -37,6 +40,25 @@ class GrowthLimiterTest {
     fileAddition.setAppliedRetention(AppliedRetention.getDefaultInstance());
 
     assertThat(exhaustedLimiter.findCommitRestriction(fileAddition.build())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.74, 0, true", "0.76, 0, false", "0.74, 1, false"})
+  void admitsFlushOnlyOfRequestedTableAndWithinCapacity(
+      double heapFraction, long tableIdOffset, boolean isAdmissionExpected) {
+    long heapBytes = (long) (metadata.state.getTablesSize().heapBytes() / heapFraction);
+    var limiter = new GrowthLimiter(heapBytes, metadata.state);
+    var flush = new CompletableFuture<Void>();
+    var _ =
+        limiter.runRequestedFlush(
+            metadata.getFirstRegion().getTableId() + tableIdOffset, () -> flush);
+
+    assertThat(limiter.findCommitRestriction(fileAddition.build()).isEmpty())
+        .isEqualTo(isAdmissionExpected);
+
+    flush.complete(null);
+    assertThat(limiter.findCommitRestriction(fileAddition.build()))
+        .contains(GrowthRestriction.NO_FLUSHES);
   }
 
   @Test

@@ -48,6 +48,19 @@ class GrowthRestrictionTest {
   }
 
   @Test
+  void compactsTableWithUnflushedRowsWhileSnapshotShareIsFree() {
+    TestCluster cluster = startCluster(Map.of());
+    cluster.writeRows(ROW_COUNT / 2);
+    restartMasters(cluster, 0.65);
+    assertThat(cluster.check().getViolationsList()).singleElement().asString().contains("flushes");
+
+    cluster.compactTable();
+
+    assertThat(cluster.listRegions()).extracting(RegionSummary::getFileCount).containsExactly(1, 0);
+    cluster.assertRows(ROW_COUNT / 2);
+  }
+
+  @Test
   @Tag("expected-failure")
   void compactsTableWithUnflushedRows() {
     TestCluster cluster = startCluster(Map.of());

@@ -36,7 +36,7 @@ final class RangeMaintainer {
 
   CompletableFuture<MaintainTableResponse> maintainRanges(Flusher flusher, Compactor compactor) {
     CompletableFuture<List<Integer>> confirmedIndexes =
-        host.hasRestriction(GrowthRestriction.NO_FLUSHES)
+        host.hasRestriction(GrowthRestriction.NO_FLUSHES) && !request.getIsFlushAdmitted()
             ? maintainWithoutFlush(compactor)
             : flusher
                 .flushRegions(this::listAllOpenRegions)

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.client.BackupOptions;
 import io.regionstore.client.SnapshotInfo;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.master.MasterSettings;
 import io.regionstore.runtime.Futures;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,6 +89,49 @@ class MasterMemoryTest {
     script.assertRejected(script.admin.createSnapshot(TABLE, "excess"), "would exceed its limit");
 
     backUpAndRestore(script);
+  }
+
+  /** The tables take about 65% of the heap. */
+  @Test
+  void backsUpAndSnapshotsUnflushedRowsAboveFlushLimit() {
+    ScriptedCluster script = startCluster("master.max-heap-size", "30MiB");
+    script.await(createTable(script, "large", 4_000));
+    script.put("key", "in backup");
+    script.await(
+        script.createClient().getAsyncTable("large").put("key", FAMILY, "q", "in snapshot"));
+    restartMasters(script, "7500KiB");
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .contains("flushes");
+
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    script.await(script.admin.createSnapshot("large", "saved"));
+
+    restartMasters(script, "30MiB");
+    script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+    script.await(script.admin.cloneSnapshot("saved", "clone"));
+    assertThat(script.scanValues("restored")).containsExactly("in backup");
+    assertThat(script.scanValues("clone")).containsExactly("in snapshot");
+  }
+
+  /** The table takes about 72% of the heap, and its snapshot would take 23%. */
+  @Test
+  void rejectsSnapshotThatDoesNotFitBesideTables() {
+    ScriptedCluster script = startCluster("master.max-heap-size", "30MiB");
+    script.await(createTable(script, "large", 4_000));
+    restartMasters(script, "7000KiB");
+
+    script.assertRejected(script.admin.createSnapshot("large", "saved"), HEAP_ERROR);
+  }
+
+  private static void restartMasters(ScriptedCluster script, String heapSize) {
+    for (Node master : script.cluster.getNodes(Node.Role.MASTER)) {
+      master.getProcess().kill();
+      master.overrideSetting(MasterSettings.MAX_HEAP_SIZE, heapSize);
+      master.start();
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
   }
 
   private void backUpAndRestore(ScriptedCluster script) {
