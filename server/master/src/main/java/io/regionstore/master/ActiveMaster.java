@@ -182,8 +182,12 @@ final class ActiveMaster {
    */
   Duration getTimeoutExtension() {
     return monitor.getReplayPeriod().isBulkTakeoverActive()
-        ? term.getSetting(MasterSettings.FAILURE_TIMEOUT).multipliedBy(REPLAY_STALL_FACTOR - 1)
+        ? getRecoveryExtension()
         : Duration.ZERO;
+  }
+
+  private Duration getRecoveryExtension() {
+    return term.getSetting(MasterSettings.FAILURE_TIMEOUT).multipliedBy(REPLAY_STALL_FACTOR - 1);
   }
 
   /** Returns the reason why another process may be a better master, if there is one. */
@@ -199,7 +203,10 @@ final class ActiveMaster {
     if (recovery.isFenceBlockedByPartition(fileService.getLiveFileServerCount())) {
       return Optional.of("it cannot fence a log, and reaches fewer file servers than most servers");
     }
-    return monitor.areAllServersUnresponsive()
+    // After a restart, the only joined servers are incarnations that no longer exist.
+    Duration extension =
+        monitor.isClusterStarting() ? getRecoveryExtension() : getTimeoutExtension();
+    return monitor.areAllServersUnresponsive(extension)
         ? Optional.of("it reaches no region server")
         : Optional.empty();
   }

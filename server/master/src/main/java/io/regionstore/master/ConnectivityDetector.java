@@ -17,13 +17,18 @@ final class ConnectivityDetector {
 
   private static final Duration MAX_OWN_OUTAGE = Duration.ofSeconds(2);
 
+  /** Below the 2 s after which a server reports its probe, which waits for the same writes. */
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofSeconds(1);
+
   private final MasterTerm term;
+  private final MetadataStore store;
   private final OutageProbe coordinationProbe;
   private final AgeTracker isolationAges = new AgeTracker();
   private Set<Long> isolatedIds = Set.of();
 
-  ConnectivityDetector(MasterTerm term) {
+  ConnectivityDetector(MasterTerm term, MetadataStore store) {
     this.term = term;
+    this.store = store;
     coordinationProbe = new OutageProbe(term.getLoop());
   }
 
@@ -42,6 +47,7 @@ final class ConnectivityDetector {
         servers.stream().filter(server -> !server.isDisconnected).toList();
     boolean isOutageShared =
         coordinationProbe.hasOutageLongerThan(MAX_OWN_OUTAGE)
+            || store.getCommitDelay().compareTo(MAX_COMMIT_DELAY) > 0
             || connectedServers.isEmpty()
             || 2 * countProcesses(connectedServers) < countProcesses(servers) - 1;
     List<Long> serverIds =

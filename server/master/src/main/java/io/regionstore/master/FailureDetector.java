@@ -130,9 +130,13 @@ final class FailureDetector {
     return peer != null && isHealthy(peer);
   }
 
-  /** Returns whether there are joined peers, and each has been unresponsive for the timeout. */
-  boolean areAllUnresponsive() {
-    long minTimeoutNanos = computeMinTimeoutNanos();
+  /**
+   * Returns whether there are joined peers, and each has been unresponsive for the timeout plus
+   * {@code timeoutExtension}.
+   */
+  boolean areAllUnresponsive(Duration timeoutExtension) {
+    long minTimeoutNanos =
+        Math.max(computeMinTimeoutNanos(), timeoutNanos + timeoutExtension.toNanos());
     return countProcesses(peer -> peer.isJoined) > 0
         && countProcesses(peer -> peer.isJoined && getUnresponsiveNanos(peer) <= minTimeoutNanos)
             == 0;

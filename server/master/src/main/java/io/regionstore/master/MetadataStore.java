@@ -149,6 +149,12 @@ final class MetadataStore implements MetadataCommitter {
             term.getNowNanos() - startNanosByOperationId.sequencedValues().getFirst());
   }
 
+  /** As {@link #getStallDuration}, but a write's age includes its time in the queue. */
+  Duration getCommitDelay() {
+    long writeNanos = writingBatch == null ? 0 : term.getNowNanos() - writingBatch.enqueueNanos;
+    return Duration.ofNanos(Math.max(writeNanos, getStallDuration().toNanos()));
+  }
+
   private CompletableFuture<Void> trackOperation(CompletableFuture<Void> operation) {
     long operationId = ++lastOperationId;
     startNanosByOperationId.put(operationId, term.getNowNanos());
@@ -157,7 +163,7 @@ final class MetadataStore implements MetadataCommitter {
 
   private void enqueueChanges(List<RowChange> changes) {
     if (queuedBatches.isEmpty() || queuedBatches.getLast().sizeBytes > MAX_BATCH_BYTES) {
-      queuedBatches.addLast(new Batch());
+      queuedBatches.addLast(new Batch(term.getNowNanos()));
     }
     Batch batch = queuedBatches.getLast();
     batch.changes.addAll(changes);
@@ -190,6 +196,11 @@ final class MetadataStore implements MetadataCommitter {
   private static final class Batch {
     final List<RowChange> changes = new ArrayList<>();
     final CompletableFuture<Void> durable = new CompletableFuture<>();
+    final long enqueueNanos;
     long sizeBytes;
+
+    Batch(long enqueueNanos) {
+      this.enqueueNanos = enqueueNanos;
+    }
   }
 }

@@ -54,6 +54,19 @@ final class Reconciler {
   void start() {
     store.addListener(this::processChanges);
     monitor.addReportListener(this::processReport);
+    if (state.getOwnerIds().stream().anyMatch(this::hasSeveralUnclaimedBatches)) {
+      monitor.getReplayPeriod().recordBulkTakeover();
+    }
+  }
+
+  /** Returns whether an earlier term has left {@code ownerId} in the middle of a bulk takeover. */
+  private boolean hasSeveralUnclaimedBatches(long ownerId) {
+    return needsSeveralBatches(
+        state.getOwnedRegions(ownerId).stream().filter(Reconciler::awaitsClaim).toList());
+  }
+
+  private static boolean awaitsClaim(RegionRecord record) {
+    return needsReplay(record) && !RecordTransitions.isOpenedByOwner(record);
   }
 
   /** Makes one attempt to have the owners of {@code records}, which are durable, serve them. */
@@ -90,6 +103,10 @@ final class Reconciler {
     CompletableFuture<?> opening =
         request.getRecordsCount() == 0 ? Futures.completedVoid() : sendOpenRequest(request.build());
     return opening.thenCompose(_ -> openInBatches(records.subList(batch.size(), records.size())));
+  }
+
+  static boolean needsSeveralBatches(Collection<RegionRecord> records) {
+    return selectFirstBatch(records).size() < records.size();
   }
 
   static List<RegionRecord> selectFirstBatch(Collection<RegionRecord> records) {
@@ -135,6 +152,9 @@ final class Reconciler {
         unservedAgesByServerId.remove(change.oldRow().getServer().getServerId());
       } else if (change.isAssignment() && !change.oldRow().hasRegion()) {
         createdRecords.add(change.newRow().getRegion());
+      } else if (awaitsClaim(change.oldRow().getRegion())
+          && !awaitsClaim(change.newRow().getRegion())) {
+        monitor.getReplayPeriod().recordClaim();
       }
     }
     term.runInBackground(openRegions(createdRecords), "opening regions");

@@ -32,6 +32,16 @@ final class ReplayPeriod {
   /** Records that the regions of a dead server need several takeovers. */
   void recordBulkTakeover() {
     lastBulkTakeoverNanos = getNowNanos.getAsLong();
+    recordTakeover();
+  }
+
+  /**
+   * Records that a new owner has claimed a recovered region. A bulk takeover lasts while they do.
+   */
+  void recordClaim() {
+    if (isBulkTakeoverActive()) {
+      recordBulkTakeover();
+    }
   }
 
   boolean isBulkTakeoverActive() {

@@ -105,7 +105,7 @@ final class ServerMonitor {
     heartbeatTimeout = failureTimeout.multipliedBy(2);
     detector = new FailureDetector(heartbeatInterval, failureTimeout, term.getNowNanos());
     lastJoinNanos = term.getNowNanos();
-    connectivity = new ConnectivityDetector(term);
+    connectivity = new ConnectivityDetector(term, store);
     replayPeriod = new ReplayPeriod(term::getNowNanos);
   }
 
@@ -254,8 +254,14 @@ final class ServerMonitor {
     return lastJoinNanos;
   }
 
-  boolean areAllServersUnresponsive() {
-    return detector.areAllUnresponsive();
+  boolean areAllServersUnresponsive(Duration timeoutExtension) {
+    return detector.areAllUnresponsive(timeoutExtension);
+  }
+
+  /** Returns whether servers have registered in this term, and no heartbeat has succeeded yet. */
+  boolean isClusterStarting() {
+    return sessionsById.values().stream().noneMatch(session -> session.hasResponded)
+        && sessionsById.values().stream().anyMatch(session -> !session.isFromEarlierTerm);
   }
 
   /**

@@ -34,6 +34,9 @@ final class ServerRecovery {
   /** How long the opening of priority regions may delay the takeover of the others. */
   private static final Duration PRIORITY_OPEN_TIMEOUT = Duration.ofSeconds(3);
 
+  /** How long the opening of one batch may delay the next takeover from the same server. */
+  private static final Duration BATCH_OPEN_TIMEOUT = Duration.ofSeconds(5);
+
   private static final Duration MIN_FENCE_TIMEOUT = Duration.ofSeconds(10);
 
   /** A process probes five file servers a second, so its count of live ones lags by this each. */
@@ -118,6 +121,9 @@ final class ServerRecovery {
   /** Steps 1 to 5, unless they are in progress. */
   private void recoverServer(long serverId) {
     if (startNanosByServerId.putIfAbsent(serverId, term.getNowNanos()) == null) {
+      if (Reconciler.needsSeveralBatches(state.getOwnedRegions(serverId))) {
+        monitor.getReplayPeriod().recordBulkTakeover();
+      }
       term.runInBackground(
           revokeServer(serverId)
               .thenCompose(_ -> fenceLog(serverId))
@@ -127,44 +133,46 @@ final class ServerRecovery {
     }
   }
 
-  /**
-   * Steps 3 to 5. Priority regions open first, or their claims would queue behind the takeovers.
-   */
+  /** Steps 3 to 5. */
   private CompletableFuture<Void> reassignRegions(long serverId) {
-    if (state.getOwnedRegions(serverId).isEmpty()) {
-      return Futures.completedVoid();
-    }
-    return chooseNewOwners(serverId)
-        .thenCompose(
-            newOwnerIds ->
-                priorities.needsPriorityTakeover(serverId)
-                    ? commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ true)
-                        .thenCompose(this::awaitPriorityOpening)
-                    : commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ false)
-                        .thenAccept(this::requestOpening))
-        .thenCompose(_ -> priorityOpenings)
-        .thenCompose(_ -> reassignRemainingRegions(serverId));
+    return reassignRemainingRegions(serverId, /* hadSplits= */ false, /* wasPriorityOnly= */ false);
   }
 
   private CompletableFuture<Void> awaitPriorityOpening(List<RegionRecord> records) {
     CompletableFuture<Void> opening =
-        Futures.awaitEnd(
-                term.retryFor(PRIORITY_OPEN_TIMEOUT, () -> reconciler.openRegions(records)))
-            .acceptEither(Futures.sleep(term.getLoop(), PRIORITY_OPEN_TIMEOUT), _ -> {});
+        awaitEndOrTimeout(
+            term.retryFor(PRIORITY_OPEN_TIMEOUT, () -> reconciler.openRegions(records)),
+            PRIORITY_OPEN_TIMEOUT);
     priorityOpenings = CompletableFuture.allOf(priorityOpenings, opening);
     return opening;
   }
 
-  /** Steps 3 to 5, for one batch of regions after another. */
-  private CompletableFuture<Void> reassignRemainingRegions(long serverId) {
+  /**
+   * Steps 3 to 5, for one batch of regions after another. Priority regions get at most every second
+   * takeover to themselves, because a batch serves only once all of its claims are committed.
+   */
+  private CompletableFuture<Void> reassignRemainingRegions(
+      long serverId, boolean hadSplits, boolean wasPriorityOnly) {
     if (state.getOwnedRegions(serverId).isEmpty()) {
       return Futures.completedVoid();
     }
     return chooseNewOwners(serverId)
         .thenCompose(
-            newOwnerIds -> commitTakeover(serverId, newOwnerIds, /* isPriorityOnly= */ false))
-        .thenAccept(this::requestOpening)
-        .thenCompose(_ -> reassignRemainingRegions(serverId));
+            newOwnerIds -> {
+              boolean isPriorityOnly =
+                  !wasPriorityOnly && priorities.needsPriorityTakeover(serverId, hadSplits);
+              return commitTakeover(serverId, newOwnerIds, isPriorityOnly)
+                  .thenCompose(
+                      records ->
+                          isPriorityOnly
+                              ? awaitPriorityOpening(records)
+                              : requestOpening(serverId, records))
+                  .thenCompose(_ -> priorityOpenings)
+                  .thenCompose(
+                      _ ->
+                          reassignRemainingRegions(
+                              serverId, hadSplits || isPriorityOnly, isPriorityOnly));
+            });
   }
 
   /** Step 1. Without its row, the incarnation can commit nothing. */
@@ -226,9 +234,21 @@ final class ServerRecovery {
         .thenApply(_ -> records);
   }
 
-  /** Step 5. Each new owner replays the log in its {@code RegionOpener}. */
-  private void requestOpening(List<RegionRecord> records) {
-    term.runInBackground(reconciler.openRegions(records), "opening regions");
+  /**
+   * Step 5. Each new owner replays the log in its {@code RegionOpener}. Completes when the next
+   * takeover from {@code serverId} may start. An earlier one would delay every claim of this batch.
+   */
+  private CompletableFuture<Void> requestOpening(long serverId, List<RegionRecord> records) {
+    CompletableFuture<Void> opening = reconciler.openRegions(records);
+    term.runInBackground(opening, "opening regions");
+    return state.getOwnedRegions(serverId).isEmpty()
+        ? Futures.completedVoid()
+        : awaitEndOrTimeout(opening, BATCH_OPEN_TIMEOUT);
+  }
+
+  private CompletableFuture<Void> awaitEndOrTimeout(
+      CompletableFuture<Void> opening, Duration timeout) {
+    return Futures.awaitEnd(opening).acceptEither(Futures.sleep(term.getLoop(), timeout), _ -> {});
   }
 
   private Duration getUnservedDuration(RegionRecord record) {

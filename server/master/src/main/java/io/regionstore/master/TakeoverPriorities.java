@@ -3,7 +3,6 @@ package io.regionstore.master;
 import io.regionstore.metadata.RecentRegionIds;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SplitInTransition;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,12 +30,13 @@ final class TakeoverPriorities {
   }
 
   /**
-   * Returns whether {@code ownerId} has splitting regions, and too many others for one takeover.
+   * Returns whether {@code ownerId} has splitting regions, and too many others for one takeover. If
+   * it {@code hadSplits}, located regions count too, since a split may lack a journal record.
    */
-  boolean needsPriorityTakeover(long ownerId) {
-    Collection<RegionRecord> ownedRecords = state.getOwnedRegions(ownerId);
-    return Reconciler.selectFirstBatch(ownedRecords).size() < ownedRecords.size()
-        && streamOwnedRecords(ownerId, splitRegionIds).findAny().isPresent();
+  boolean needsPriorityTakeover(long ownerId, boolean hadSplits) {
+    return Reconciler.needsSeveralBatches(state.getOwnedRegions(ownerId))
+        && (streamOwnedRecords(ownerId, splitRegionIds).findAny().isPresent()
+            || (hadSplits && streamOwnedRecords(ownerId, locatedRegionIds).findAny().isPresent()));
   }
 
   /** Returns the regions of the next takeover from {@code ownerId}. */

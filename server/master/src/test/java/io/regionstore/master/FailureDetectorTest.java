@@ -98,9 +98,9 @@ class FailureDetectorTest {
     runRounds(5, _ -> true, _ -> false);
     assertThat(runRounds(20, _ -> false, peerId -> peerId == 0)).isEmpty();
     runRounds(33, _ -> true, _ -> false);
-    assertThat(detector.areAllUnresponsive()).isFalse();
+    assertThat(detector.areAllUnresponsive(Duration.ZERO)).isFalse();
     runRounds(1, _ -> true, _ -> false);
-    assertThat(detector.areAllUnresponsive()).isTrue();
+    assertThat(detector.areAllUnresponsive(Duration.ZERO)).isTrue();
   }
 
   @Test
@@ -114,7 +114,7 @@ class FailureDetectorTest {
   void waitsTenTimesAsLongWhenAllAreUnresponsive() {
     addPeers(5);
     assertThat(runRounds(100, _ -> true, _ -> false)).isEmpty();
-    assertThat(detector.areAllUnresponsive()).isTrue();
+    assertThat(detector.areAllUnresponsive(Duration.ZERO)).isTrue();
     assertThat(runRounds(1, _ -> true, _ -> false)).hasSize(5);
   }
 
