@@ -93,11 +93,19 @@ final class GrowthLimiter {
     return Futures.invoke(flush).whenComplete((_, _) -> flushingTableIds.remove(tableId));
   }
 
-  /** A requested flush may use the part of the snapshots' share that no snapshot occupies. */
-  boolean hasCapacityForRequestedFlush() {
-    return state.getTablesSize().heapBytes()
-            + SnapshotQuota.estimateTotalBytes(state.getSnapshots())
-        <= REQUESTED_FLUSH_HEAP_FRACTION * heapBytes;
+  /**
+   * A requested flush may use the part of the snapshots' share that no snapshot occupies. A table
+   * that is too large for a backup leaves that part to the others.
+   */
+  boolean hasCapacityForRequestedFlush(long tableId) {
+    if (getRestriction() != GrowthRestriction.NO_FLUSHES) {
+      return true;
+    }
+    long totalBytes =
+        state.getTablesSize().heapBytes() + SnapshotQuota.estimateTotalBytes(state.getSnapshots());
+    return totalBytes <= REQUESTED_FLUSH_HEAP_FRACTION * heapBytes
+        && SnapshotQuota.estimateCopyBytes(state.getTableRegions(tableId))
+            <= SnapshotQuota.MAX_HEAP_FRACTION * heapBytes;
   }
 
   List<String> listViolations() {
@@ -135,13 +143,15 @@ final class GrowthLimiter {
         || request.getExpectedList().stream()
             .map(RegionVersion::getRegionId)
             .allMatch(mergingRegionIds::contains)
-        || (isRequestedFlush(request) && hasCapacityForRequestedFlush());
+        || isAdmittedRequestedFlush(request);
   }
 
-  private boolean isRequestedFlush(CommitRequest request) {
+  private boolean isAdmittedRequestedFlush(CommitRequest request) {
     return request.getReplacementsList().stream()
         .map(RegionRecord::getTableId)
-        .allMatch(flushingTableIds::contains);
+        .distinct()
+        .allMatch(
+            tableId -> flushingTableIds.contains(tableId) && hasCapacityForRequestedFlush(tableId));
   }
 
   private boolean addsReferences(CommitRequest request) {

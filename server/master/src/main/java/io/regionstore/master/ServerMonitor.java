@@ -258,10 +258,10 @@ final class ServerMonitor {
     return detector.areAllUnresponsive(timeoutExtension);
   }
 
-  /** Returns whether servers have registered in this term, and no heartbeat has succeeded yet. */
+  /** Returns whether a server has yet to join, and no heartbeat of this term has succeeded. */
   boolean isClusterStarting() {
     return sessionsById.values().stream().noneMatch(session -> session.hasResponded)
-        && sessionsById.values().stream().anyMatch(session -> !session.isFromEarlierTerm);
+        && sessionsById.values().stream().anyMatch(session -> !mayBeServing(session));
   }
 
   /**

@@ -44,6 +44,10 @@ final class SnapshotQuota {
     return REGION_OVERHEAD_BYTES + record.getSerializedSize();
   }
 
+  static long estimateCopyBytes(Collection<RegionRecord> records) {
+    return records.stream().mapToLong(SnapshotQuota::estimateRegionBytes).sum();
+  }
+
   static long estimateSnapshotBytes(SnapshotRecord snapshot) {
     return SNAPSHOT_OVERHEAD_BYTES
         + snapshot.getSerializedSize()

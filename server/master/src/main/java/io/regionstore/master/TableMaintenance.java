@@ -138,7 +138,7 @@ final class TableMaintenance {
             .setServerId(batch.getFirst().getOwnerId())
             .setTableId(tableId)
             .setIsCompaction(isCompaction)
-            .setIsFlushAdmitted(growthLimiter.hasCapacityForRequestedFlush());
+            .setIsFlushAdmitted(growthLimiter.hasCapacityForRequestedFlush(tableId));
     batch.forEach(
         record ->
             request

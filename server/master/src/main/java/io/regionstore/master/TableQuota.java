@@ -53,8 +53,7 @@ final class TableQuota {
    */
   void checkSnapshotCapacity(SnapshotSummary.Cause cause, long tableId) {
     RetainedSnapshots snapshots = RetainedSnapshots.of(state.getSnapshots());
-    long newBytes =
-        state.getTableRegions(tableId).stream().mapToLong(SnapshotQuota::estimateRegionBytes).sum();
+    long newBytes = SnapshotQuota.estimateCopyBytes(state.getTableRegions(tableId));
     long excessBytes = snapshots.addSnapshot(cause, newBytes).computeExcessBytes(heapBytes);
     long tableBytes = state.getTablesSize().heapBytes();
     if (excessBytes > snapshots.computeExcessBytes(heapBytes)) {

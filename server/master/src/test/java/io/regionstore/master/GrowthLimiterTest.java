@@ -62,6 +62,21 @@ class GrowthLimiterTest {
   }
 
   @Test
+  void rejectsRequestedFlushOfTableThatIsTooLargeForBackup() {
+    RegionRecord.Builder record = metadata.getFirstRegion().toBuilder();
+    record.addFilesBuilder().setFileId(2).setLowerBound(ByteString.copyFrom(new byte[4_000]));
+    metadata.putRegion(record.build());
+    CommitRequest flush =
+        metadata.createRequest(record.build(), List.of(MetadataFixture.flush(record.build(), 1)));
+    var limiter =
+        new GrowthLimiter(
+            (long) (metadata.state.getTablesSize().heapBytes() / 0.65), metadata.state);
+    var _ = limiter.runRequestedFlush(record.getTableId(), CompletableFuture::new);
+
+    assertThat(limiter.findCommitRestriction(flush)).contains(GrowthRestriction.NO_FLUSHES);
+  }
+
+  @Test
   void restrictsSplitsAboveLimitOnAllSplitKeys() {
     var limiter = new GrowthLimiter(1L << 40, metadata.state);
     int keyBytes = 1 << 20;
