@@ -61,3 +61,26 @@ Tables that grow beside a large undo snapshot are restricted earlier until it ex
 
 **Tests.** `EffectiveHeapTest`, `GrowthLimiterTest` and `GrowthRestrictionTest`. With the fixes removed and the nine mutations applied, 13 of their cases failed. No test covers the metadata region's sizes,
 or the rewrite of range-deleted rows under a restriction. `GrowthRestrictionTest.compactsTableWithUnflushedRows` is an expected failure.
+
+## No backup above 60%
+
+Snapshots, backups and requested compactions need a flush, so they failed although the snapshots' quarter of the heap was free.
+
+**Fix.** While such a request runs, the master admits its table's flushes until tables and snapshots take 75%, which they may also take while writes are accepted.
+The tables can then occupy a part of the snapshots' share, so a new snapshot is checked against the total.
+
+**Failed attempt.** At first every table got that capacity. With `-Xmx256m`, one `table flush` of 16,000 regions with keys of 4 KB used all of it, and so left none for a backup of another table.
+A table that is too large for a backup now gets none. In the next run, that flush stopped at 60%, and a backup, a snapshot and a compaction of a small table with an unflushed row succeeded.
+
+**Cost.** Above 60%, a snapshot or backup of a flushed table is now rejected if the total would exceed 91.25%.
+
+**Remains.** Above 75%, and for a table whose snapshot exceeds 31.25%, the requests still fail. A snapshot is a second copy of the records in the heap, so the latter has no backup at any load.
+
+**Tests.** `MasterMemoryTest.backsUpAndSnapshotsUnflushedRowsAboveFlushLimit` and `rejectsSnapshotThatDoesNotFitBesideTables`, `GrowthRestrictionTest.compactsTableWithUnflushedRowsWhileSnapshotShareIsFree`
+and `GrowthLimiterTest.rejectsRequestedFlushOfTableThatIsTooLargeForBackup` failed without their changes.
+
+## Commits in flight
+
+A model's reading suggested that they are not bounded in bytes. `PendingRequestLimiter` bounds them to 1/64 of the heap plus one request, and the transport bounds partial requests.
+Masters with `-Xmx256m` reached the restriction of writes without a failover in two runs: 164 flushes of 1,000 regions, and 66 flushes of 150 regions with keys of 4 KB on 12 shards,
+with the masters paused for 2.5 s of every 4.5 s under a failure timeout of 10 s. Their last full collections left at most 158 MB. A single commit of 30 MiB was not tried.

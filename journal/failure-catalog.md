@@ -23,7 +23,7 @@ them found a bug.
 | HBASE-13811 | The flushed position runs ahead | `ScriptedRaceTest#writeDuringAFlushSurvivesACrash` * |
 | BookKeeper 2614 | A replica misses the fence | `RandomFaultTest#keepsEveryAcknowledgedAppend`, `FencingTest#rejectsLateCreateOfFileThatWasFencedWhileUnknown` |
 | BOOKKEEPER-500 | A restart forgets the fence | `FencingTest#keepsFenceAcrossPowerLoss`, `FencingTest#keepsFenceAcrossLossOfTheDisk` |
-| HBASE-5100 | A rollback reopens a moved region | `ScriptedRaceTest#moveWaitsForTheRollbackOfASplit` * |
+| HBASE-5100 | A rollback reopens a moved region | `ScriptedRaceTest#moveWaitsForTheRollbackOfASplit` *, `ScriptedRaceTest#moveWaitsUntilLiveOwnerHasRolledBackItsSplit` |
 | HBASE-3946 | A new master opens a split parent | `ScriptedRaceTest#newMasterNeitherOpensNorLocatesARecordedParent` * |
 | HBASE-13895 | The owner aborts during a move | `ClusterSimulationTest#keepsInvariantsWhenProcessStopsAtAnyFailpoint` |
 | TiKV 1682 | A read runs long after its admission | `ScriptedScenarioTest#aPausedOwnerReturnsNoOverwrittenValue`, `ClusterSimulationTest#servesNoStaleReadFromDeposedServer` |

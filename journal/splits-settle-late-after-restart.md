@@ -50,3 +50,31 @@ A takeover before the end of the load would commit without the reference counts 
 `ActivationTest.servesSplittingRangeWithin30SecondsAlthoughOtherRecordsLoadSlowly` is an expected failure.
 
 **Tests.** The other three tests of `ActivationTest`, `WarmupTest.waitsUntilItsProcessIsReady` and `ClusterReplicaTest.hasTheSchemasOfItsFirstSnapshotWhileTheLocationsLoad` failed without their changes.
+
+## False failures on a busy machine
+
+A model restarted one copy of a killed cluster with 726,605 references, using the tester's client. It had 4 CPUs, in some runs shared with four busy loops.
+
+| observation | cause | fix |
+| --- | --- | --- |
+| The master resigned 1.1 s after its activation, because it "reaches no region server" | Only the incarnations from before the restart counted as joined. Two had been rejected and removed, and the third had not responded yet | Before the first successful heartbeat, and from the death of a server with several batches, it waits five timeouts |
+| A healthy server was declared dead, because it "cannot call the coordinators or the master" | By a reading of the code, its probe waited for the master's own queue of writes | A write or read barrier that has waited for 1 s counts as the master's outage |
+| The first batch served 14 s after its takeover, and five ranges were late | Its claims queued behind all later takeovers. Those ranges had missed the priority takeover | A batch waits for the previous one. Ranges that are looked up meanwhile get their own takeover |
+| Found by reading: the standby's longer timeout could end while claims still saturated the master, and a successor had none | It depended on the time of the last takeover | Claims renew it, and a new term derives it from the unclaimed records |
+
+| code | busy loops | splitting ranges served after | all regions after | false failures |
+| --- | --- | --- | --- | --- |
+| Before | no | 19.6 to 36.4 s | 61 s | none |
+| Before | yes | 31.6 to 36.2 s | over 120 s | a server |
+| Without the first fix | no | 18.8 to 20.2 s | 55 s | none |
+| Without the first fix | yes | 36.9 to 46.6 s | 92 s | the master |
+| All fixes, two runs | yes | 31.6 to 36.1 s | 94 and 106 s | none |
+
+**Wrong guess.** The collector's log showed 740 MB after mixed collections, but only 469 MB were live, and no full collection caused a failure.
+
+**Cost.** The replays of one log's batches overlap only after 5 s. A master that is cut off from all servers in these phases resigns after 5 s instead of 1 s.
+A server that is really isolated is not declared dead while the master's writes wait for over 1 s.
+
+**Remains.** With the busy loops, the master is active only after 23 to 27 s, so the wait for the load still exceeds the promise.
+
+**Tests.** Six cases of `BulkTakeoverTest` and two of `ConnectivityDetectorTest` failed without the fixes. Their other cases check that real failures are still detected.
