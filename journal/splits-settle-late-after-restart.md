@@ -76,5 +76,7 @@ A model restarted one copy of a killed cluster with 726,605 references, using th
 A server that is really isolated is not declared dead while the master's writes wait for over 1 s.
 
 **Remains.** With the busy loops, the master is active only after 23 to 27 s, so the wait for the load still exceeds the promise.
+The tester's script also still failed its one run with all fixes, on 4 CPUs with 770,091 references and no false failure. The master was active after 21 s, and one of 32 ranges was late, at 31.7 s.
+That is when a first bulk batch opened, so the range probably had no journal record, and its lookup arrived after the priority takeover. Serving each group of claims separately was not tried.
 
 **Tests.** Six cases of `BulkTakeoverTest` and two of `ConnectivityDetectorTest` failed without the fixes. Their other cases check that real failures are still detected.
