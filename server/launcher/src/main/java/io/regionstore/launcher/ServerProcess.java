@@ -2,6 +2,7 @@ package io.regionstore.launcher;
 
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.gateway.GatewaySettings;
+import io.regionstore.master.Master;
 import io.regionstore.monitoring.CertificateCheckedService;
 import io.regionstore.monitoring.Monitoring;
 import io.regionstore.monitoring.node.NodeServices;
@@ -94,6 +95,8 @@ public final class ServerProcess {
       regionServer.setCertificateCheck(() -> !checkedService.hasInvalidCertificate());
     } else if (accessControl.isPresent() && service instanceof FileServer fileServer) {
       fileServer.setCertificateCheck(() -> !checkedService.hasInvalidCertificate());
+    } else if (accessControl.isPresent() && service instanceof Master master) {
+      master.setCertificateCheck(() -> !checkedService.hasInvalidCertificate());
     }
     if (configuration.role() != Role.COORDINATOR && configuration.role() != Role.GATEWAY) {
       Futures.handleOutcome(

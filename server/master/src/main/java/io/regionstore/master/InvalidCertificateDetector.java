@@ -2,7 +2,6 @@ package io.regionstore.master;
 
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.ServerDirectory;
-import io.regionstore.fileservice.wire.ServerStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -11,11 +10,12 @@ import java.util.function.Supplier;
  * Finds the servers that own regions which only open connections reach, because their certificates
  * are invalid. A move may need a new connection too, so such a server is fenced. It keeps its
  * regions while no server with a valid certificate can take them, which includes the time in which
- * a file server's certificate is invalid: a replay needs new connections.
+ * too few file servers accept the new connections that a replay needs. The same conditions apply to
+ * the term of a master whose own certificate is invalid.
  */
 final class InvalidCertificateDetector {
   /** Certificates that were issued together expire within this time, and no region then moves. */
-  private static final Duration INVALIDITY_TIMEOUT = Duration.ofSeconds(6);
+  static final Duration INVALIDITY_TIMEOUT = Duration.ofSeconds(6);
 
   private final AgeTracker invalidityAges = new AgeTracker();
   private Supplier<List<RemoteServer>> fileServers = List::of;
@@ -31,6 +31,26 @@ final class InvalidCertificateDetector {
     return validServers.isEmpty() ? servers : validServers;
   }
 
+  /**
+   * Returns whether a process without open connections could reach one of {@code healthyServers},
+   * and two replicas of each file.
+   */
+  static boolean canTakeOver(List<ServerSession> healthyServers, List<RemoteServer> fileServers) {
+    if (healthyServers.stream().allMatch(server -> server.hasInvalidCertificate)) {
+      return false;
+    }
+    // The processes of one machine share a certificate.
+    return fileServers.stream().noneMatch(RemoteServer::hasInvalidCertificate)
+        || fileServers.stream()
+                .filter(
+                    it ->
+                        it.hasInvalidCertificate() || !(it.isOperational() || it.isDeclaredLost()))
+                .map(RemoteServer::getFailureDomain)
+                .distinct()
+                .count()
+            == 1;
+  }
+
   /** Returns the ids of the {@code servers} whose regions {@code healthyServers} must take over. */
   List<Long> detectFailures(
       List<ServerSession> servers,
@@ -39,10 +59,7 @@ final class InvalidCertificateDetector {
       long nowNanos) {
     boolean hasTarget =
         servers.stream().anyMatch(server -> server.hasInvalidCertificate)
-            && healthyServers.stream().anyMatch(server -> !server.hasInvalidCertificate)
-            && fileServers.get().stream()
-                .flatMap(server -> server.getStatus().stream())
-                .noneMatch(ServerStatus::getHasInvalidCertificate);
+            && canTakeOver(healthyServers, fileServers.get());
     List<Long> serverIds =
         servers.stream()
             .filter(server -> hasTarget && server.hasInvalidCertificate)

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A standby's probes of the leader of one term. The leader has failed when it refuses a probe's
  * connection, or is unresponsive while the file servers respond: a standby that is itself cut off
- * would depose a healthy leader and then fail to activate.
+ * would depose a healthy leader and then fail to activate. A standby with an invalid certificate
+ * cannot open connections, so it counts only a refusal. Any other also succeeds a leader that
+ * requests it.
  */
 final class LeaderWatch {
   /** A master is busiest just after its activation, and is then most easily taken for dead. */
@@ -38,6 +40,8 @@ final class LeaderWatch {
     void handleRejection();
 
     Duration getResponseTimeout();
+
+    boolean hasValidCertificate();
 
     boolean isStopped();
   }
@@ -57,6 +61,7 @@ final class LeaderWatch {
   private boolean isResponseDue;
   private boolean isUnresponsive;
   private boolean hasRejectedProbe;
+  private boolean needsSuccessor;
 
   /** Exists while the leader is suspect: from its first missed probe until its next response. */
   private @Nullable FailoverProbes failoverProbes;
@@ -97,7 +102,7 @@ final class LeaderWatch {
       return;
     }
     isUnresponsive |= !detector.detectFailures(loop.getMonotonicNanos()).isEmpty();
-    if (isResponseDue) {
+    if (isResponseDue || needsSuccessor) {
       startFailoverProbes().probeFileServers();
       reportIfFailed();
     }
@@ -124,6 +129,7 @@ final class LeaderWatch {
         clusterInfo.toBuilder()
             .clearUnresponsiveMillisByServerId()
             .clearTimeoutExtensionMillis()
+            .clearNeedsSuccessor()
             .build(),
         isActive && activeResponseCount >= STABLE_TERM_DURATION.dividedBy(probeInterval));
     if (isUnresponsive || !detector.getTimeout().equals(listener.getResponseTimeout())) {
@@ -136,7 +142,8 @@ final class LeaderWatch {
     }
     isResponseDue = false;
     isUnresponsive = false;
-    if (failoverProbes != null) {
+    needsSuccessor = clusterInfo.getNeedsSuccessor() && listener.hasValidCertificate();
+    if (failoverProbes != null && !needsSuccessor) {
       failoverProbes.stop();
       failoverProbes = null;
     }
@@ -171,7 +178,10 @@ final class LeaderWatch {
 
   private boolean hasLeaderFailed() {
     return hasRejectedProbe
-        || (isUnresponsive && failoverProbes != null && failoverProbes.canReachFileServers());
+        || ((isUnresponsive || needsSuccessor)
+            && listener.hasValidCertificate()
+            && failoverProbes != null
+            && failoverProbes.canReachFileServers());
   }
 
   /** Returns the running probes, if there are any. */

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -163,6 +164,11 @@ public final class Master implements Service {
       names.addAll(master.clock.listAwaitedProcessNames());
     }
     return names;
+  }
+
+  /** Makes the election consider {@code hasValidCertificate}. May be called from any thread. */
+  public void setCertificateCheck(BooleanSupplier hasValidCertificate) {
+    election.setCertificateCheck(hasValidCertificate);
   }
 
   /** Returns the address of the active master, which may be this one. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,8 @@ final class MasterElection {
   private long lastWatchedNanos;
   private long lastResignationNanos;
   private long lastRegistryReadNanos;
+  private long lastValidCertificateNanos;
+  private volatile BooleanSupplier hasValidCertificate = () -> true;
   private Consumer<ActiveMaster> activationListener = _ -> {};
 
   /** What the last activation waited for at its end. A gap between terms would reset the alert. */
@@ -113,6 +116,7 @@ final class MasterElection {
     probeInterval = context.settings().get(MasterSettings.HEARTBEAT_INTERVAL);
     failureTimeout = context.settings().get(MasterSettings.FAILURE_TIMEOUT);
     lastWatchedNanos = loop.getMonotonicNanos() - failureTimeout.toNanos();
+    lastValidCertificateNanos = loop.getMonotonicNanos();
     lastResignationNanos = loop.getMonotonicNanos() - RESIGNATION_COOLDOWN.toNanos();
   }
 
@@ -129,6 +133,10 @@ final class MasterElection {
       case Active(var master) -> master.term.end("the process is stopping");
       case Standby _, Claiming _, Stopped _ -> {}
     }
+  }
+
+  void setCertificateCheck(BooleanSupplier hasValidCertificate) {
+    this.hasValidCertificate = hasValidCertificate;
   }
 
   void setActivationListener(Consumer<ActiveMaster> listener) {
@@ -178,10 +186,18 @@ final class MasterElection {
       return Futures.fail(ErrorCode.NOT_FOUND, context.name() + " holds no term");
     }
     lastWatchedNanos = loop.getMonotonicNanos();
+    if (hasValidCertificate.getAsBoolean()) {
+      lastValidCertificateNanos = lastWatchedNanos;
+    }
     ClusterInfo.Builder response = getClusterInfo().toBuilder();
     if (role instanceof Active(var master)) {
       response.putAllUnresponsiveMillisByServerId(master.monitor.getUnresponsiveMillisByServerId());
       response.setTimeoutExtensionMillis((int) master.getTimeoutExtension().toMillis());
+      response.setNeedsSuccessor(
+          hasElapsed(lastValidCertificateNanos, InvalidCertificateDetector.INVALIDITY_TIMEOUT)
+              && InvalidCertificateDetector.canTakeOver(
+                  master.monitor.listAssignableServers(),
+                  master.fileService.getDirectory().getServers()));
     }
     return completedFuture(response.build());
   }
@@ -365,6 +381,11 @@ final class MasterElection {
     @Override
     public Duration getResponseTimeout() {
       return failureTimeout.multipliedBy(1L << timeoutDoublings);
+    }
+
+    @Override
+    public boolean hasValidCertificate() {
+      return hasValidCertificate.getAsBoolean();
     }
 
     @Override

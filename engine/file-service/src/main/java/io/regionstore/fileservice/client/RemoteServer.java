@@ -115,8 +115,13 @@ public final class RemoteServer {
     return status != null && !FileRecords.hasFailedDisk(status);
   }
 
+  /** Returns whether the server responds, but only on connections that are already open. */
+  public boolean hasInvalidCertificate() {
+    return status != null && status.getHasInvalidCertificate();
+  }
+
   /** Returns whether the server is declared lost, and has not been operational since. */
-  boolean isDeclaredLost() {
+  public boolean isDeclaredLost() {
     return isDeclaredLost;
   }
 

@@ -277,8 +277,8 @@ public final class FileRepairer {
               holders.size() == 1 ? 2 : FileRecords.REPLICA_COUNT,
               targets.size() + maxNewTargetCount);
       for (int count = targets.size(); count < targetCount; count++) {
-        directory
-            .chooseServers(FileKind.STORE_FILE, 1, targets, createTargetOrder())
+        directory.chooseServers(FileKind.STORE_FILE, 1, targets, createTargetOrder()).stream()
+            .filter(status -> !status.getHasInvalidCertificate())
             .forEach(status -> targets.add(directory.getServer(status.getServerName())));
       }
     }
@@ -288,6 +288,10 @@ public final class FileRepairer {
      * attempts at that must not list one server after another.
      */
     private int computeMaxNewTargetCount(ReplicaInventory inventory) {
+      if (!holders.isEmpty() && holders.stream().allMatch(RemoteServer::hasInvalidCertificate)) {
+        // No target could open a connection to a source.
+        return 0;
+      }
       if (file.getSealedLength() == 0 || holders.stream().anyMatch(RemoteServer::isResponsive)) {
         return FileRecords.REPLICA_COUNT;
       }
@@ -307,7 +311,8 @@ public final class FileRepairer {
           directory
               .getCopysets()
               .findCompletions(targets.stream().map(RemoteServer::getName).toList());
-      return Comparator.comparing(this::hasFailedCopy)
+      return Comparator.comparing(RemoteServer::hasInvalidCertificate)
+          .thenComparing(this::hasFailedCopy)
           .thenComparing(this::isBusy)
           .thenComparing(server -> isBusy(server) || !completingNames.contains(server.getName()))
           .thenComparingInt(mover::getIncomingCopyCount)
@@ -338,6 +343,9 @@ public final class FileRepairer {
     }
 
     private boolean canStay(RemoteServer server) {
+      if (server.hasInvalidCertificate()) {
+        return false;
+      }
       if (!server.isResponsive()) {
         // A file with one copy does not wait for a server that may only be restarting.
         boolean hasSingleCopy = holders.size() == 1 && file.getSealedLength() > 0;

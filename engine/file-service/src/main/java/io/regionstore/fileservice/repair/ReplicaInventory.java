@@ -214,7 +214,7 @@ final class ReplicaInventory {
   /** Returns the servers that keep replicas, in name order. */
   List<RebalancePlanner.Server> summarizeServers() {
     return inventories.values().stream()
-        .filter(inventory -> !inventory.getStatus().getIsDecommissioning())
+        .filter(inventory -> keepsReplicas(inventory.getStatus()))
         .map(
             inventory ->
                 new RebalancePlanner.Server(
@@ -284,6 +284,9 @@ final class ReplicaInventory {
     if (inventory.getStatus().getIsDecommissioning()) {
       return "is decommissioning";
     }
+    if (inventory.getStatus().getHasInvalidCertificate()) {
+      return "has an invalid certificate";
+    }
     if (!file.hasSealedLength() && hasLostDisk(location)) {
       return "has lost its disk";
     }
@@ -316,11 +319,15 @@ final class ReplicaInventory {
       return isMisplaced(file);
     }
     return findHolders(fileId, file).stream()
-            .filter(it -> !it.getIsDecommissioning())
+            .filter(ReplicaInventory::keepsReplicas)
             .map(ServerStatus::getFailureDomain)
             .distinct()
             .count()
         < FileRecords.REPLICA_COUNT;
+  }
+
+  private static boolean keepsReplicas(ServerStatus server) {
+    return !server.getIsDecommissioning() && !server.getHasInvalidCertificate();
   }
 
   private boolean isMisplaced(FileRecord file) {

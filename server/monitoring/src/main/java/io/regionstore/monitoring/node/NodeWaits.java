@@ -71,7 +71,8 @@ public final class NodeWaits {
       effect = "no region server accepts new connections";
     } else if (listHeartbeats(liveness, NodeRole.FILE_SERVER).stream()
         .anyMatch(NodeHeartbeat::getHasInvalidCertificate)) {
-      effect = "no regions are taken over while a file server's certificate is not valid";
+      effect =
+          "no regions are taken over while a file server's certificate is not valid, unless all in the other failure domains accept connections";
     } else {
       return List.of();
     }

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.coordination.StoredMessages;
+import io.regionstore.protocol.MasterRecord;
+import io.regionstore.simulation.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Region servers that keep their open connections, but whose certificates have expired. */
+/** Servers that keep their open connections, but whose certificates have expired. */
 class InvalidCertificateTest extends NodeClusterFixture {
   private static final String TABLE = "table";
   private static final List<String> SERVER_NAMES = List.of("region-server-1", "region-server-2");
@@ -90,6 +95,45 @@ class InvalidCertificateTest extends NodeClusterFixture {
     runForSeconds(15);
     assertThat(getOwnerName()).isEqualTo(otherName);
     assertRowIsReadable();
+  }
+
+  @Test
+  void replacesMasterAndRegionServerOfOneMachine() {
+    String masterName = readMasterRecord().getName();
+    invalidCertificateNames.addAll(List.of(masterName, ownerName, "file-server-1"));
+
+    runForSeconds(20);
+
+    MasterRecord successor = readMasterRecord();
+    assertThat(successor.getName()).isNotEqualTo(masterName);
+    assertThat(getOwnerName()).isEqualTo(otherName);
+
+    // The former master cannot open a connection to its successor.
+    simulation
+        .getNetwork()
+        .partition(
+            Simulation.getDefaultAddress(masterName),
+            Simulation.getDefaultAddress(successor.getName()));
+    runForSeconds(60);
+    assertThat(readMasterRecord()).isEqualTo(successor);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"master", "region-server", "file-server"})
+  void masterKeepsTermIfNoSuccessorCouldServe(String roleName) {
+    MasterRecord master = readMasterRecord();
+    invalidCertificateNames.addAll(List.of(master.getName(), roleName + "-1", roleName + "-2"));
+
+    runForSeconds(60);
+
+    assertThat(readMasterRecord()).isEqualTo(master);
+  }
+
+  private MasterRecord readMasterRecord() {
+    return StoredMessages.parse(
+        MasterRecord.parser(),
+        simulation.getCoordination().read("/master").orElseThrow().value(),
+        "/master");
   }
 
   private String getOwnerName() {

@@ -112,6 +112,7 @@ abstract class NodeClusterFixture {
         };
     if (service instanceof Master master) {
       mastersByName.put(nodeName, master);
+      master.setCertificateCheck(() -> !invalidCertificateNames.contains(nodeName));
     }
     if (service instanceof RegionServer server) {
       server.setCertificateCheck(() -> !invalidCertificateNames.contains(nodeName));
