@@ -24,8 +24,20 @@ It registers again, and is the last choice. If no region server has a valid cert
 **Regression.** A third independent model tester renewed one region server's certificate, and let all others expire. The master fenced the other region servers, but the renewed one
 could not connect to the file servers to replay their logs, so 6 of 9 regions stayed offline. File servers now report an invalid certificate in their status. While one does, no server is fenced, and `check` reports it.
 
-**Remaining.** An active master with an expired certificate keeps its term, and repair does not replace the replicas of such a file server. Both are not ready.
-
 **Test.** `InvalidCertificateTest`.
 
 A later change made the certificate check call itself without TLS, so no such cluster of real processes started. A model's rerun of unrelated scripts showed it. The check is now installed only with TLS.
+
+## One machine's certificate stopped all administration
+
+**Found by** a model's reading of the code. On real processes, the certificate of the active master, one region server and one of four file servers expired.
+`table create` and `check` then failed, and so did reads of that server's regions.
+
+**Cause.** Open connections hid the expiry from the standby and from repair. One invalid file server also prevented every fence, although a machine's processes share their certificate.
+
+**Fix.** After 6 s the master requests a successor, and only a standby with a valid certificate complies. One with an invalid certificate deposes no master for being unresponsive, since it cannot connect to a new one.
+Invalid file servers count as a lost machine if they are in one failure domain and all others work. Repair does not count their replicas, and replaces them.
+
+**Cost.** A failover, and a copy of the file server's data. Writers with open connections still place new files on it, which repair then moves.
+
+**Tests.** `InvalidCertificateTest#replacesMasterAndRegionServerOfOneMachine` and `InvalidCertificateRepairTest`.
