@@ -36,6 +36,8 @@ A copy that precedes that write, or that an earlier version made, lacks the valu
 **Messages advised `declare-lost`**, which the manual forbids here. `check` omits it for a server that reports older coordinators (`NodeWaitsTest`).
 A master cannot tell why a server is absent, so its messages refer to that server's `/health/ready` first.
 
+**`check` said only "no serving owner"** when the minimum length refused a seal, as a model's reading showed. It now adds the owner's last failure of a fence or an opening (`CoordinatorRollbackTest.checkNamesSegmentThatPreventsRecovery`).
+
 ## A copy after which no file server reached the coordinators
 
 A model's reading of the fix left this as a known issue. On real processes, with the file servers partitioned from the coordinators since the copy, `count` gave 1,100 of 10,100 rows, and `check` was ok.

@@ -157,7 +157,8 @@ final class ConsistencyChecker {
   private Snapshot takeSnapshot() {
     return new Snapshot(
         states.stream().map(MetadataState::prepareCopy).toList(),
-        recovery.listUnservedRegions(MAX_SETTLING_TIME));
+        recovery.listUnservedRegions(MAX_SETTLING_TIME),
+        recovery.describeLastFailures());
   }
 
   /** The work that is linear in regions and files runs in the background. */
@@ -174,11 +175,15 @@ final class ConsistencyChecker {
             findViolations(state, state.getTables().stream().map(TableRecord::getSchema).toList()));
     violations.addAll(findViolations(copies.getLast(), List.of(MetadataRegion.SCHEMA)));
     for (RegionRecord region : snapshot.unservedRegions()) {
+      String cause = snapshot.failuresByOwnerId().get(region.getOwnerId());
       violations.add(
           describe(
               "SINGLE_OWNER",
               region,
-              "has had no serving owner for over " + MAX_SETTLING_TIME.toSeconds() + " s"));
+              "has had no serving owner for over "
+                  + MAX_SETTLING_TIME.toSeconds()
+                  + " s"
+                  + (cause == null ? "" : "; " + cause)));
     }
     var findings = new ArrayList<Finding>();
     violations.forEach(violation -> findings.add(new Finding(() -> violation, _ -> true)));
@@ -318,7 +323,9 @@ final class ConsistencyChecker {
   }
 
   private record Snapshot(
-      List<Supplier<MetadataState>> states, List<RegionRecord> unservedRegions) {}
+      List<Supplier<MetadataState>> states,
+      List<RegionRecord> unservedRegions,
+      Map<Long, String> failuresByOwnerId) {}
 
   /** A violation, if {@code isViolatedIn} holds for one of the current states. */
   private record Finding(Supplier<String> message, Predicate<MetadataState> isViolatedIn) {}

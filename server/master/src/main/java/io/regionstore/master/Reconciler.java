@@ -43,6 +43,9 @@ final class Reconciler {
   /** For each server, the regions that it owned and did not serve at its last report. */
   private final Map<Long, AgeTracker> unservedAgesByServerId = new HashMap<>();
 
+  /** For each server, its last failure to open regions, until it serves all that it owns. */
+  private final Map<Long, String> openFailuresByServerId = new HashMap<>();
+
   Reconciler(MasterTerm term, MetadataStore store, ServerMonitor monitor, LogService logService) {
     this.term = term;
     this.store = store;
@@ -128,6 +131,10 @@ final class Reconciler {
     return ages == null ? Duration.ZERO : ages.getAge(record.getRegionId(), term.getNowNanos());
   }
 
+  Map<Long, String> getOpenFailuresByServerId() {
+    return Map.copyOf(openFailuresByServerId);
+  }
+
   private CompletableFuture<Empty> sendOpenRequest(OpenRegionsRequest request) {
     Supplier<CompletableFuture<Empty>> call =
         () ->
@@ -139,6 +146,12 @@ final class Reconciler {
             : call.get();
     return opening.whenComplete(
         (response, failure) -> {
+          if (failure != null && state.findServer(request.getServerId()) != null) {
+            openFailuresByServerId.put(
+                request.getServerId(),
+                "the owner last failed to open regions with: "
+                    + Futures.unwrap(failure).getMessage());
+          }
           if (failure != null && Futures.isTransient(failure)) {
             monitor.requestReport(request.getServerId());
           }
@@ -150,6 +163,7 @@ final class Reconciler {
     for (RowChange change : changes) {
       if (change.oldRow().hasServer()) {
         unservedAgesByServerId.remove(change.oldRow().getServer().getServerId());
+        openFailuresByServerId.remove(change.oldRow().getServer().getServerId());
       } else if (change.isAssignment() && !change.oldRow().hasRegion()) {
         createdRecords.add(change.newRow().getRegion());
       } else if (awaitsClaim(change.oldRow().getRegion())
@@ -170,6 +184,9 @@ final class Reconciler {
         state.getOwnedRegions(server.getId()).stream()
             .filter(record -> !monitor.isServed(record))
             .toList();
+    if (unservedRecords.isEmpty()) {
+      openFailuresByServerId.remove(server.getId());
+    }
     if (unservedRecords.stream().anyMatch(Reconciler::needsReplay)) {
       monitor.getReplayPeriod().recordRunningReplay();
     }

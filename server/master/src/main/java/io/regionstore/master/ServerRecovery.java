@@ -52,6 +52,7 @@ final class ServerRecovery {
   private final TakeoverPriorities priorities;
   private final Map<Long, Long> startNanosByServerId = new HashMap<>();
   private final Map<Long, Long> fenceStartNanosByLogId = new HashMap<>();
+  private final Map<Long, String> fenceFailuresByLogId = new HashMap<>();
 
   /** Completes when the priority regions of every dead server so far serve, or have timed out. */
   private CompletableFuture<Void> priorityOpenings = Futures.completedVoid();
@@ -95,6 +96,13 @@ final class ServerRecovery {
         .flatMap(ownerId -> state.getOwnedRegions(ownerId).stream())
         .filter(record -> getUnservedDuration(record).compareTo(minDuration) > 0)
         .toList();
+  }
+
+  /** Describes, by owner id, the last failure to fence its log or to open regions on it. */
+  Map<Long, String> describeLastFailures() {
+    var failuresByOwnerId = new HashMap<>(reconciler.getOpenFailuresByServerId());
+    failuresByOwnerId.putAll(fenceFailuresByLogId);
+    return failuresByOwnerId;
   }
 
   /**
@@ -194,6 +202,7 @@ final class ServerRecovery {
         .thenRun(
             () -> {
               fenceStartNanosByLogId.remove(logId);
+              fenceFailuresByLogId.remove(logId);
               monitor.recordFence(logId);
             })
         .exceptionallyCompose(
@@ -202,6 +211,10 @@ final class ServerRecovery {
                 return failedFuture(failure);
               }
               LOGGER.warn("cannot fence logId={}: {}", logId, Futures.unwrap(failure).toString());
+              fenceFailuresByLogId.put(
+                  logId,
+                  "the fence of logId=%d failed: %s"
+                      .formatted(logId, Futures.unwrap(failure).getMessage()));
               return Futures.sleep(term.getLoop(), FENCE_RETRY_DELAY)
                   .thenCompose(_ -> fenceLog(logId));
             });

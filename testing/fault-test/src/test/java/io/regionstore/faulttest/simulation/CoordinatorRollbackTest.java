@@ -8,6 +8,8 @@ import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import io.regionstore.coordination.StoredMessages;
+import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.simulation.SimulatedCoordination;
 import io.regionstore.simulation.Simulation;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +126,34 @@ class CoordinatorRollbackTest {
     assertThat(
             script.simulation.awaitFailure(script.table.scanToList(Scan.ALL), OBSERVATION_PERIOD))
         .isInstanceOf(RequestRefusedException.class);
+  }
+
+  @Test
+  void checkNamesSegmentThatPreventsRecovery() {
+    script = createClusterWithLargeSegments();
+    script.put("first", "value");
+    script.simulation.runFor(Duration.ofSeconds(1));
+    // As after an override: the used segments are shorter than their records require.
+    var records = new TreeMap<>(script.simulation.getCoordination().takeSnapshot());
+    records.replaceAll(
+        (path, stored) -> {
+          if (!path.startsWith("/file-service/files/")) {
+            return stored;
+          }
+          FileRecord file = StoredMessages.parse(FileRecord.parser(), stored.value(), path);
+          return new VersionedRecord(
+              file.toBuilder().setMinLength(file.getMinLength() << 20).build().toByteArray(),
+              stored.version());
+        });
+    script.simulation.getCoordination().restoreSnapshot(records);
+
+    script.findOwner("first").getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .contains("no serving owner", "cannot seal fileId=", "They were deleted or lost");
   }
 
   @ParameterizedTest
