@@ -17,7 +17,8 @@ Members publish what they have rejected, and `DivergenceEvidence` retires the da
 
 **Remains.** A diverged tree that is consistent with its own log can still reach an empty follower in a snapshot. No known disk fault produces such a tree now, but 0.2.0 could.
 If a diverged member was the last leader under 0.2.0, the other members' logs have its digests, and their loads fail. All data then stays in place until one of them is declared lost.
-Neither case was run.
+In two runs of the first case, the healthy member had rejected the leader before the empty one started. For 15 s the empty member did not serve, and the healthy one kept its data.
+No rule guarantees that. The second case was not run.
 
 **Tests.** `VerifiedDatabaseTest#rejectsALogWithAGapBeforeANewEpoch`, `#rejectsAnOlderSnapshotThatTheLogCannotComplete` and `#logsNoProposalOfADivergedLeader`;
 `CoordinatorDiskFaultTest#retiresOnlyTheDivergedMember` and `#replacesALogThatIsDamagedBeforeASyncedRecord`.

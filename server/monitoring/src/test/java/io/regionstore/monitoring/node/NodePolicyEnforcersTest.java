@@ -9,6 +9,7 @@ import io.regionstore.protocol.NodeRole;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.SimulatedProcess;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class NodePolicyEnforcersTest extends NodeClusterFixture {
@@ -63,6 +64,25 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
             .registerProcess());
 
     assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void waitsForUnconfirmedProcessWithNameOfAnother() {
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+    SimulatedProcess duplicate = simulation.startProcess("duplicate");
+    NodeIdentity identity =
+        NodeIdentity.newBuilder()
+            .setName("region-server-2")
+            .setRole(NodeRole.REGION_SERVER)
+            .setAddress(duplicate.getAddress().toString())
+            .build();
+    await(new NodePolicyEnforcers(duplicate.getContext(), identity).registerProcess());
+
+    assertThatThrownBy(
+            () ->
+                assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[region-server-2]"))
+        .isInstanceOf(AssertionError.class);
   }
 
   private void awaitVersion(long policyVersion) {
