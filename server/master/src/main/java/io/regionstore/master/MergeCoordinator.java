@@ -114,28 +114,33 @@ final class MergeCoordinator {
         && Collections.disjoint(busyServerIds, ownerIds)) {
       busyServerIds.addAll(ownerIds);
       term.runInBackground(
-          Futures.invoke(() -> attemptMerge(pair))
+          Futures.invoke(() -> attemptMerge(pair, /* isAutomatic= */ true))
               .whenComplete((_, _) -> ownerIds.forEach(busyServerIds::remove)),
           "merging " + pair);
     }
   }
 
   private CompletableFuture<Void> attemptRequestedMerge(RegionPair pair) {
-    return growthLimiter.runRequestedMerge(pair, () -> attemptMerge(pair));
+    return growthLimiter.runRequestedMerge(
+        pair, () -> attemptMerge(pair, /* isAutomatic= */ false));
   }
 
-  private CompletableFuture<Void> attemptMerge(RegionPair pair) {
+  private CompletableFuture<Void> attemptMerge(RegionPair pair, boolean isAutomatic) {
     long serverId = selectServerId(pair);
     RegionRecord other = pair.lower().getOwnerId() == serverId ? pair.upper() : pair.lower();
-    MergeRegionsRequest request =
+    MergeRegionsRequest.Builder request =
         MergeRegionsRequest.newBuilder()
             .setFirstRegionId(pair.lower().getRegionId())
-            .setSecondRegionId(pair.upper().getRegionId())
-            .build();
+            .setSecondRegionId(pair.upper().getRegionId());
+    if (isAutomatic) {
+      request.setExpectedBoundary(pair.upper().getStartBoundary());
+    }
     return balancer
         .moveForMerge(other, serverId)
         .thenCompose(
-            _ -> monitor.callServer(serverId, ClusterMethods.MERGE_HOSTED, request, MERGE_TIMEOUT))
+            _ ->
+                monitor.callServer(
+                    serverId, ClusterMethods.MERGE_HOSTED, request.build(), MERGE_TIMEOUT))
         .thenRun(() -> monitor.requestReport(serverId));
   }
 

@@ -153,9 +153,7 @@ public final class RegionServer implements Service {
         ClusterMethods.SPLIT_AT_KEY,
         (host, request) -> replyEmpty(host.splitAtKey(request.getTableId(), request.getKey())));
     serveOnHost(
-        ClusterMethods.MERGE_HOSTED,
-        (host, request) ->
-            replyEmpty(host.mergeRegions(request.getFirstRegionId(), request.getSecondRegionId())));
+        ClusterMethods.MERGE_HOSTED, (host, request) -> replyEmpty(host.mergeRegions(request)));
     transport.serve(
         ClusterMethods.MAINTAIN_TABLE,
         request -> getHost(request.getServerId()).maintainTable(request));

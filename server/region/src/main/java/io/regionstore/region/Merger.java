@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.runtime.ErrorCode;
@@ -9,6 +10,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +32,12 @@ final class Merger {
   private static final int MAX_FLUSH_COUNT = 3;
 
   /** One merge. {@code startLsn} was the end of the log when it began. */
-  private record Merge(Region lower, Region upper, long startLsn, Job job) {
+  private record Merge(
+      Region lower,
+      Region upper,
+      @Nullable RegionBoundary expectedBoundary,
+      long startLsn,
+      Job job) {
     List<Region> listParents() {
       return List.of(lower, upper);
     }
@@ -60,9 +67,13 @@ final class Merger {
     return tracker;
   }
 
-  /** Merges two online regions, and keeps them out of any other transition meanwhile. */
-  CompletableFuture<Void> mergeRegions(Region lower, Region upper) {
-    var merge = new Merge(lower, upper, host.log().getLastLsn(), new Job());
+  /**
+   * Merges two online regions, and keeps them out of any other transition meanwhile. Rolls back if
+   * {@code expectedBoundary} is given and differs from the boundary between them.
+   */
+  CompletableFuture<Void> mergeRegions(
+      Region lower, Region upper, @Nullable RegionBoundary expectedBoundary) {
+    var merge = new Merge(lower, upper, expectedBoundary, host.log().getLastLsn(), new Job());
     merge.listParents().forEach(parent -> parent.beginTransition(RegionState.MERGING, merge.job));
     return merge.job.endWith(
         Futures.invoke(() -> runMerge(merge))
@@ -83,6 +94,11 @@ final class Merger {
 
   /** Steps 3 to 6. No other commit is in flight, so the parents' file lists are final. */
   private CompletableFuture<Void> replaceParents(Merge merge) {
+    // A requested split may have protected the boundary since the master planned the merge.
+    if (merge.expectedBoundary != null
+        && !merge.expectedBoundary.equals(merge.upper.getRecord().getStartBoundary())) {
+      throw createRollbackError(merge);
+    }
     takeParentsOffline(merge);
     return commitRecord(merge, buildRecord(merge))
         .thenAccept(record -> openMergedRegion(merge, record));

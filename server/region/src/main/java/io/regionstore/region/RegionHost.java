@@ -22,6 +22,7 @@ import io.regionstore.protocol.HandOverRequest;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MaintainTableRequest;
 import io.regionstore.protocol.MaintainTableResponse;
+import io.regionstore.protocol.MergeRegionsRequest;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.RegionBoundary;
@@ -256,7 +257,9 @@ public final class RegionHost {
   }
 
   /** Merges two regions. Fails with {@code UNAVAILABLE} while either is in another transition. */
-  public CompletableFuture<Void> mergeRegions(long lowerRegionId, long upperRegionId) {
+  public CompletableFuture<Void> mergeRegions(MergeRegionsRequest request) {
+    long lowerRegionId = request.getFirstRegionId();
+    long upperRegionId = request.getSecondRegionId();
     Region lower = host.regions().findById(lowerRegionId);
     Region upper = host.regions().findById(upperRegionId);
     return lower != null
@@ -264,7 +267,8 @@ public final class RegionHost {
             && lower.isOnline()
             && upper.isOnline()
             && host.isRunning()
-        ? merger.mergeRegions(lower, upper)
+        ? merger.mergeRegions(
+            lower, upper, request.hasExpectedBoundary() ? request.getExpectedBoundary() : null)
         : Futures.fail(
             ErrorCode.UNAVAILABLE,
             "regions %d and %d are not both online here".formatted(lowerRegionId, upperRegionId));

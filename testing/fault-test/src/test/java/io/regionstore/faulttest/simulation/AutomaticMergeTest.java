@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.simulation.NetworkRule;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +65,27 @@ class AutomaticMergeTest {
     assertThat(script.listRegions())
         .map(RegionInfo::startKey)
         .containsExactly(new byte[0], boundary);
+  }
+
+  @Test
+  void keepsBoundaryThatIsRequestedAfterItsMergeWasPlanned() {
+    script.splitAt("m");
+    script.moveRegion("m", script.findOtherServer(script.findOwner("a")));
+    NetworkRule delayedMoves =
+        script
+            .simulation
+            .getNetwork()
+            .delayMessages(
+                NetworkRule.matchRequests(ClusterMethods.PREFETCH_REGIONS), Duration.ofMillis(300));
+    for (int count = 0; count < 5_000 && delayedMoves.getMatchCount() == 0; count++) {
+      script.simulation.runFor(Duration.ofMillis(10));
+    }
+    assertThat(delayedMoves.getMatchCount()).isPositive();
+
+    script.splitAt("m");
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(script.listRegions()).hasSize(2);
   }
 
   @ParameterizedTest
