@@ -28,7 +28,8 @@ public interface ReadContext {
 
   /**
    * Forbids reads to return a row as an earlier attempt saw it, which they otherwise do after a
-   * costly filter. A request that writes depending on what it reads must call this first.
+   * costly filter. A request that writes depending on what it reads must call this first in each
+   * attempt. Its reads must share one row and filter, and can throw {@link RowChangedException}.
    */
   void requireCurrentRows();
 

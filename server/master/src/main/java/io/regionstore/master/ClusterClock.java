@@ -165,6 +165,7 @@ final class ClusterClock {
         .addAllFormerTimeLagsMicros(times.formerTimeLagsMicros());
     if (isConfirmed()) {
       heartbeat.setMaxClockOffsetMicros(offsetMicros + uncertaintyMicros + maxMonotonicLeadMicros);
+      heartbeat.setStepHistory(pendingSteps.computeHistory(times.nowMicros()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.ClockStepHistory;
 import io.regionstore.protocol.ClusterTimes;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -159,17 +160,42 @@ final class PendingClockSteps {
    * Adds {@code elapsedMicros} to each age, and removes the steps that reach {@code delayMicros}.
    */
   void advanceAges(long elapsedMicros, long delayMicros) {
-    for (List<ClockStep> steps :
-        List.of(
-            stableTimeSteps,
-            erasureTimeSteps,
-            stepsWithoutSuspends,
-            formerTimelines.getSteps(),
-            laterTimelines.getSteps())) {
+    for (List<ClockStep> steps : getStepLists()) {
       steps.replaceAll(
           step -> step.toBuilder().setAgeMicros(step.getAgeMicros() + elapsedMicros).build());
       steps.removeIf(step -> step.getAgeMicros() >= delayMicros);
     }
+  }
+
+  /** Dates the steps by their ages. An age can only be too low, so a time can only be too late. */
+  ClockStepHistory computeHistory(long clusterTimeMicros) {
+    ClockStepHistory.Builder history = ClockStepHistory.newBuilder();
+    getStepLists().stream()
+        .flatMap(List::stream)
+        .mapToLong(step -> clusterTimeMicros - step.getAgeMicros())
+        .max()
+        .ifPresent(history::setLastStepTimeMicros);
+    if (stableTimeSteps.stream()
+        .allMatch(step -> step.getIncludesDowntime() && step.getSizeMicros() > 0)) {
+      long timeMicros = computeStableTimeMicros(clusterTimeMicros);
+      for (ClockStep step : stableTimeSteps) {
+        timeMicros += step.getSizeMicros();
+        history
+            .addDowntimesBuilder()
+            .setSizeMicros(step.getSizeMicros())
+            .setEndTimeMicros(timeMicros - step.getAgeMicros());
+      }
+    }
+    return history.build();
+  }
+
+  private List<List<ClockStep>> getStepLists() {
+    return List.of(
+        stableTimeSteps,
+        erasureTimeSteps,
+        stepsWithoutSuspends,
+        formerTimelines.getSteps(),
+        laterTimelines.getSteps());
   }
 
   ClockSteps toMessage() {

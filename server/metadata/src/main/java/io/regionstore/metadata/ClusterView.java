@@ -1,6 +1,7 @@
 package io.regionstore.metadata;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ClockStepHistory;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.MemtableUsage;
@@ -34,6 +35,11 @@ public interface ClusterView {
   /** Returns how far an assigned timestamp can be behind. */
   default long getMaxTimeLagMicros() {
     return 0;
+  }
+
+  /** Returns when the pending steps occurred, including those before this process started. */
+  default ClockStepHistory getStepHistory() {
+    return ClockStepHistory.getDefaultInstance();
   }
 
   /** Returns the cluster time from which it has advanced without a step. */

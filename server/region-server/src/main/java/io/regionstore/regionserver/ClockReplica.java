@@ -1,5 +1,6 @@
 package io.regionstore.regionserver;
 
+import io.regionstore.protocol.ClockStepHistory;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
 import java.util.List;
@@ -24,6 +25,7 @@ final class ClockReplica {
   private List<Long> formerTimeLagsMicros = List.of();
   private long lastStepOffsetMicros;
   private long lastStepTimeMicros;
+  private ClockStepHistory masterStepHistory = ClockStepHistory.getDefaultInstance();
   private long lastMasterTerm;
   private long lastSequence;
   private long maxStableLagMicros;
@@ -65,6 +67,17 @@ final class ClockReplica {
     return lastStepTimeMicros;
   }
 
+  /**
+   * Returns the master's history, with the lower of two upper bounds on the time of the last step.
+   * The master counts a failover as a step, and this process counts its own start.
+   */
+  ClockStepHistory getStepHistory() {
+    return masterStepHistory.hasLastStepTimeMicros()
+            && masterStepHistory.getLastStepTimeMicros() <= lastStepTimeMicros
+        ? masterStepHistory
+        : masterStepHistory.toBuilder().setLastStepTimeMicros(lastStepTimeMicros).build();
+  }
+
   void applyHeartbeat(HeartbeatRequest heartbeat) {
     if (heartbeat.getClusterTimeMicros() == 0
         || (heartbeat.getMasterTerm() == lastMasterTerm
@@ -90,6 +103,7 @@ final class ClockReplica {
         Math.max(
             Math.max(offsetMicros, stableOffsetMicros),
             heartbeat.getLatestTimeMicros() + delayMicros - nowMicros);
+    masterStepHistory = heartbeat.getStepHistory();
     jumpMicros = heartbeat.getJumpMicros();
     formerTimeLagsMicros = List.copyOf(heartbeat.getFormerTimeLagsMicrosList());
     if (ClusterTimes.isStep(offsetMicros - lastStepOffsetMicros)) {

@@ -3,6 +3,7 @@ package io.regionstore.regionserver;
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.ClusterMap;
 import io.regionstore.metadata.ClusterView;
+import io.regionstore.protocol.ClockStepHistory;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.ClusterTimes;
@@ -169,6 +170,11 @@ final class ClusterReplica implements ClusterView {
   @Override
   public MemtableUsage getMemtableUsage() {
     return memtableUsage;
+  }
+
+  @Override
+  public ClockStepHistory getStepHistory() {
+    return clock.getStepHistory();
   }
 
   @Override

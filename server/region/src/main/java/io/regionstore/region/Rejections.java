@@ -31,7 +31,7 @@ final class Rejections {
 
   static final Rejection RANGE_LOCKED =
       OFFLINE.toBuilder()
-          .setMessage("a range delete of the key is in progress")
+          .setMessage("a conditional write or a range delete of the key is in progress")
           .setIsRangeLocked(true)
           .build();
 

@@ -14,9 +14,12 @@ import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.UpdateResponse;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.RowChangedException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves conditional and read-modify-write operations.
@@ -65,20 +68,31 @@ final class UpdateHandler {
   private CompletableFuture<UpdateResponse> scheduleUpdate(
       UpdateRequest request, RequestTrace trace) {
     byte[] key = request.getKey().toByteArray();
-    return runner.runScheduled(
-        trace,
-        request.getSerializedSize() >= DataMethods.LARGE_WRITE_BYTES,
-        request::getSerializedSize,
-        rejection -> createResponse().setRejection(rejection).build(),
-        context -> attemptUpdate(request, key, context));
+    var lock = new RowLock(request.getKey(), host.environment().getEventLoop());
+    return runner
+        .runScheduled(
+            trace,
+            request.getSerializedSize() >= DataMethods.LARGE_WRITE_BYTES,
+            request::getSerializedSize,
+            rejection -> createResponse().setRejection(rejection).build(),
+            context -> {
+              CompletableFuture<UpdateResponse> response =
+                  attemptUpdate(request, key, lock, context);
+              if (response != null) {
+                lock.releaseLock(); // Later requests need not wait for the log.
+              }
+              return response;
+            })
+        .whenComplete((_, _) -> lock.releaseLock());
   }
 
   private UpdateResponse.Builder createResponse() {
     return UpdateResponse.newBuilder().setClusterTimeMicros(host.cluster().getClusterTimeMicros());
   }
 
-  private CompletableFuture<UpdateResponse> attemptUpdate(
-      UpdateRequest request, byte[] key, ReadContext context) {
+  /** Returns null if the attempt is to be repeated. */
+  private @Nullable CompletableFuture<UpdateResponse> attemptUpdate(
+      UpdateRequest request, byte[] key, RowLock lock, ReadContext context) {
     UpdateResponse.Builder response = createResponse();
     RequestRouter.Routes routes =
         router.getReadRoutes(request.getTableId(), request.getSchemaVersion());
@@ -95,7 +109,7 @@ final class UpdateHandler {
       rejection =
           admission.checkRegion(region, request.getClientId(), request.getOperationTimeNanos());
     }
-    if (rejection == null && region.getRangeLocks().rejectsWrite(key, 0, key.length)) {
+    if (rejection == null && !lock.admitAttempt(region.getRangeLocks(), context)) {
       rejection = Rejections.RANGE_LOCKED;
     }
     if (rejection != null) {
@@ -111,7 +125,9 @@ final class UpdateHandler {
         if (request.getReadModifyWrite().getRulesCount() > ReadContext.LONG_STEP_MUTATION_COUNT) {
           context.announceLongStep();
         }
-        result = applyUpdate(request, key, region, routes.getSchema(), context);
+        ClusterTimes times =
+            Objects.requireNonNullElseGet(lock.getReadTimes(), host.cluster()::getClusterTimes);
+        result = applyUpdate(request, key, region, routes.getSchema(), times, context);
       } else if (result.length == 0) {
         // The operation has been applied, and a compaction has erased its result.
         return completedFuture(
@@ -125,14 +141,22 @@ final class UpdateHandler {
           .respondWhenDurable(response.setResult(UnsafeByteOperations.unsafeWrap(result)).build())
           .whenComplete((_, _) -> heldBytes -= resultBytes);
     } catch (StoreException exception) {
+      if (exception instanceof RowChangedException
+          && lock.escalateLock(host.cluster().getClusterTimes())) {
+        return null;
+      }
       return applier.respondAsRead(
           response.setRejection(Rejections.createFromFailure(exception)).build());
     }
   }
 
   private byte[] applyUpdate(
-      UpdateRequest request, byte[] key, Region region, TableSchema schema, ReadContext context) {
-    ClusterTimes times = host.cluster().getClusterTimes();
+      UpdateRequest request,
+      byte[] key,
+      Region region,
+      TableSchema schema,
+      ClusterTimes times,
+      ReadContext context) {
     context.requireCurrentRows();
     RowUpdates.Effect effect =
         RowUpdates.evaluate(
@@ -142,7 +166,7 @@ final class UpdateHandler {
                 request.getKey(),
                 schema,
                 times,
-                host.cluster().getLastStepTimeMicros(),
+                host.cluster().getStepHistory(),
                 context),
             () -> host.timestamps().assignTimestampMicros(schema));
     var encoded =

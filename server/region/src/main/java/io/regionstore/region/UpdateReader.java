@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.ClockStepHistory;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.TableSchema;
@@ -15,15 +16,13 @@ import java.util.function.Predicate;
 /**
  * Reads the row of a conditional or read-modify-write operation, as it is now and as it would be
  * after a correction of the clocks.
- *
- * @param lastStepTimeMicros the cluster time from which it has advanced without a step
  */
 record UpdateReader(
     RegionStore store,
     ByteString key,
     TableSchema schema,
     ClusterTimes times,
-    long lastStepTimeMicros,
+    ClockStepHistory stepHistory,
     ReadContext context) {
   /** How far an explicit timestamp may be ahead of the correct time and still be protected. */
   private static final long MAX_CLIENT_CLOCK_LEAD_MICROS = 60_000_000;
@@ -39,9 +38,10 @@ record UpdateReader(
   boolean hasCellAfterCorrection(CellSelection selection, Predicate<MutationCursor> isMatch) {
     // A later cell has aged by the monotonic clock alone, so no step can have expired it.
     Predicate<MutationCursor> isProtected =
-        isMatch.and(cell -> cell.getTimestampMicros() < lastStepTimeMicros);
+        isMatch.and(cell -> cell.getTimestampMicros() < stepHistory.getLastStepTimeMicros());
     long earlierMicros = times.getEarlierTimeMicros();
-    if (hasCellAtTime(selection, earlierMicros, isProtected)) {
+    if (hasCellAtTime(selection, earlierMicros, isProtected)
+        && hasCellWithoutLaterSteps(selection, isProtected)) {
       return true;
     }
     // Unless a jump was a correction, the explicit timestamps since then do not contain it.
@@ -56,6 +56,22 @@ record UpdateReader(
             timeMicros ->
                 timeMicros < earlierMicros && ClusterTimes.isStep(earlierMicros - timeMicros))
         .anyMatch(timeMicros -> hasPastCellAtTime(selection, timeMicros, isProtected));
+  }
+
+  /** A timestamp contains the downtimes that precede it, so those cannot have expired its cell. */
+  private boolean hasCellWithoutLaterSteps(
+      CellSelection selection, Predicate<MutationCursor> isMatch) {
+    long timeMicros = times.getEarlierTimeMicros();
+    for (ClockStepHistory.Downtime downtime : stepHistory.getDowntimesList()) {
+      if (hasCellAtTime(
+          selection,
+          timeMicros,
+          isMatch.and(cell -> cell.getTimestampMicros() < downtime.getEndTimeMicros()))) {
+        return true;
+      }
+      timeMicros += downtime.getSizeMicros();
+    }
+    return hasCellAtTime(selection, timeMicros, isMatch);
   }
 
   /** A cell in the future of {@code timeMicros} was dated by a later time, and has really aged. */

@@ -5,6 +5,7 @@ import io.regionstore.protocol.ByteWriter;
 import io.regionstore.runtime.BackgroundQueue;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.RowChangedException;
 import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.read.BackgroundResults;
 import io.regionstore.storage.read.RequestContext;
@@ -13,6 +14,7 @@ import io.regionstore.storage.row.Slice;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies filters to rows: on the event loop if that is cheap, and otherwise in the background. */
 public final class FilterEvaluator {
@@ -38,12 +40,10 @@ public final class FilterEvaluator {
       Retention retention,
       RequestContext context) {
     byte[] input = cells.toByteArray();
+    int readIndex = context.allocateReadIndex();
     BackgroundResults.FilteredRow filtered =
         context.hasBackgroundResults()
-            ? context
-                .getBackgroundResults()
-                .filteredRowsByKey
-                .get(ByteBuffer.wrap(key.toByteArray()))
+            ? findFilteredRow(createReadKey(key, readIndex), input, context)
             : null;
     if (filtered == null) {
       var row = new FilterRow(key, input, retention, MAX_INLINE_STEP_COUNT);
@@ -51,7 +51,11 @@ public final class FilterEvaluator {
         row.encodeCells(program.filterRow(row), cells, context);
         return;
       } catch (FilterRow.StepLimitException | StackOverflowError _) {
-        filtered = filterInBackground(program, key.toByteArray(), input, retention, context);
+        filtered = filterInBackground(program, key.toByteArray(), input, retention);
+        context
+            .getBackgroundResults()
+            .filteredRowsByKey
+            .put(createReadKey(key, readIndex), filtered);
       } finally {
         context.addFilterCostBytes(row.getCostBytes());
       }
@@ -60,24 +64,34 @@ public final class FilterEvaluator {
     context.addFilterCostBytes(MAX_STEP_COUNT);
     // A read may return the row as its earlier attempt saw it, since that was after its arrival.
     if (context.requiresCurrentRows() && !Arrays.equals(filtered.input().array, input)) {
-      throw new StoreException(
-          ErrorCode.UNAVAILABLE, "the row changed while its condition was evaluated");
+      context.getBackgroundResults().filteredRowsByKey.clear();
+      throw new RowChangedException();
     }
     filtered.input().encodeCells(BackgroundResults.getOrDefer(filtered.output()), cells, context);
   }
 
+  private static BackgroundResults.ReadKey createReadKey(Slice key, int readIndex) {
+    return new BackgroundResults.ReadKey(ByteBuffer.wrap(key.toByteArray()), readIndex);
+  }
+
+  /** The reads of an update share a result if they have the same {@code input}. */
+  private static BackgroundResults.@Nullable FilteredRow findFilteredRow(
+      BackgroundResults.ReadKey readKey, byte[] input, RequestContext context) {
+    var rowsByKey = context.getBackgroundResults().filteredRowsByKey;
+    BackgroundResults.FilteredRow filtered = rowsByKey.get(readKey);
+    return filtered != null || !context.requiresCurrentRows()
+        ? filtered
+        : rowsByKey.values().stream()
+            .filter(row -> Arrays.equals(row.input().array, input))
+            .findAny()
+            .orElse(null);
+  }
+
   private BackgroundResults.FilteredRow filterInBackground(
-      FilterProgram program,
-      byte[] key,
-      byte[] input,
-      Retention retention,
-      RequestContext context) {
+      FilterProgram program, byte[] key, byte[] input, Retention retention) {
     var row = new FilterRow(Slice.wrap(key), input, retention, MAX_STEP_COUNT);
-    var filtered =
-        new BackgroundResults.FilteredRow(
-            row, queue.submitComputation(input.length, () -> computeOutput(program, row)));
-    context.getBackgroundResults().filteredRowsByKey.put(ByteBuffer.wrap(key), filtered);
-    return filtered;
+    return new BackgroundResults.FilteredRow(
+        row, queue.submitComputation(input.length, () -> computeOutput(program, row)));
   }
 
   private static List<FilterRow.Cell> computeOutput(FilterProgram program, FilterRow row) {

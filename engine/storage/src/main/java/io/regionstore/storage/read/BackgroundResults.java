@@ -19,9 +19,12 @@ public final class BackgroundResults {
   /** {@code output} is not encoded yet, because its encoding can be far larger than the row. */
   public record FilteredRow(FilterRow input, CompletableFuture<List<FilterRow.Cell>> output) {}
 
+  /** An update can read its row at several cluster times, each with its own {@code readIndex}. */
+  public record ReadKey(ByteBuffer rowKey, int readIndex) {}
+
   public final Map<FilterExpression, CompletableFuture<FilterProgram>> compilations =
       new HashMap<>();
-  public final Map<ByteBuffer, FilteredRow> filteredRowsByKey = new HashMap<>();
+  public final Map<ReadKey, FilteredRow> filteredRowsByKey = new HashMap<>();
 
   /**
    * Returns the result or throws the failure of {@code work}, or throws {@link WouldBlockException}

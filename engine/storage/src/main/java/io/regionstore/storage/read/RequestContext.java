@@ -27,6 +27,7 @@ public final class RequestContext implements ReadContext {
   private int pageRowCount;
   private @Nullable Runnable longStepListener;
   private boolean requiresCurrentRows;
+  private int nextReadIndex;
   private @Nullable BackgroundResults backgroundResults;
 
   /** Completes when the loads that the current attempt lacks have. */
@@ -56,6 +57,7 @@ public final class RequestContext implements ReadContext {
   @Override
   public void requireCurrentRows() {
     requiresCurrentRows = true;
+    nextReadIndex = 0;
   }
 
   @Override
@@ -96,6 +98,11 @@ public final class RequestContext implements ReadContext {
 
   public boolean requiresCurrentRows() {
     return requiresCurrentRows;
+  }
+
+  /** Numbers the filtered reads of an attempt that requires current rows. Otherwise returns 0. */
+  public int allocateReadIndex() {
+    return requiresCurrentRows ? nextReadIndex++ : 0;
   }
 
   public boolean hasBackgroundResults() {

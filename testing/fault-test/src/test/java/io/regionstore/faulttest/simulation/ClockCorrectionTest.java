@@ -15,6 +15,7 @@ import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
+import io.regionstore.faulttest.simulation.Node.Role;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.rpc.Address;
 import io.regionstore.simulation.NetworkRule;
@@ -178,6 +179,44 @@ class ClockCorrectionTest {
     script.simulation.runFor(Duration.ofSeconds(6));
 
     assertThat(script.await(incrementCounter("row"))).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedServerRestartsCounterThatFollowsDowntime(boolean hasFailover) {
+    setRetention(Retention.keepFor(Duration.ofSeconds(5)));
+    restartCluster(Duration.ofHours(8));
+    script.await(incrementCounter("row"));
+    if (hasFailover) {
+      killActiveMaster();
+    }
+
+    restartRegionServers();
+
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedServerOverwritesNoCounterThatPrecedesClockError(boolean hasEarlierDowntime) {
+    if (hasEarlierDowntime) {
+      restartCluster(Duration.ZERO);
+    }
+    script.await(incrementCounter("row"));
+    restartCluster(CLOCK_ERROR);
+    killActiveMaster();
+
+    restartRegionServers();
+
+    assertRefused(incrementCounter("row"));
+    stepClocks(Duration.ZERO);
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(2);
+  }
+
+  private void restartRegionServers() {
+    script.cluster.getNodes(Role.REGION_SERVER).forEach(Node::losePower);
+    script.cluster.getNodes(Role.REGION_SERVER).forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(10));
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.netty.buffer.Unpooled;
+import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Cell;
 import io.regionstore.client.Condition;
 import io.regionstore.client.InvalidRequestException;
@@ -16,6 +17,7 @@ import io.regionstore.client.RowFilter;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.RowUpdate;
 import io.regionstore.client.Selection;
+import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ColumnSelector;
@@ -26,6 +28,7 @@ import io.regionstore.runtime.Futures;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +132,71 @@ class CostlyRequestTest {
 
     assertThat(script.await(Futures.collectAll(updates)))
         .containsExactlyInAnyOrder(true, false, false);
+  }
+
+  @Test
+  void completesCostlyConditionsWhileTheirRowIsWritten() {
+    script.put("k", DOCUMENT);
+    owner.getProcess().setBackgroundLatency(Duration.ofMillis(300));
+    var updates = Futures.collectAll(List.of(claimDocument(), claimDocument(), claimDocument()));
+    AsyncTable writer = script.createClient().getAsyncTable(TABLE);
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    while (!updates.isDone()) {
+      writes.add(writer.put("k", FAMILY, "position", "v"));
+      var otherRowWrite = writer.put("other", FAMILY, "q", "v");
+      script.simulation.runFor(Duration.ofMillis(100));
+      assertThat(otherRowWrite).isCompleted();
+    }
+
+    assertThat(script.await(updates)).containsExactlyInAnyOrder(true, false, false);
+    script.await(Futures.awaitAll(writes));
+  }
+
+  @Test
+  void completesCostlyConditionWhileCellsOfItsRowExpire() {
+    setAgeLimit(Duration.ofSeconds(60));
+    for (int index = 0; index < 600; index++) {
+      script.await(script.table.put("k", FAMILY, "event" + index, "v"));
+      script.simulation.runFor(Duration.ofMillis(100));
+    }
+    script.put("k", DOCUMENT);
+    owner.getProcess().setBackgroundLatency(Duration.ofMillis(300));
+
+    assertThat(script.await(claimDocument())).isTrue();
+  }
+
+  @Test
+  void servesIncrementsBetweenContinuousCostlyConditions() {
+    script.put("k", DOCUMENT);
+    owner.getProcess().setBackgroundLatency(Duration.ofMillis(300));
+    var conditions = IntStream.range(0, 3).mapToObj(_ -> repeatCostlyCondition()).toList();
+    AsyncTable writer = script.createClient().getAsyncTable(TABLE);
+
+    for (long count = 1; count <= 40; count++) {
+      assertThat(script.await(writer.increment("k", FAMILY, "count", 1))).isEqualTo(count);
+      script.simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(conditions).noneMatch(CompletableFuture::isDone);
+  }
+
+  /** The result completes only if a conditional write fails. */
+  private CompletableFuture<Void> repeatCostlyCondition() {
+    return script
+        .table
+        .checkAndMutate(
+            Condition.cellExists(SEARCH), RowMutation.create(KEY).setCell(FAMILY, "flag", "v"))
+        .thenCompose(_ -> repeatCostlyCondition());
+  }
+
+  private CompletableFuture<Boolean> claimDocument() {
+    return script.table.checkAndMutate(
+        Condition.cellExists(SEARCH), RowMutation.create(KEY).setCell(FAMILY, "q", "claimed"));
+  }
+
+  private void setAgeLimit(Duration maxAge) {
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.SetRetention(FAMILY, Retention.keepFor(maxAge)))));
   }
 
   @Test
