@@ -71,12 +71,14 @@ class AutomaticMergeTest {
   void keepsBoundaryThatIsRequestedAfterItsMergeWasPlanned() {
     script.splitAt("m");
     script.moveRegion("m", script.findOtherServer(script.findOwner("a")));
+    script.put("m", "The smaller, lower region is the one that moves.");
+    script.await(script.admin.flushTable(TABLE));
     NetworkRule delayedMoves =
         script
             .simulation
             .getNetwork()
             .delayMessages(
-                NetworkRule.matchRequests(ClusterMethods.PREFETCH_REGIONS), Duration.ofMillis(300));
+                NetworkRule.matchRequests(ClusterMethods.RELEASE_REGION), Duration.ofMillis(300));
     for (int count = 0; count < 5_000 && delayedMoves.getMatchCount() == 0; count++) {
       script.simulation.runFor(Duration.ofMillis(10));
     }
