@@ -104,6 +104,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [After a power loss, one absent process stops service until an operator acts](absent-process-stops-service-after-power-loss.md)
 - [Ambiguous clock errors lose cells](ambiguous-clock-errors.md)
 - [The audit log omitted denied requests](audit-log-omits-denials.md)
+- [An automatic merge removes a boundary just after a split has succeeded at it](automatic-merge-undoes-requested-split.md)
 - [A write's backoff outlasts a range delete's lock](backoff-outlasts-range-lock.md)
 - [Backup and restore fail on a healthy link of 8 Mbit/s](backup-fails-on-slow-link.md)
 - [A verified backup with a boundary of 4,097 bytes did not restore](backup-with-long-boundary-does-not-restore.md)
@@ -131,6 +132,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [After one corrupt page or bit, a coordinator serves a tree that lacks records](coordinator-serves-a-diverged-tree.md)
 - [The correction of a clock jump backdates an earlier rule change](corrected-clock-jump-reverts-earlier-expiry.md)
 - [A corrupt last commit of the journal passed as a torn write](corrupt-last-commit-passes-as-torn.md)
+- [A conditional write with a costly filter times out while its row is being written](costly-condition-starves-on-busy-row.md)
 - [After a restart, deleting the newest version returns an expired one](delete-after-restart-returns-expired-version.md)
 - [A denied undrop, clone or snapshot drop said that the snapshot did not exist](denial-reported-as-missing-snapshot.md)
 - [A deposed server's lookup makes valid writes fail as invalid](deposed-server-lookup-reports-existing-family-as-unknown.md)
@@ -203,6 +205,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [On full disks, one row of another table kept a purged table's log](purge-frees-no-log-space.md)
 - [A requested split at an existing boundary was merged away](requested-split-at-existing-boundary-is-merged.md)
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](restart-on-full-disks-stops-reads.md)
+- [After a downtime, a restarted region server rejects increments of later counters](restarted-server-rejects-increments.md)
 - [A restore failed in an outage that was shorter than its timeout](restore-fails-within-its-timeout.md)
 - [A restore returns expired cells if the clocks are, or were, behind](restore-misdates-rule-change.md)
 - [A restore moves or overflows the timestamps of other tables](restore-moves-timestamps-of-other-tables.md)
