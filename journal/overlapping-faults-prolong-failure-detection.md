@@ -58,6 +58,19 @@ These stalls exceed n times the timeout, because each new owner pauses during it
 A standby could halve its timeout while a server's recovery is overdue. That was not built. It would fix one order of two faults, and turn a master's pause of 0.7 s into a failover,
 which [takes over 13 s](splits-settle-late-after-restart.md#on-4-cpus) with large metadata on few CPUs. A run in which over 1% of the splits meet successive faults therefore still misses promise 4.
 
+## The three seeds after the fix
+
+`fault-test --duration 9m` ran once per seed on `67f9ccb7`, on 8 CPUs of its own. Other tests used the machine's other CPUs and its disk.
+
+| seed | faults | split p99, ms | merge p99, ms | result |
+| --- | --- | --- | --- | --- |
+| 8144 | 116 | 597 | 772 | passed |
+| 8145 | 116 | 1,454 | 2,368 | **missed** promise 4 for merges |
+| 9245 | 128 | 1,970 | 1,970 | passed |
+
+No run lost a write or gave a wrong result. With seed 8145, nine merge requests took over 1.9 s. Three overlapped a power loss of all processes,
+two overlapped full disks on three or four of the four file servers, and each of the other four overlapped two or three faults.
+
 ## Tests
 
 In `MachineLossTest`, the two `appliesThePlainTimeout...` tests and `continuesTheTimeoutOfAServerAfterTheMasterIsKilled` failed before the fix.
