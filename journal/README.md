@@ -244,6 +244,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [After a purge, `table undrop` restores an older table](undrop-restores-an-older-table.md)
 - [One small batch with an unknown family killed the gateway](unknown-family-in-batch-kills-gateway.md)
 - [After a corrected clock jump, failovers give unknown outcomes](unknown-outcomes-after-corrected-clock-jump.md)
+- [After an upgrade from 0.1.0, expired cells count toward the row size limit](upgrade-counts-expired-cells-in-row-size.md)
 - [Slow uploads keep a dead server's regions offline](slow-uploads-block-log-replay.md)
 - [One client's unread streams make other clients' scans fail](unread-streams-block-other-scans.md)
 - [One batch of small mutations exhausts the heap of every region server](write-batch-exhausts-heap.md)

@@ -66,8 +66,13 @@ record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
 
   /** Starts a cluster on this image's records and disks. */
   SimulatedCluster restore(Simulation simulation, int fileServerCount) throws IOException {
+    return restore(simulation, Map.of(), fileServerCount);
+  }
+
+  SimulatedCluster restore(Simulation simulation, Map<String, String> settings, int fileServerCount)
+      throws IOException {
     restoreRecords(simulation);
-    var cluster = new SimulatedCluster(simulation, Map.of(), fileServerCount);
+    var cluster = new SimulatedCluster(simulation, settings, fileServerCount);
     for (Node node : cluster.getNodes(Node.Role.FILE_SERVER)) {
       String prefix = getDiskPrefix(node);
       for (Map.Entry<String, byte[]> entry :

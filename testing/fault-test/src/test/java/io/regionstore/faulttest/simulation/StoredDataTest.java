@@ -5,6 +5,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Cell;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.Retention;
@@ -15,6 +16,7 @@ import io.regionstore.client.Selection;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.Simulation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +86,40 @@ class StoredDataTest {
     if (outputPath != null) {
       image.write(Path.of(outputPath));
     }
+  }
+
+  @Test
+  void excludesExpiredCellsFromRowSizeAfterUpgradeWithStoredTime() throws IOException {
+    assertThat(putAfterExpiry("/stored-data/format-2.zip")).isCompleted();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void excludesExpiredCellsFromRowSizeAfterUpgradeWithoutStoredTime() throws IOException {
+    CompletableFuture<Void> put = putAfterExpiry("/stored-data/format-1.zip");
+
+    assertThat(put).isCompletedExceptionally();
+    assertThat(put.exceptionNow()).hasMessageContaining("recent step of cluster time");
+  }
+
+  /** Returns the outcome of a put that exceeds the row size limit only with expired cells. */
+  private static CompletableFuture<Void> putAfterExpiry(String resourceName) throws IOException {
+    var script =
+        new ScriptedCluster(
+            readImage(resourceName)
+                .restore(
+                    new Simulation(2), Map.of("storage.max-row-size", "1MiB"), FILE_SERVER_COUNT));
+    script.await(
+        script.admin.createTable(
+            TableDefinition.create("expiring")
+                .withFamily(FAMILY, Retention.keepFor(Duration.ofSeconds(10)))));
+    AsyncTable table = script.createClient().getAsyncTable("expiring");
+    String value = "x".repeat(600_000);
+    script.await(table.put("row", FAMILY, "first", value));
+    script.simulation.runFor(Duration.ofMinutes(2));
+    CompletableFuture<Void> put = table.put("row", FAMILY, "second", value);
+    script.await(Futures.awaitEnd(put));
+    return put;
   }
 
   /**
