@@ -1,6 +1,7 @@
 # Transient read errors made file servers discard intact replicas
 
-A model's reading of the code found this. On real processes, three file servers started while reads returned `EIO` for 30 s and writes worked. No master became active again.
+A model's reading of the code and an independent model tester each found this. The tester needed only 3 s of errors, at a start or just after it.
+On real processes, three file servers started while reads returned `EIO` for 30 s and writes worked. No master became active again.
 With errors only for replica files, all three replicas of a store file were truncated to one page.
 
 **Cause.** `BadSectors` took a page for a bad sector if a write to the same disk succeeded, and returned zeros. Four callers then made the loss permanent:
