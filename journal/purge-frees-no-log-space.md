@@ -11,6 +11,10 @@ The space for spills already covers all memtables, and such a flush removes from
 
 **Cost.** Such a flush ignores `storage.max-file-size`. The space returns when the segment expires, after up to 4 minutes.
 
+**Second cause.** An independent model tester purged the only table, and writes stayed rejected for 261 s. Its log was in the active journal file, which only its age closed.
+
+**Second fix.** Below `file-server.reserved-space`, that file is closed early if it is sparse enough for an immediate relocation. With more live bytes, it still waits for up to 5 minutes.
+
 **What remains.** If another program has taken the space for spills, the log stays until the other table is purged too. `freesPurgedRowsBehindUnflushedRowOfOtherTableWithoutFreeSpace` is its expected failure.
 
-**Test.** `FullFileServersTest.freesPurgedRowsBehindUnflushedRowOfOtherTable` failed before the fix.
+**Tests.** `FullFileServersTest.freesPurgedRowsBehindUnflushedRowOfOtherTable` failed before the first fix, and `JournalTest.freesDeletedSegmentInActiveFileOnlyOnLowDisk` before the second.

@@ -113,6 +113,20 @@ public final class Journal {
     files.findExpiredFile().ifPresent(writer::closeIfIdle);
   }
 
+  /**
+   * Closes the oldest file early if it is active and has at least {@code minBytes}, of which at
+   * most {@code maxLiveBytes} are live.
+   */
+  public void closeSparseFile(long minBytes, long maxLiveBytes) {
+    JournalManifest last = writer.getLastManifest();
+    if (files.getFileCount() > 0
+        && files.getOldestFile().getSequence() == last.fileSequence()
+        && (long) last.endPageIndex() * Disk.BLOCK_BYTES >= minBytes
+        && index.getLiveBytes() <= maxLiveBytes) {
+      writer.closeIfIdle(files.getOldestFile());
+    }
+  }
+
   /** Returns what every later start must find, until the next {@link JournalFiles#beginRelease}. */
   public JournalCheckpoint createCheckpoint() {
     return createCheckpoint(files.listRetainedFiles(), writer.getLastManifest());

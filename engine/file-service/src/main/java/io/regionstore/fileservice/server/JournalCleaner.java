@@ -22,6 +22,9 @@ final class JournalCleaner {
   /** A file is relocated at once if at most one byte in this many is live. */
   private static final int SPARSE_FILE_RATIO = 32;
 
+  /** On a low disk, the active file is closed if its release frees this much. */
+  private static final long MIN_ACTIVE_FILE_GARBAGE_BYTES = 1 << 20;
+
   /** Bounds the index at about 25 MB. */
   private static final int MAX_ENTRY_COUNT = 500_000;
 
@@ -58,6 +61,8 @@ final class JournalCleaner {
     journal.expireFiles();
     if (space.isJournalDiskLow()) {
       journal.getFiles().deleteRecycledFiles();
+      long maxLiveBytes = fileBytes / SPARSE_FILE_RATIO;
+      journal.closeSparseFile(maxLiveBytes + MIN_ACTIVE_FILE_GARBAGE_BYTES, maxLiveBytes);
     }
     return AsyncLoops.repeatWhile(
         loop,

@@ -97,6 +97,21 @@ class JournalTest {
   }
 
   @Test
+  void freesDeletedSegmentInActiveFileOnlyOnLowDisk() {
+    node.restartWithSetting(FileServiceSettings.JOURNAL_FILE_SIZE, "8MiB");
+    cluster.runForSeconds(2);
+    long liveFileId = writeSegment(1000, 1000);
+    deleteSegment(writeBusySegment());
+    assertThat(node.disk.getUsedBytes()).isGreaterThan(CONTENT.length);
+
+    node.disk.setCapacityBytes(256 << 20);
+    cluster.runForSeconds(2);
+
+    assertThat(node.disk.getUsedBytes()).isLessThan(LARGE_APPEND_BYTES);
+    assertReplicaAfterPowerLoss(liveFileId, 1000);
+  }
+
+  @Test
   void relocatesQuietOpenLogThatPinsFile() {
     FileWriter quietWriter = cluster.createLogSegment(client);
     cluster.append(quietWriter, CONTENT, 0, 100);
