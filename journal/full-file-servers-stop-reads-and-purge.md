@@ -29,7 +29,15 @@ A purge also left its log's last segment in place while flushes needed the space
 
 **Cost.** 64 MiB of each disk, written after the first start. 
 
-**Third cause and fix.** The size of root's blocks is visible only while the disk has free space, so a server that restarted on a disk that root had filled still gave up its file. The file's first page now stores that size. Each start still releases about 260 KiB to detect the state.
+**Third cause.** A model's reading of the code found that the master's commit of the cluster time takes a page every 5 s, which exhausts the default reserve in about 20 hours by calculation.
+
+**Third fix.** Once only the master's half of the reserve is left, the master stores the time only at a step or together with another commit. So no stored row is newer than the stored time by more than before.
+
+**Cost.** A new master counts the time since the last commit as a downtime.
+
+**Failed attempt.** Without commits below the last threshold too, `check` did not name the full disks, because it waits for a stalled commit.
+
+**Fourth cause and fix.** The size of root's blocks is visible only while the disk has free space, so a server that restarted on a disk that root had filled still gave up its file. The file's first page now stores that size. Each start still releases about 260 KiB to detect the state.
 
 **What remains.** Admitted writes beyond half of the reserve wait for space, and so do reads of their rows. The purge still works. A file system that gives released blocks only to root defeats the reserve, if root has filled it.
 Renaming the reserve file to a journal file would free no block, but was rejected without a trial. A start never appends to an existing journal file, and a file that has expired needs space for its relocation, so the blocks would serve only once.
@@ -37,4 +45,4 @@ Renaming the reserve file to a journal file would free no block, but was rejecte
 **Not bugs.** On a shared disk, the other directories' files count as used space, as they do for `df`. No threshold applies while `df` shows more than it.
 The limit on unflushed rows excludes the reserve file because spills cannot use that file.
 
-**Tests.** `FullFileServersTest` failed before the first fix. `keepsReserveAfterRestartWhileReleasedBlocksAreOnlyForRoot` failed before the third.
+**Tests.** `FullFileServersTest` failed before the first fix. `keepsReserveForPurgeDuringLongPeriodWithoutFreeSpace` and `keepsReserveAfterRestartWhileReleasedBlocksAreOnlyForRoot` failed before theirs.

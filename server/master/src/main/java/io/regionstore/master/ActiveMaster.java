@@ -60,7 +60,7 @@ final class ActiveMaster {
     this.publisher = publisher;
     store = new MetadataStore(term, publisher.getState(), metadataRegion);
     clockVoters = new ClockVoters(term, store, fileService);
-    clock = new ClusterClock(term, store, clockVoters);
+    clock = new ClusterClock(term, store, clockVoters, fileService::hasOnlyMetadataReserve);
     growthLimiter = new GrowthLimiter(term.getHeapBytes(), store.getState());
     monitor = new ServerMonitor(term, store, publisher, clock, clockVoters, growthLimiter);
     var reconciler = new Reconciler(term, store, monitor, logService);

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -47,6 +48,7 @@ final class ClusterClock {
   private final MasterTerm term;
   private final MetadataStore store;
   private final ClockVoters voters;
+  private final BooleanSupplier hasOnlyMetadataReserve;
   private final CompletableFuture<Void> availability = new CompletableFuture<>();
   private final PendingClockSteps pendingSteps;
   private final SuspendDetector suspendDetector;
@@ -64,17 +66,32 @@ final class ClusterClock {
   private long lastSequence;
   private boolean hadTablesAtStart;
   private boolean hasStoredTime;
+
+  /** Whether the next edit of any component must store the time. */
+  private boolean isStoreDeferred;
+
   private boolean hasConfirmationTimedOut;
 
-  ClusterClock(MasterTerm term, MetadataStore store, ClockVoters voters) {
+  ClusterClock(
+      MasterTerm term,
+      MetadataStore store,
+      ClockVoters voters,
+      BooleanSupplier hasOnlyMetadataReserve) {
     this.term = term;
     this.store = store;
     this.voters = voters;
+    this.hasOnlyMetadataReserve = hasOnlyMetadataReserve;
     pendingSteps = new PendingClockSteps(store.getState().getClockSteps());
     suspendDetector = new SuspendDetector(term);
   }
 
   void start() {
+    store.setEditExtender(
+        edit -> {
+          if (isStoreDeferred) {
+            putTimeRows(edit, getMonotonicMicros() + offsetMicros);
+          }
+        });
     hadTablesAtStart = !store.getState().getTables().isEmpty();
     long storedTimeMicros = store.getState().getClusterTimeMicros();
     if (storedTimeMicros != 0) {
@@ -273,25 +290,34 @@ final class ClusterClock {
     long timeMicros = getMonotonicMicros() + offsetMicros;
     MetadataState metadata = store.getState();
     // The first vote of a term always counts: a correction can cancel its downtime exactly.
-    if (stepMicros == 0
-        && suspendMicros == 0
-        && hasStoredTime
-        && Math.abs(timeMicros - metadata.getClusterTimeMicros()) < STORE_INTERVAL_MICROS) {
-      return;
+    if (stepMicros == 0 && suspendMicros == 0 && hasStoredTime) {
+      if (Math.abs(timeMicros - metadata.getClusterTimeMicros()) < STORE_INTERVAL_MICROS) {
+        return;
+      }
+      // Periodic commits would exhaust the disk space that a purge needs.
+      if (hasOnlyMetadataReserve.getAsBoolean()) {
+        isStoreDeferred = true;
+        return;
+      }
     }
     hasStoredTime = true;
-    ClockSteps steps = pendingSteps.toMessage();
     RetirementTimes retirementTimes = createRetirementTimes(timeMicros, stepMicros, suspendMicros);
     term.runInBackground(
         store.update(
             edit -> {
-              edit.putRow(MetadataRows.ofClusterTime(timeMicros));
-              if (!steps.equals(metadata.getClockSteps())) {
-                edit.putRow(MetadataRows.of(steps));
-              }
+              putTimeRows(edit, timeMicros);
               retirementTimes.reviseSchemas(metadata, edit);
             }),
         "storing the cluster time");
+  }
+
+  private void putTimeRows(MetadataEdit edit, long timeMicros) {
+    isStoreDeferred = false;
+    edit.putRow(MetadataRows.ofClusterTime(timeMicros));
+    ClockSteps steps = pendingSteps.toMessage();
+    if (!steps.equals(store.getState().getClockSteps())) {
+      edit.putRow(MetadataRows.of(steps));
+    }
   }
 
   private RetirementTimes createRetirementTimes(

@@ -44,6 +44,7 @@ final class MetadataStore implements MetadataCommitter {
   /** The start of each write and read barrier in progress, oldest first. */
   private final SequencedMap<Long, Long> startNanosByOperationId = new LinkedHashMap<>();
 
+  private Consumer<MetadataEdit> editExtender = _ -> {};
   private long lastOperationId;
   private int queuedChangeCount;
   private @Nullable Batch writingBatch;
@@ -70,6 +71,11 @@ final class MetadataStore implements MetadataCommitter {
     listeners.add(listener);
   }
 
+  /** Lets {@code editExtender} add small rows to each edit that changes a row. */
+  void setEditExtender(Consumer<MetadataEdit> editExtender) {
+    this.editExtender = editExtender;
+  }
+
   /**
    * Runs {@code transaction} now and applies its edit, unless it throws or the edit is too large.
    * Its result or exception is released once the edit is durable or, without one, after a read
@@ -90,6 +96,7 @@ final class MetadataStore implements MetadataCommitter {
     if (result.isCompletedExceptionally() || edit.getRowsByKey().isEmpty()) {
       return probe().thenCompose(_ -> result);
     }
+    editExtender.accept(edit);
     enqueueChanges(state.applyEdit(edit));
     CompletableFuture<Void> durable = awaitDurable();
     writeNextBatch();

@@ -38,11 +38,30 @@ class ClockMajorityTest {
   private SimulatedProcess master;
   private ClockVoters voters;
   private ClusterClock clock;
+  private MetadataStore store;
+  private boolean hasOnlyMetadataReserve;
 
   @BeforeEach
   void startFileServers() {
     List.of("a", "b", "c", "d", "e").forEach(name -> startFileServer(name, Map.of()));
     simulation.runFor(VOTE_DURATION);
+  }
+
+  @Test
+  void storesTimeOnFullDisksOnlyWithOtherEditOrStep() {
+    startMaster(Duration.ZERO);
+    hasOnlyMetadataReserve = true;
+    long initialMicros = state.getClusterTimeMicros();
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(state.getClusterTimeMicros()).isEqualTo(initialMicros);
+
+    long editMicros = clock.getTimeMicros();
+    simulation.await(
+        store.update(edit -> edit.putRow(MetadataRows.ofGarbageFile(1))), VOTE_DURATION);
+    assertThat(state.getClusterTimeMicros()).isEqualTo(editMicros);
+
+    stepClocks(Duration.ofHours(1), "b", "c", "d", "e");
+    assertThat(state.getClusterTimeMicros()).isGreaterThan(editMicros + 3_500_000_000L);
   }
 
   @Test
@@ -200,9 +219,9 @@ class ClockMajorityTest {
     master.setClockOffset(clockOffset);
     WallClockService.serveWallClock(master.getContext());
     var term = new MasterTerm(master.getContext(), /* number= */ 1);
-    var store = new MetadataStore(term, state, new InMemoryStorage());
+    store = new MetadataStore(term, state, new InMemoryStorage());
     voters = new ClockVoters(term, store, new FileServiceClient(master.getContext()));
-    clock = new ClusterClock(term, store, voters);
+    clock = new ClusterClock(term, store, voters, () -> hasOnlyMetadataReserve);
     clock.start();
     simulation.runFor(VOTE_DURATION);
   }

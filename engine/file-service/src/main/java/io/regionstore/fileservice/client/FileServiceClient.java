@@ -282,6 +282,13 @@ public final class FileServiceClient implements FileService {
     return listBlockingServers(it -> it.estimateLogSpace().acceptsAppends(/* isMetadata= */ true));
   }
 
+  /** Returns whether the metadata log is the only log that has space. */
+  public boolean hasOnlyMetadataReserve() {
+    return !listBlockingServers(it -> it.estimateLogSpace().acceptsAppends(/* isMetadata= */ false))
+            .isEmpty()
+        && listServersBlockingMetadata().isEmpty();
+  }
+
   private List<String> listBlockingServers(Predicate<RemoteServer> hasSpace) {
     Map<Boolean, List<RemoteServer>> serversByAcceptance =
         directory.getServers().stream()

@@ -332,7 +332,6 @@ class FullFileServersTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void keepsReserveForPurgeDuringLongPeriodWithoutFreeSpace() {
     for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
       node.getProcess().kill();
@@ -344,7 +343,7 @@ class FullFileServersTest {
     runWithoutFreeSpace(Duration.ofMinutes(25));
 
     assertThat(script.get("first")).contains("value");
-    assertThatThrownBy(this::assertCheckAndPurgeSucceed).isInstanceOf(AssertionError.class);
+    assertCheckAndPurgeSucceed();
   }
 
   @Test
