@@ -10,13 +10,14 @@ import java.util.Map;
 
 /**
  * Rewrites an RE2 pattern into one that RE2/J matches as RE2 does in its Latin-1 mode. RE2/J 1.8
- * differs in four ways:
+ * differs in five ways:
  *
  * <ul>
  *   <li>It factors a common first character out of alternatives, and there takes {@code E} and the
  *       case-insensitive {@code E}, to which it also reduces {@code [Ee]}, for equal. So beside an
  *       alternation, a case-sensitive upper-case letter becomes a class.
  *   <li>It folds the case of bytes above 0x7f, which in UTF-8 belong to unrelated characters.
+ *   <li>It folds ASCII letters inconsistently in the Unicode classes {@code Ll} and {@code Lu}.
  *   <li>It lacks {@code \C}.
  *   <li>It rejects the repetition of a literal opening brace.
  * </ul>
@@ -27,6 +28,10 @@ final class PatternTranslator {
 
   /** Matches no byte and has no case. RE2/J reduces no class that holds it to a letter. */
   private static final char PRIVATE_USE_CHARACTER = 0xe000;
+
+  /** Captures a class {@code Ll} or {@code Lu} up to its {@code L}, or an escaped backslash. */
+  private static final java.util.regex.Pattern CASED_CLASS =
+      java.util.regex.Pattern.compile("(\\\\[pP]\\{\\^?L)[lu]|(\\\\\\\\)");
 
   private record Atom(String text, boolean ignoresCase) {}
 
@@ -104,9 +109,14 @@ final class PatternTranslator {
         atom.ignoresCase()
             ? findMatchingBytes(Pattern.compile(atom.text(), Pattern.CASE_INSENSITIVE))
             : caseSensitiveBytes;
+    String foldedText = atom.ignoresCase() ? foldUnicodeClasses(atom.text()) : atom.text();
+    BitSet asciiBytes =
+        foldedText.equals(atom.text())
+            ? matchedBytes
+            : findMatchingBytes(Pattern.compile(foldedText, Pattern.CASE_INSENSITIVE));
     var expectedBytes = new BitSet();
     for (int value = 0; value < BYTE_END; value++) {
-      expectedBytes.set(value, (value < ASCII_END ? matchedBytes : caseSensitiveBytes).get(value));
+      expectedBytes.set(value, (value < ASCII_END ? asciiBytes : caseSensitiveBytes).get(value));
     }
     boolean isUpperCaseLetter =
         expectedBytes.cardinality() == 1 && Character.isUpperCase(expectedBytes.nextSetBit(0));
@@ -117,6 +127,14 @@ final class PatternTranslator {
         .formatted(
             expectedBytes.equals(caseSensitiveBytes) ? atom.text() : formatClass(expectedBytes),
             PRIVATE_USE_CHARACTER);
+  }
+
+  /**
+   * RE2 folds a class before it negates it. Within ASCII, folding changes only {@code Ll} and
+   * {@code Lu}, which both become {@code L}.
+   */
+  private static String foldUnicodeClasses(String text) {
+    return CASED_CLASS.matcher(text).replaceAll("$1$2");
   }
 
   private static BitSet findMatchingBytes(Pattern atom) {

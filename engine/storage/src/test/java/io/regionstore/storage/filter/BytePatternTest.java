@@ -51,6 +51,20 @@ class BytePatternTest {
           (?i)\\p{Lu} ã false
           (?i)Ã© ã© false
           (?i)CAFÃ© cafÃ© true
+          (?i)\\P{Ll} A false
+          (?i)\\P{Lu} a false
+          (?i)\\p{^Ll} A false
+          (?i)\\P{^Ll} A true
+          (?i)\\p{Ll} A true
+          (?i)\\p{Lu} a true
+          (?i)\\P{Ll} 1 true
+          (?i)\\P{Ll} Ã true
+          (?i)[\\P{Ll}b] A false
+          (?i)[\\P{Ll}b] B true
+          (?i)[^\\P{Ll}] A true
+          (?i)[^\\p{Lu}1] a false
+          (?i)[\\\\p{Lu}] U true
+          \\P{Ll}|x A true
           {+ {{ true
           \\C|E é true
           """)
