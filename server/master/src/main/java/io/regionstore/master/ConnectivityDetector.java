@@ -48,8 +48,7 @@ final class ConnectivityDetector {
     boolean isOutageShared =
         coordinationProbe.hasOutageLongerThan(MAX_OWN_OUTAGE)
             || store.getCommitDelay().compareTo(MAX_COMMIT_DELAY) > 0
-            || connectedServers.isEmpty()
-            || 2 * countProcesses(connectedServers) < countProcesses(servers) - 1;
+            || isMinority(connectedServers, servers);
     List<Long> serverIds =
         servers.stream()
             .filter(server -> server.isDisconnected && !isOutageShared)
@@ -62,6 +61,11 @@ final class ConnectivityDetector {
         .filter(
             serverId -> isolationAges.getAge(serverId, nowNanos).compareTo(ISOLATION_TIMEOUT) > 0)
         .toList();
+  }
+
+  /** Returns whether {@code subset} is empty, or has under half of a process's peers. */
+  static boolean isMinority(List<ServerSession> subset, List<ServerSession> servers) {
+    return subset.isEmpty() || 2 * countProcesses(subset) < countProcesses(servers) - 1;
   }
 
   private static long countProcesses(List<ServerSession> servers) {

@@ -69,6 +69,7 @@ final class ServerMonitor {
   private final FailureDetector detector;
   private final ConnectivityDetector connectivity;
   private final InvalidCertificateDetector certificates = new InvalidCertificateDetector();
+  private final FileServerPartitionDetector partitions = new FileServerPartitionDetector();
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
   private long totalMemtableBytes;
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
@@ -110,6 +111,7 @@ final class ServerMonitor {
   }
 
   void start(FailoverProbes probes) {
+    partitions.watchFileServers(probes.getFileService().getDirectory());
     certificates.watchFileServers(probes.getFileService().getDirectory());
     for (ServerRecord server : store.getState().getServers()) {
       addSession(server).isFromEarlierTerm = true;
@@ -179,7 +181,8 @@ final class ServerMonitor {
 
   /** Returns the healthy servers that new clients can reach, or all if there is none, by id. */
   List<ServerSession> listAssignableServers() {
-    return InvalidCertificateDetector.preferValidCertificates(listHealthyServers());
+    return partitions.preferConnectedServers(
+        InvalidCertificateDetector.preferValidCertificates(listHealthyServers()));
   }
 
   /** Returns the joined servers that are healthy and whose process is not draining, in id order. */
@@ -420,6 +423,14 @@ final class ServerMonitor {
     certificates
         .detectFailures(listJoinedServers(), listHealthyServers(), store.getState(), nowNanos)
         .forEach(serverId -> declareDead(serverId, "its certificate is not valid"));
+    partitions
+        .detectFailures(
+            listJoinedServers(),
+            listHealthyServers(),
+            store.getState(),
+            getReportInterval(),
+            nowNanos)
+        .forEach(serverId -> declareDead(serverId, "it reaches too few file servers"));
     publisher.publishServers(
         sessionsById.values().stream().filter(this::mayBeServing).map(session -> session.record));
     for (ServerSession session : List.copyOf(sessionsById.values())) {
