@@ -57,3 +57,10 @@ The same tester saw a pause of 2.8 s from a class of 10,000 `\W` under `(?i)`, w
 each compilation counts towards the work of its request. **Cost:** more patterns wait in the background queue on their first use.
 With more than 32 distinct patterns on a shard, pages end early and compile again: an independent model tester measured 1.5 to 3.3 s for 48 such scans, against 0.6 to 0.9 s before.
 The second case of `RowFilterTest.compilesALargePatternInTheBackground` failed without that.
+
+## Unicode classes were not folded
+
+An independent model tester saw `(?i)\P{Ll}` match `A`. RE2 folds a class and then negates it. RE2/J does not add the other case of ASCII letters to `Ll`, so
+`(?i)\p{Ll}` and the forms in brackets were wrong too. `PatternTranslator` now evaluates `Ll` and `Lu` as `L` for ASCII bytes under `(?i)`.
+**Cost:** one more compilation per distinct such class. Six new cases of `matchesAsRe2InLatin1Mode` failed without the fix.
+Their expected values follow from that rule, and were not compared with a build of RE2.
