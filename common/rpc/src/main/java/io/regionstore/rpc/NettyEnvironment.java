@@ -4,6 +4,8 @@ import io.netty.util.concurrent.EventExecutor;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -141,6 +143,14 @@ final class NettyEnvironment implements Environment, EventLoop {
   public OptionalLong getIdleNanos() {
     return loop instanceof MeteredEventLoop meteredLoop
         ? OptionalLong.of(meteredLoop.getIdleNanos())
+        : OptionalLong.empty();
+  }
+
+  @Override
+  public OptionalLong getCpuNanos() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return loop.inEventLoop() && threads.isCurrentThreadCpuTimeSupported() && threads.isThreadCpuTimeEnabled()
+        ? OptionalLong.of(threads.getCurrentThreadCpuTime())
         : OptionalLong.empty();
   }
 

@@ -34,6 +34,11 @@ public interface EventLoop extends Executor {
     return OptionalLong.empty();
   }
 
+  /** Returns the total CPU time of this loop's thread, if it measures that. */
+  default OptionalLong getCpuNanos() {
+    return OptionalLong.empty();
+  }
+
   /** Returns whether the calling thread runs this loop. May be called from any thread. */
   boolean isCurrentThread();
 

@@ -130,7 +130,7 @@ final class Balancer {
           if (server != null
               && server.weight.isSlow()
               && server.weight.getValue() == 0
-              && server.latency.isStalled()
+              && slowServerDetector.isStalledByPauses(server)
               && 2 * moves.size() > state.getOwnedRegions(serverId).size()) {
             moves.forEach(move -> regionCooldowns.recordEviction(move.regionId()));
             fencedServerCount++;

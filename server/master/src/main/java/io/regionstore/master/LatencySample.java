@@ -13,6 +13,8 @@ import java.util.function.ToDoubleFunction;
  * @param busyShare the share of the time in which the event loop was not waiting for work. It shows
  *     saturation, but is not proportional to the load, because a busier loop has larger batches
  * @param nanosPerRow the execution time of requests, per row read or written
+ * @param cpuShare the share of the time in which the event loop ran on a CPU, or 0 if it is not
+ *     reported. Unlike the other components, it excludes pauses and the wait for a CPU
  */
 record LatencySample(
     double heartbeatDelayMillis,
@@ -20,9 +22,9 @@ record LatencySample(
     double writeP90Millis,
     double utilization,
     double busyShare,
-    double nanosPerRow) {
+    double nanosPerRow, double cpuShare) {
   static final LatencySample EMPTY =
-      new LatencySample(Double.NaN, Double.NaN, Double.NaN, 0, 0, Double.NaN);
+      new LatencySample(Double.NaN, Double.NaN, Double.NaN, 0, 0, Double.NaN, 0);
 
   // Latencies up to these thresholds are acceptable, whatever the other servers achieve.
   private static final double HEARTBEAT_THRESHOLD_MILLIS = 10;
@@ -44,6 +46,14 @@ record LatencySample(
   private static final double MIN_BUSY_SHARE_DIFFERENCE = 0.15;
   private static final double MIN_NORMAL_SPEED = 0.75;
 
+  /** A lower CPU share is mostly fixed overhead, and is no evidence of load. */
+  private static final double MIN_SIGNIFICANT_CPU_SHARE = 0.05;
+
+  /** A loop with a higher CPU share is not mostly paused, whatever the median is. */
+  private static final double HIGH_CPU_SHARE = 0.5;
+
+  private static final double HIGH_CPU_FACTOR = 2;
+
   /** Returns the lower median of each component, over the samples that have it. */
   static LatencySample computeMedian(Collection<LatencySample> samples) {
     return new LatencySample(
@@ -52,7 +62,8 @@ record LatencySample(
         computeMedian(samples, LatencySample::writeP90Millis),
         computeMedian(samples, LatencySample::utilization),
         computeMedian(samples, sample -> sample.hasRequests() ? sample.busyShare : Double.NaN),
-        computeMedian(samples, LatencySample::nanosPerRow));
+        computeMedian(samples, LatencySample::nanosPerRow),
+ computeMedian(samples, LatencySample::cpuShare));
   }
 
   private static double computeMedian(
@@ -69,6 +80,20 @@ record LatencySample(
   /** Late heartbeats of a mostly idle event loop are due to the network. A pause counts as busy. */
   boolean isStalled() {
     return heartbeatDelayMillis > STALL_THRESHOLD_MILLIS && busyShare > LOW_BUSY_SHARE;
+  }
+
+  /** Returns whether the event loop uses more CPU time than a paused or starved one would. */
+  boolean hasHighCpuShare(LatencySample median) {
+    return cpuShare > HIGH_CPU_SHARE || exceedsMedianCpuShare(median, HIGH_CPU_FACTOR);
+  }
+
+  /** Returns whether the median shard has too little load for its latencies to be comparable. */
+  boolean isLoadOutlier(LatencySample median) {
+    return exceedsMedianCpuShare(median, OUTLIER_FACTOR);
+  }
+
+  private boolean exceedsMedianCpuShare(LatencySample median, double factor) {
+    return cpuShare > Math.max(MIN_SIGNIFICANT_CPU_SHARE, factor * median.cpuShare);
   }
 
   boolean lacksHeadroom() {

@@ -19,6 +19,7 @@ final class LatencyTracker {
   private long reportedMillis;
   private long executionNanos;
   private long busyNanos;
+  private long cpuNanos;
   private long rowCount;
   private int remainingGraceSampleCount;
   private LatencySample lastSample = LatencySample.EMPTY;
@@ -34,6 +35,7 @@ final class LatencyTracker {
     reportedMillis += report.getDurationMillis();
     executionNanos += report.getExecutionNanos();
     busyNanos += report.getBusyNanos();
+    cpuNanos += report.getCpuNanos();
     rowCount += report.getReads().getRowCount() + report.getWrites().getRowCount();
   }
 
@@ -69,13 +71,15 @@ final class LatencyTracker {
             hasReport ? computeP90Millis(writeCounts) : lastSample.writeP90Millis(),
             hasReport ? executionNanos / 1e6 / reportedMillis : lastSample.utilization(),
             hasReport ? busyNanos / 1e6 / reportedMillis : lastSample.busyShare(),
-            hasReport ? (double) executionNanos / rowCount : lastSample.nanosPerRow());
+            hasReport ? (double) executionNanos / rowCount : lastSample.nanosPerRow(),
+ hasReport ? cpuNanos / 1e6 / reportedMillis : lastSample.cpuShare());
     roundTripNanos = new LongSummaryStatistics();
     Arrays.fill(readCounts, 0);
     Arrays.fill(writeCounts, 0);
     reportedMillis = 0;
     executionNanos = 0;
     busyNanos = 0;
+    cpuNanos = 0;
     rowCount = 0;
     remainingGraceSampleCount = Math.max(0, remainingGraceSampleCount - 1);
     return lastSample;

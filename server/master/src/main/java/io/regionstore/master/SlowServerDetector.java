@@ -63,6 +63,11 @@ final class SlowServerDetector {
     }
   }
 
+  /** Returns whether {@code server} has a stall that its load would not cause on a new owner. */
+  boolean isStalledByPauses(ServerSession server) {
+    return server.latency.isStalled() && !server.latency.getLastSample().hasHighCpuShare(median);
+  }
+
   private boolean needsSlowStart(ServerSession server) {
     return server.isNewProcess
         && server.latency.getLastSample().equals(LatencySample.EMPTY)

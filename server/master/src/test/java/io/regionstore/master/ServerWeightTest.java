@@ -103,8 +103,8 @@ class ServerWeightTest {
       double busyShare, double medianBusyShare, double medianDelayMillis, double expectedWeight) {
     for (int second = 0; second < 3; second++) {
       weight.update(
-          new LatencySample(80, 8, 8, 0.2, busyShare, 2_000),
-          new LatencySample(medianDelayMillis, 8, 8, 0.2, medianBusyShare, 1_000),
+          new LatencySample(80, 8, 8, 0.2, busyShare, 2_000, 0),
+          new LatencySample(medianDelayMillis, 8, 8, 0.2, medianBusyShare, 1_000, 0),
           false,
           false,
           1);
@@ -130,14 +130,14 @@ class ServerWeightTest {
   }
 
   private static LatencySample createHeartbeatSample(double delayMillis) {
-    return new LatencySample(delayMillis, 8, 8, 0.2, 0.8, 1_000);
+    return new LatencySample(delayMillis, 8, 8, 0.2, 0.8, 1_000, 0);
   }
 
   private static LatencySample createBusySample(double busyShare, double nanosPerRow) {
-    return new LatencySample(1, 8, 8, 0.5, busyShare, nanosPerRow);
+    return new LatencySample(1, 8, 8, 0.5, busyShare, nanosPerRow, 0);
   }
 
   private static LatencySample createSample(double p90Millis) {
-    return new LatencySample(1, p90Millis, p90Millis, 0.5, 0.6, 1_000);
+    return new LatencySample(1, p90Millis, p90Millis, 0.5, 0.6, 1_000, 0);
   }
 }

@@ -78,6 +78,7 @@ final class RequestStatistics {
 
   private long lastReportNanos;
   private long lastIdleNanos;
+  private long lastCpuNanos;
   private long requestCount;
   private long stepRowCount;
   private int rowsUntilSample = ROWS_PER_SAMPLE;
@@ -87,6 +88,7 @@ final class RequestStatistics {
     random = new SplittableRandom(serverId);
     lastReportNanos = loop.getMonotonicNanos();
     lastIdleNanos = loop.getIdleNanos().orElse(0);
+    lastCpuNanos = loop.getCpuNanos().orElse(0);
   }
 
   /** Must be called before the RPC handler returns, while the caller is known. */
@@ -185,6 +187,9 @@ final class RequestStatistics {
               report.setBusyNanos(nowNanos - lastReportNanos - (idleNanos - lastIdleNanos));
               lastIdleNanos = idleNanos;
             });
+    long cpuNanos = loop.getCpuNanos().orElse(lastCpuNanos);
+    report.setCpuNanos(cpuNanos - lastCpuNanos);
+    lastCpuNanos = cpuNanos;
     lastReportNanos = nowNanos;
     if (interval != null) {
       report

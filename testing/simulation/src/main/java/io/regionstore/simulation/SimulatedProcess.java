@@ -54,6 +54,9 @@ public final class SimulatedProcess {
   private long nanosPerClockRead;
   private long suspendedNanos;
   private double loopBusyShare;
+  private double loopCpuShare;
+  private long cpuNanos;
+  private long lastCpuUpdateNanos;
   private long idleNanos;
   private long lastIdleUpdateNanos;
 
@@ -177,6 +180,18 @@ public final class SimulatedProcess {
     long nowNanos = simulation.getNowNanos();
     idleNanos += Math.round((1 - loopBusyShare) * (nowNanos - lastIdleUpdateNanos));
     lastIdleUpdateNanos = nowNanos;
+  }
+
+  /** Sets the share of the time in which the event loop reports using a CPU. It delays no task. */
+  public void setLoopCpuShare(double cpuShare) {
+    updateCpuNanos();
+    loopCpuShare = cpuShare;
+  }
+
+  private void updateCpuNanos() {
+    long nowNanos = simulation.getNowNanos();
+    cpuNanos += Math.round(loopCpuShare * (nowNanos - lastCpuUpdateNanos));
+    lastCpuUpdateNanos = nowNanos;
   }
 
   /** Sets the least delay of a task on the background executor. */
@@ -322,6 +337,12 @@ public final class SimulatedProcess {
     public OptionalLong getIdleNanos() {
       updateIdleNanos();
       return OptionalLong.of(idleNanos);
+    }
+
+    @Override
+    public OptionalLong getCpuNanos() {
+      updateCpuNanos();
+      return OptionalLong.of(cpuNanos);
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The moves that slow, new and stopping servers cause under a steady write load. */
@@ -71,6 +72,25 @@ class BalancerTest {
     pauseRepeatedly(List.of(server), 30);
     assertThat(moves.getMatchCount()).isZero();
     assertThat(script.cluster.getActiveMaster().readGauge("balancer.slow.shards")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.9})
+  void evictsNothingFromServerThatIsStalledByItsLoad(double cpuShare) {
+    startLoad(REGION_COUNT);
+    NetworkRule moves = script.countRequests(ClusterMethods.RELEASE_REGION);
+
+    assertThat(countFencesDuringStall(cpuShare, 0.01)).isZero();
+    assertThat(moves.getMatchCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.9, 0.6, 0", "0.3, 0.1, 0", "0.25, 0.3, 1", "0.25, 0.15, 1", "0.03, 0.005, 1"})
+  void fencesStalledServerOnlyIfItLacksCpuTime(
+      double cpuShare, double otherCpuShare, long expectedFenceCount) {
+    startLoad(REGION_COUNT);
+
+    assertThat(countFencesDuringStall(cpuShare, otherCpuShare)).isEqualTo(expectedFenceCount);
   }
 
   @ParameterizedTest
@@ -335,6 +355,16 @@ class BalancerTest {
 
     assertThat(server.getProcess().isAlive()).isFalse();
     assertThat(moves.getMatchCount()).isEqualTo(expectedMoveCount);
+  }
+
+  /** Delays the heartbeats and flushes of the first server, which reports {@code cpuShare}. */
+  private long countFencesDuringStall(double cpuShare, double otherCpuShare) {
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
+    servers.forEach(node -> node.getProcess().setLoopCpuShare(otherCpuShare));
+    server.getProcess().setLoopCpuShare(cpuShare);
+    server.getProcess().setBackgroundLatency(Duration.ofMinutes(1));
+    pauseRepeatedly(List.of(server), 15);
+    return registrations.getMatchCount();
   }
 
   /** To the master, this is a replay that lasts until the rule is removed. */
