@@ -144,6 +144,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [The first start after 0.1.0 adopts a minority's clock](first-start-adopts-minority-clock.md)
 - [One flipped bit in `acceptedEpoch` keeps a coordinator out of the quorum](flipped-epoch-bit-keeps-coordinator-out.md)
 - [One coordinator on another cluster's directory stops the healthy ones for good](foreign-directory-stops-healthy-coordinators.md)
+- [A loaded server was evicted and fenced as stalled](loaded-server-is-fenced-as-stalled.md)
 - [The results of appends stayed on disk in an idle region](append-results-stay-on-disk.md)
 - [File servers mixed their disks with the mount points beneath them](file-servers-write-to-the-wrong-mount.md)
 - [One completely full file server kept every master from becoming active](full-file-server-cannot-be-fenced.md)

@@ -149,7 +149,9 @@ final class NettyEnvironment implements Environment, EventLoop {
   @Override
   public OptionalLong getCpuNanos() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    return loop.inEventLoop() && threads.isCurrentThreadCpuTimeSupported() && threads.isThreadCpuTimeEnabled()
+    return loop.inEventLoop()
+            && threads.isCurrentThreadCpuTimeSupported()
+            && threads.isThreadCpuTimeEnabled()
         ? OptionalLong.of(threads.getCurrentThreadCpuTime())
         : OptionalLong.empty();
   }

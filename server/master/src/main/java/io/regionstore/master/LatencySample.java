@@ -22,7 +22,8 @@ record LatencySample(
     double writeP90Millis,
     double utilization,
     double busyShare,
-    double nanosPerRow, double cpuShare) {
+    double nanosPerRow,
+    double cpuShare) {
   static final LatencySample EMPTY =
       new LatencySample(Double.NaN, Double.NaN, Double.NaN, 0, 0, Double.NaN, 0);
 
@@ -63,7 +64,7 @@ record LatencySample(
         computeMedian(samples, LatencySample::utilization),
         computeMedian(samples, sample -> sample.hasRequests() ? sample.busyShare : Double.NaN),
         computeMedian(samples, LatencySample::nanosPerRow),
- computeMedian(samples, LatencySample::cpuShare));
+        computeMedian(samples, LatencySample::cpuShare));
   }
 
   private static double computeMedian(

@@ -72,7 +72,7 @@ final class LatencyTracker {
             hasReport ? executionNanos / 1e6 / reportedMillis : lastSample.utilization(),
             hasReport ? busyNanos / 1e6 / reportedMillis : lastSample.busyShare(),
             hasReport ? (double) executionNanos / rowCount : lastSample.nanosPerRow(),
- hasReport ? cpuNanos / 1e6 / reportedMillis : lastSample.cpuShare());
+            hasReport ? cpuNanos / 1e6 / reportedMillis : lastSample.cpuShare());
     roundTripNanos = new LongSummaryStatistics();
     Arrays.fill(readCounts, 0);
     Arrays.fill(writeCounts, 0);

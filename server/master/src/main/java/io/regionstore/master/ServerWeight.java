@@ -96,7 +96,10 @@ final class ServerWeight {
       healthySampleCount = Math.max(0, healthySampleCount - SLOW_SCORE_LIMIT);
       // Ordinary balancing relieves a server that is saturated only because it has more load.
       boolean isExempt = isTransient || (isSaturated && !sample.hasLowSpeed(median));
-      if (!isWarmingUp && !sample.isLoadOutlier(median) && (sample.isStalled() || !isExempt) && ++slowScore == SLOW_SCORE_LIMIT) {
+      if (!isWarmingUp
+          && !sample.isLoadOutlier(median)
+          && (sample.isStalled() || !isExempt)
+          && ++slowScore == SLOW_SCORE_LIMIT) {
         slowScore = 0;
         demoteTo(Math.max(computeReducedValue(sample, median), value - maxDecrease));
       }
@@ -143,7 +146,8 @@ final class ServerWeight {
   }
 
   private double computeReducedValue(LatencySample sample, LatencySample median) {
-    if (sample.isHeartbeatOutlier(median) && !sample.hasHighCpuShare(median)
+    if (sample.isHeartbeatOutlier(median)
+        && !sample.hasHighCpuShare(median)
         && sample.heartbeatDelayMillis() > DRAIN_HEARTBEAT_DELAY_MILLIS) {
       return 0;
     }
