@@ -68,7 +68,7 @@ which [takes over 13 s](splits-settle-late-after-restart.md#on-4-cpus) with larg
 | 8145 | 116 | 1,454 | 2,368 | **missed** promise 4 for merges |
 | 9245 | 128 | 1,970 | 1,970 | passed |
 
-No run lost a write or gave a wrong result. With seed 8145, nine merge requests took over 1.9 s. Three overlapped a power loss of all processes,
+No run lost a write or gave a wrong result. With seed 8145, nine merge requests took over 1.9 s. Three overlapped a power loss of all processes or the restart after it,
 two overlapped full disks on three or four of the four file servers, and each of the other four overlapped two or three faults.
 
 ## Tests

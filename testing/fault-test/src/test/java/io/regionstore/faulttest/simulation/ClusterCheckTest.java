@@ -37,7 +37,9 @@ class ClusterCheckTest {
     assertThat(listViolations())
         .singleElement()
         .asString()
-        .endsWith("has had no serving owner for over 30 s");
+        .endsWith(
+            "has had no serving owner for over 30 s; the owner last failed to open regions with:"
+                + " lost the connection to region-server-1:7000");
   }
 
   @Test
