@@ -15,5 +15,7 @@ An update now repeats the evaluation on the server, with a `RowLock`:
 An update can also read its row at several times, while a step of cluster time is pending. By the code, those reads shared one background result, and a difference between them counted as a change. Each now has its own.
 
 The cost: writes of that row wait for one evaluation per queued update, and for the other filters in the background queue. A split, move or range delete restarts the update.
+Another independent model tester measured that on busy CPUs. While six clients repeated such a condition, the slowest put to their row took 10.4 s and 6.6 s in two runs, and none failed.
+Before the fix it took 84 ms, but only one condition completed. Puts do not queue, so they can miss the interval between two locks.
 
 Tests, in `CostlyRequestTest`, which failed before the fix: `completesCostlyConditionsWhileTheirRowIsWritten`, `completesCostlyConditionWhileCellsOfItsRowExpire` and `servesIncrementsBetweenContinuousCostlyConditions`.
