@@ -133,6 +133,8 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [The correction of a clock jump backdates an earlier rule change](corrected-clock-jump-reverts-earlier-expiry.md)
 - [A corrupt last commit of the journal passed as a torn write](corrupt-last-commit-passes-as-torn.md)
 - [A conditional write with a costly filter times out while its row is being written](costly-condition-starves-on-busy-row.md)
+- [Recurring commit delays keep an isolated region server alive](commit-delays-hide-isolated-server.md)
+- [A master that loses its region servers in turn keeps its term](partitioned-master-fences-every-server.md)
 - [After a restart, deleting the newest version returns an expired one](delete-after-restart-returns-expired-version.md)
 - [A denied undrop, clone or snapshot drop said that the snapshot did not exist](denial-reported-as-missing-snapshot.md)
 - [A deposed server's lookup makes valid writes fail as invalid](deposed-server-lookup-reports-existing-family-as-unknown.md)

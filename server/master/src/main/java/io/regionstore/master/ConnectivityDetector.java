@@ -25,10 +25,15 @@ final class ConnectivityDetector {
   private final OutageProbe coordinationProbe;
   private final AgeTracker isolationAges = new AgeTracker();
   private Set<Long> isolatedIds = Set.of();
+  private long lastCallNanos;
+
+  /** Does not advance while commits are delayed. */
+  private long clockNanos;
 
   ConnectivityDetector(MasterTerm term, MetadataStore store) {
     this.term = term;
     this.store = store;
+    lastCallNanos = term.getNowNanos();
     coordinationProbe = new OutageProbe(term.getLoop());
   }
 
@@ -47,19 +52,22 @@ final class ConnectivityDetector {
         servers.stream().filter(server -> !server.isDisconnected).toList();
     boolean isOutageShared =
         coordinationProbe.hasOutageLongerThan(MAX_OWN_OUTAGE)
-            || store.getCommitDelay().compareTo(MAX_COMMIT_DELAY) > 0
             || isMinority(connectedServers, servers);
+    boolean areCommitsDelayed = store.getCommitDelay().compareTo(MAX_COMMIT_DELAY) > 0;
     List<Long> serverIds =
         servers.stream()
             .filter(server -> server.isDisconnected && !isOutageShared)
             .map(ServerSession::getId)
+            .filter(serverId -> !areCommitsDelayed || isIsolated(serverId))
             .toList();
     isolatedIds = Set.copyOf(serverIds);
     long nowNanos = term.getNowNanos();
-    isolationAges.setPresentIds(serverIds, nowNanos);
+    clockNanos += areCommitsDelayed ? 0 : nowNanos - lastCallNanos;
+    lastCallNanos = nowNanos;
+    isolationAges.setPresentIds(serverIds, clockNanos);
     return serverIds.stream()
         .filter(
-            serverId -> isolationAges.getAge(serverId, nowNanos).compareTo(ISOLATION_TIMEOUT) > 0)
+            serverId -> isolationAges.getAge(serverId, clockNanos).compareTo(ISOLATION_TIMEOUT) > 0)
         .toList();
   }
 

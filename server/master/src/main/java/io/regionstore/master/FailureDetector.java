@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides from missing responses and log stalls which peers have failed. A wrong verdict costs
@@ -37,6 +38,10 @@ final class FailureDetector {
   private final long maxStepNanos;
   private final long timeoutNanos;
   private final Map<Long, Peer> peersById = new TreeMap<>();
+
+  /** The peers that responded and later timed out, until their process responds again. */
+  private final Map<String, Peer> timedOutPeersByAddress = new TreeMap<>();
+
   private long lastCallNanos;
   private long clockNanos;
 
@@ -76,6 +81,8 @@ final class FailureDetector {
         peer.survivedAtNanos = clockNanos;
       }
       peer.isJoined = true;
+      peer.hasResponded = true;
+      timedOutPeersByAddress.remove(peer.processAddress);
       peer.lastResponseNanos = clockNanos;
       peer.replayExtension.recordResponse(clockNanos, maxStepNanos);
       peer.isLogStalled = logStall.toNanos() > timeoutNanos / 2;
@@ -131,15 +138,18 @@ final class FailureDetector {
   }
 
   /**
-   * Returns whether there are joined peers, and each has been unresponsive for the timeout plus
-   * {@code timeoutExtension}.
+   * Returns whether there are joined or timed-out peers, and each has been unresponsive for the
+   * timeout plus {@code timeoutExtension}.
    */
   boolean areAllUnresponsive(Duration timeoutExtension) {
     long minTimeoutNanos =
         Math.max(computeMinTimeoutNanos(), timeoutNanos + timeoutExtension.toNanos());
-    return countProcesses(peer -> peer.isJoined) > 0
-        && countProcesses(peer -> peer.isJoined && getUnresponsiveNanos(peer) <= minTimeoutNanos)
-            == 0;
+    List<Peer> peers =
+        Stream.concat(peersById.values().stream(), timedOutPeersByAddress.values().stream())
+            .filter(peer -> peer.isJoined)
+            .toList();
+    return !peers.isEmpty()
+        && peers.stream().allMatch(peer -> getUnresponsiveNanos(peer) > minTimeoutNanos);
   }
 
   /**
@@ -186,6 +196,9 @@ final class FailureDetector {
               && unresponsiveNanos > SURVIVED_PAUSE_FACTOR * getSurvivedPauseNanos(peer)) {
             verdicts.add(
                 new Verdict(peerId, "unresponsive for " + unresponsiveNanos / 1_000_000 + " ms"));
+            if (peer.hasResponded) {
+              timedOutPeersByAddress.put(peer.processAddress, peer);
+            }
           } else if (peer.isolatedStallNanos > minTimeoutNanos) {
             verdicts.add(new Verdict(peerId, "its log is stalled while other logs progress"));
           }
@@ -235,6 +248,7 @@ final class FailureDetector {
     long survivedPauseNanos;
     long survivedAtNanos;
     boolean isJoined;
+    boolean hasResponded;
     boolean isLogStalled;
     long isolatedStallNanos;
 

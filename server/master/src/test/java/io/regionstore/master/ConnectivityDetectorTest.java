@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +42,26 @@ class ConnectivityDetectorTest {
     }
 
     assertThat(deadServerIds).hasSize(expectedDeadCount);
+  }
+
+  @Test
+  void declaresDisconnectedServerDeadDespiteRecurringCommitDelays() {
+    var store = new MetadataStore(term, new MetadataState(1), new SlowStorage(term, 10, 1500));
+    var detector = new ConnectivityDetector(term, store);
+    List<ServerSession> servers = List.of(createSession(1), createSession(2), createSession(3));
+    servers.getFirst().isDisconnected = true;
+    var deadServerIds = new HashSet<Long>();
+
+    for (int round = 0; round < 100; round++) {
+      if (round % 40 == 0) {
+        var _ = store.probe();
+      }
+      simulation.runFor(Duration.ofMillis(100));
+      deadServerIds.addAll(detector.detectFailures(servers));
+      assertThat(detector.isIsolated(1)).isTrue();
+    }
+
+    assertThat(deadServerIds).containsExactly(1L);
   }
 
   private ServerSession createSession(long serverId) {

@@ -127,6 +127,41 @@ class PartialPartitionTest {
     assertThat(script.get("a")).contains("value");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void masterResignsIfItLosesRegionServersInTurn(boolean isLastServerKilled) {
+    script.put("a", "value");
+    Node master = script.cluster.getActiveMaster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+
+    for (Node server : servers) {
+      if (isLastServerKilled && server.equals(servers.getLast())) {
+        server.getProcess().kill();
+      } else {
+        partitionNode(master, List.of(server));
+      }
+      script.simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(script.cluster.getActiveMaster()).isNotEqualTo(master);
+    assertThat(script.get("a")).contains("value");
+  }
+
+  @Test
+  void keepsSuccessorWhileAllRegionServersStayPaused() {
+    script.put("a", "value");
+    for (Node server : script.cluster.getNodes(Node.Role.REGION_SERVER)) {
+      server.getProcess().pause();
+      script.simulation.runFor(Duration.ofSeconds(10));
+    }
+    Node successor = script.cluster.getActiveMaster();
+
+    for (int second = 0; second < 90; second++) {
+      script.simulation.runFor(Duration.ofSeconds(1));
+      assertThat(script.cluster.getActiveMaster()).isEqualTo(successor);
+    }
+  }
+
   private static ScriptedCluster createCluster() {
     var script =
         new ScriptedCluster(
