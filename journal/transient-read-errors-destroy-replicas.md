@@ -20,3 +20,19 @@ With errors only for replica files, all three replicas of a store file were trun
 **Cost.** A journal with a bad sector grows until the repair. The first server that starts with such errors can still count as old, and is refilled.
 
 **Test.** `TransientReadErrorTest`: 12 of its 14 cases failed before the fix.
+
+## Three later finds
+
+An independent model tester showed the first two on real processes, and read the third in the code.
+
+| effect | cause | fix |
+| --- | --- | --- |
+| A start with read errors discarded an intact disk beside a server that was declared lost. No row was readable | `PartialLossCheck` ignored the declaration | It counts as a lost disk |
+| A regression: after a repaired disk replacement, one bad sector on another server prevented that server's start | A refilled replica kept the lost disk's incarnation in its location | Repair updates a log segment's locations after three servers have confirmed their copies. Empty sealed segments do not count |
+| A bad sector in `probe` kept the disk failed across restarts | The probe reads before it writes | A process's first probe overwrites it. A running server still needs a restart, because it cannot rule out a rollback |
+
+**Failed attempt.** Updating locations only after repair's own copies missed the copies of log recovery. The inventory now finds stale locations.
+
+**Cost.** One more catalog write for each refilled log segment.
+
+**Test.** Four more cases of `TransientReadErrorTest`, which all failed before the fixes.

@@ -250,6 +250,7 @@ public final class FileRepairer {
     private final long fileId;
     private final FileRecord file;
     private final List<RemoteServer> holders;
+    private final boolean hasStaleLocation;
 
     /** A target stays listed until the file is repaired, because it may have received a copy. */
     private final int maxNewTargetCount;
@@ -264,6 +265,7 @@ public final class FileRepairer {
           inventory.findHolders(fileId, file).stream()
               .map(holder -> directory.getServer(holder.getServerName()))
               .toList();
+      this.hasStaleLocation = inventory.hasStaleLocation(fileId, file);
       this.maxNewTargetCount = computeMaxNewTargetCount(inventory);
       var usedDomains = new HashSet<Optional<String>>();
       Stream.concat(holders.stream(), directory.getServers(file).stream())
@@ -330,7 +332,8 @@ public final class FileRepairer {
 
     boolean hasWork() {
       return targets.stream().anyMatch(target -> target.isResponsive() && !holders.contains(target))
-          || (isComplete() && file.getReplicasCount() > FileRecords.REPLICA_COUNT);
+          || (isComplete()
+              && (hasStaleLocation || file.getReplicasCount() > FileRecords.REPLICA_COUNT));
     }
 
     CompletableFuture<Void> execute(int version) {

@@ -304,7 +304,21 @@ final class ReplicaInventory {
   }
 
   private boolean needsRepair(long fileId, FileRecord file) {
-    return isUnderReplicated(fileId, file) || file.getReplicasCount() > FileRecords.REPLICA_COUNT;
+    return isUnderReplicated(fileId, file)
+        || file.getReplicasCount() > FileRecords.REPLICA_COUNT
+        || hasStaleLocation(fileId, file);
+  }
+
+  /**
+   * Returns whether a sealed log segment has an intact replica whose location names a lost disk.
+   */
+  boolean hasStaleLocation(long fileId, FileRecord file) {
+    return file.getIsLogSegment()
+        && file.getSealedLength() > 0
+        && file.getReplicasList().stream()
+            .filter(this::hasLostDisk)
+            .flatMap(replica -> Stream.ofNullable(inventories.get(replica.getServerName())))
+            .anyMatch(inventory -> inventory.hasIntactReplica(fileId, file.getSealedLength()));
   }
 
   private boolean isUnderReplicated(long fileId, FileRecord file) {

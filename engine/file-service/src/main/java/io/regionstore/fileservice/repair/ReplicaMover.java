@@ -12,6 +12,8 @@ import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.NoContent;
+import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -112,10 +114,15 @@ final class ReplicaMover {
     /** The least busy intact replica first. A damaged one may have a page that the others lack. */
     private final List<RemoteServer> sources;
 
+    /** Read before the copies, so that a disk that is replaced later does not count as refilled. */
+    private final List<ServerStatus> targetStatuses;
+
     Execution(Change change, Versioned<FileRecord> file, Consumer<RemoteServer> failureListener) {
       this.change = change;
       this.file = file;
       this.failureListener = failureListener;
+      this.targetStatuses =
+          change.targets().stream().flatMap(target -> target.getStatus().stream()).toList();
       this.sources =
           Stream.concat(
                   change.sources().stream()
@@ -190,9 +197,23 @@ final class ReplicaMover {
       List<String> targetNames = change.targets().stream().map(RemoteServer::getName).toList();
       FileRecord.Builder trimmed = listed.value().toBuilder().clearReplicas();
       listed.value().getReplicasList().stream()
+          .map(this::refreshLocation)
           .filter(replica -> targetNames.contains(replica.getServerName()))
           .forEach(trimmed::addReplicas);
       return replaceRecord(listed, trimmed.build());
+    }
+
+    /** Returns the location in which a log segment's refilled replica no longer counts as lost. */
+    private ReplicaLocation refreshLocation(ReplicaLocation replica) {
+      if (!file.value().getIsLogSegment()) {
+        return replica;
+      }
+      return targetStatuses.stream()
+          .filter(status -> status.getServerName().equals(replica.getServerName()))
+          .filter(status -> !FileRecords.isCurrent(replica, status))
+          .map(FileRecords::createLocation)
+          .findFirst()
+          .orElse(replica);
     }
 
     private CompletableFuture<Versioned<FileRecord>> replaceRecord(

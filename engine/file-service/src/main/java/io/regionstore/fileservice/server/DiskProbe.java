@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.server;
 
+import io.regionstore.fileservice.disk.BadSectors;
 import io.regionstore.fileservice.disk.DiskSpace;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.runtime.Disk;
@@ -53,7 +54,12 @@ final class DiskProbe {
   /** Returns the stored sequence number, or throws if it is below {@code syncedSequence}. */
   private long readSequence(DiskFile file) throws IOException {
     ByteBuffer buffer = disk.getTransferBuffer().limit(Page.BYTES);
-    file.read(0, buffer);
+    if (syncedSequence == 0) {
+      // No rollback is detectable yet, so a bad sector is overwritten like a torn page.
+      BadSectors.readPages(disk, file, 0, buffer);
+    } else {
+      file.read(0, buffer);
+    }
     Page page = Page.decode(buffer.flip(), 0, PAGE_FILE_ID, 0);
     // A failed write may have torn the page, which is no evidence of a rollback.
     long sequence = page == null ? syncedSequence : page.offset();

@@ -97,7 +97,7 @@ final class PartialLossCheck {
 
   private boolean isAffectedSegment(FileRecord file) {
     return file.getIsLogSegment()
-        && (cause == Cause.READ_ERRORS || !file.hasSealedLength())
+        && (!file.hasSealedLength() || (cause == Cause.READ_ERRORS && file.getSealedLength() > 0))
         && file.getReplicasList().stream()
             .anyMatch(it -> isOwnReplica(it) && FileRecords.isCreatedIn(it, lostIncarnations));
   }
@@ -113,6 +113,7 @@ final class PartialLossCheck {
             server ->
                 StoreException.checkArgument(
                     server.isPresent()
+                        && !server.get().value().getIsDeclaredLost()
                         && FileRecords.isCreatedIn(
                             replica,
                             new DiskHistory(server.get().value())

@@ -126,6 +126,57 @@ class TransientReadErrorTest extends OpenSegmentFixture {
     cluster.assertReplica(cluster.startClient(), first, fileId, CONTENT);
   }
 
+  @Test
+  void refusesStartWithReadErrorsIfAnotherServerIsDeclaredLost() {
+    owner.process().kill();
+    cluster.nodes.forEach(node -> node.process.kill());
+    cluster.await(cluster.startClient().files().declareServerLost(second.name));
+    first.disk.setReadErrorCondition((name, _) -> name.equals("journal-identity"));
+
+    assertThat(cluster.awaitFailure(first.beginStart())).hasMessageContaining("counts as lost too");
+
+    first.restartAfter(() -> first.disk.setReadErrorCondition(null));
+    lagging.start();
+    assertRecoversWithin(RECOVERY_TIMEOUT);
+  }
+
+  @Test
+  void startsWithBadSectorsAfterRepairOfAnotherDisk() {
+    cluster.await(cluster.startClient().files().fenceAndSeal(fileId));
+    second.restartAfter(second.disk::wipe);
+
+    assertStartsWithBadSectorsAfterRepair();
+  }
+
+  @Test
+  void startsWithBadSectorsAfterRecoveryHasRefilledAnotherDisk() {
+    owner.process().kill();
+    second.restartAfter(second.disk::wipe);
+    cluster.await(cluster.startClient().files().fenceAndSeal(fileId));
+
+    assertStartsWithBadSectorsAfterRepair();
+  }
+
+  @Test
+  void overwritesBadSectorOfProbeFileAfterRestart() {
+    cluster.runForSeconds(5);
+    first.restartAfter(() -> first.disk.addBadSector("probe", 0));
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getStatus(cluster.startClient(), first).getDiskFailure()).isEmpty();
+  }
+
+  private void assertStartsWithBadSectorsAfterRepair() {
+    cluster.waitUntilHealthy(cluster.startRepairer());
+    cluster.nodes.forEach(node -> node.process.kill());
+    first.disk.addBadSector("journal-identity", 0);
+    first.disk.addBadSector("journal-identity", Page.BYTES);
+
+    cluster.nodes.forEach(Node::start);
+
+    cluster.assertContent(cluster.startClient(), fileId, CONTENT, CONTENT.length);
+  }
+
   private void restartAllWithReadErrors(BiPredicate<String, Integer> condition) {
     owner.process().kill();
     cluster.nodes.forEach(node -> node.process.kill());
