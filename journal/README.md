@@ -94,6 +94,7 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [independent-checks](independent-checks.md) | Checks of version 0.1 by models that had written none of the code |
 | [write-path-check](write-path-check.md) | An independent check of the journal, shards and the upgrade under 46 power losses |
 | [merge-and-snapshot-check](merge-and-snapshot-check.md) | An independent check of merges, snapshots and range deletes, and why long fault tests can miss the p99 of 2 s |
+| [checks-of-0.2](checks-of-0.2.md) | The results of all independent checks before release 0.2.0 |
 | [benchmark-design](benchmark-design.md) | Checking every answer at full load, and driving HBase with the same code |
 | [baseline](baseline.md) | The first complete run, with which later measurements are compared |
 

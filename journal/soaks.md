@@ -54,3 +54,10 @@ Every resource had the trend `plateau`. Each cell has the medians of the run's t
 | The expiring table, MiB, of 3.6 million rows written | 14, 14, 14 |
 
 The region server's live heap had medians of 29 to 32 MiB in the first five sixths, and 37 MiB in the last. That is below the threshold of `growing`. The [likely cause](resource-plateaus.md#a-region-servers-heap), the block cache of a fenced incarnation, was then freed at once. The run was not repeated after that fix.
+
+## An hour, with the fixes after 0.2.0
+
+`fault-test soak --duration 1h --seed 3107` ran commit `40142bbe` on 4 CPUs of a busy machine. Its 26 cycles had 442 faults, 4,286 splits, 1,271 merges and 979,015 acknowledged operations, and no violation.
+
+It **failed** its trend check. The active master's live heap had medians of 28, 34 and 42 MiB, and the other 21 resources had the trend `plateau`.
+The cause was not examined. The metadata's block cache may take 32 MiB, so a cache that is still filling would look the same as a leak.
