@@ -115,6 +115,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [`check` is ok while an upgraded cluster waits for absent hosts](check-is-ok-while-cluster-waits-for-clocks.md)
 - [`check` passed while a log segment had no copy, or a referenced file was not sealed](check-misses-lost-segments-and-unsealed-files.md)
 - [`check` named every file server as a source of an unavailable file](check-names-servers-without-the-file.md)
+- [`check` misses a lost quorum if the coordinators still run](check-omits-lost-quorum-of-running-coordinators.md)
 - [`check` reports 0 under-replicated files without counting](check-reports-zero-without-counting.md)
 - [An open client never finds the owner after a cluster returns to a copy of its directories](client-never-finds-owner-after-rollback.md)
 - [A client of an upgraded copy overwrites rows of the original](client-of-upgraded-copy-writes-to-original.md)
@@ -125,6 +126,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A start replaced the authorities of an existing cluster](cluster-start-replaces-authorities.md)
 - [After a restart and a rule change, a compaction returns an expired version](compaction-after-restart-returns-expired-version.md)
 - [`table compact` succeeds without compacting a region that moves and returns](compaction-is-skipped-when-a-region-moves-and-returns.md)
+- [The console says Healthy while the metadata limit rejects writes](console-is-healthy-at-metadata-limit.md)
 - [The console omits events, and shows wrong rates, counts and latencies](console-states-untrue-things.md)
 - [After a briefly full disk, coordinators lose all later transactions at their next restart](coordinator-appends-behind-a-partial-record.md)
 - [A coordinator keeps a transaction that was never committed, and a flushed table becomes unreadable](coordinator-keeps-truncated-transactions.md)
@@ -234,6 +236,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [After a restart with 40,000 regions, splitting ranges served late](splits-settle-late-after-restart.md)
 - [A standby is ready while no master is active](standby-is-ready-without-active-master.md)
 - [One start without the data device emptied the journal into the mount point](start-without-data-device-empties-journal.md)
+- [With TLS, an open console stays on an error page](tls-console-stays-on-error-page.md)
 - [Transient read errors made file servers discard intact replicas](transient-read-errors-destroy-replicas.md)
 - [A started copy of the directories destroys rows of the original](started-copy-destroys-rows-of-original.md)
 - [A copy of the data directories, started at other addresses, destroyed rows of the original](started-copy-of-cluster-destroys-original-rows.md)

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +62,29 @@ class HttpEndpointTest {
           .startsWith("HTTP/1.1 " + expectedStatus)
           .contains(expectedText);
     }
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void unavailableResponseRequestsRefresh() throws IOException {
+    endpoint.close();
+    address = LocalPorts.reserveAddress();
+    var route =
+        new HttpEndpoint.Route(
+            "/",
+            HttpEndpoint.Sensitivity.CONSOLE,
+            _ -> HttpEndpoint.Response.ofText(503, "not ready"));
+    endpoint = new HttpEndpoint(address, List.of(route), null);
+
+    var connection =
+        (HttpURLConnection)
+            URI.create("http://" + address + "/").toURL().openConnection(Proxy.NO_PROXY);
+    assertThat(connection.getResponseCode()).isEqualTo(503);
+    String refreshHeader = connection.getHeaderField("Refresh");
+    connection.disconnect();
+
+    assertThatThrownBy(() -> assertThat(refreshHeader).isNotNull())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -104,7 +104,7 @@ public final class NodeWaits {
       return wait + "It runs, but " + heartbeat.getUnreadyReason();
     }
     return wait
-        + "It runs, but %s. Correct that, or stop it and run '%s'"
+        + "It runs, but %s. Correct that. Only if its disk is lost, stop it and run '%s'"
             .formatted(heartbeat.getUnreadyReason(), formatDeclareCommand(node.getName()));
   }
 

@@ -1,15 +1,40 @@
 package io.regionstore.monitoring.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRole;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class NodeWaitsTest {
   private static final String SERVER_NAME = "file-server-1";
+
+  @Test
+  @Tag("expected-failure")
+  void reportsLostQuorumOfRunningCoordinators() {
+    var heartbeatsByName = new HashMap<String, NodeHeartbeat>();
+    for (String name : List.of("coordinator-1", "coordinator-2", "coordinator-3")) {
+      heartbeatsByName.put(
+          name,
+          NodeHeartbeat.newBuilder()
+              .setIdentity(NodeIdentity.newBuilder().setName(name).setRole(NodeRole.COORDINATOR))
+              .setUnreadyReason("it is verifying its disk")
+              .build());
+    }
+    var liveness = new Liveness(heartbeatsByName, /* isComplete= */ true, 3, List.of());
+
+    String waits = String.join("\n", NodeWaits.describeWaits(liveness, List.of()));
+
+    assertThatThrownBy(() -> assertThat(waits).contains("no quorum"))
+        .isInstanceOf(AssertionError.class);
+  }
 
   @Test
   void advisesNoDeclarationUnderOlderCoordinators() {
@@ -20,7 +45,8 @@ class NodeWaitsTest {
 
   @Test
   void advisesDeclarationForOtherUnreadyReasons() {
-    assertThat(describeWait("its disk has failed")).contains("declare-lost " + SERVER_NAME);
+    assertThat(describeWait("its disk has failed"))
+        .contains("Only if its disk is lost", "declare-lost " + SERVER_NAME);
   }
 
   private static String describeWait(String unreadyReason) {
