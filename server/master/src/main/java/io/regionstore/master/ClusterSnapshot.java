@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileServerSummary;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.TableSchema;
@@ -26,7 +27,8 @@ public record ClusterSnapshot(
     Duration oldestSplitAge,
     int garbageCount,
     List<FileServerSummary> fileServers,
-    Optional<FileHealthReport> fileHealth) {
+    Optional<FileHealthReport> fileHealth,
+    GrowthRestriction growthRestriction) {
   /** A table with its regions in key order. */
   public record Table(TableSchema schema, List<RegionRecord> regions) {}
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.metadata.RecentRegionIds;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.protocol.MemtableUsage;
@@ -238,6 +239,10 @@ final class ServerMonitor {
   /** Has the regions of a live server recovered as after its death. It then registers again. */
   void fenceSlowServer(ServerSession session, String reason) {
     declareDead(session.getId(), reason);
+  }
+
+  GrowthRestriction getGrowthRestriction() {
+    return growthLimiter.getRestriction();
   }
 
   ReplayPeriod getReplayPeriod() {

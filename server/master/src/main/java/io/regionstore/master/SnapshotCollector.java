@@ -109,7 +109,8 @@ final class SnapshotCollector {
         splitResolver.getOldestAge(),
         state.getGarbageCount(),
         fileService.listFileServers(),
-        fileHealth);
+        fileHealth,
+        monitor.getGrowthRestriction());
   }
 
   private static ClusterSnapshot.Server describeProcess(List<ServerSession> shards) {

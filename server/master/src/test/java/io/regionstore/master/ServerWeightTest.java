@@ -1,8 +1,11 @@
 package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -127,6 +130,20 @@ class ServerWeightTest {
     }
 
     assertThat(weight.getValue()).isCloseTo(expectedWeight, within(1e-9));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void fallsForRepeatedlyPausedShardBesideIdleShards() {
+    var pausedSample = new LatencySample(300, 280, 280, 0.2, 0.95, 1_000, 0.1);
+    var idleMedian = new LatencySample(1, 1, 1, 0.01, 0.01, 1_000, 0.01);
+    for (int second = 0; second < 30; second++) {
+      weight.update(pausedSample, idleMedian, false, false, 1);
+    }
+
+    double finalWeight = weight.getValue();
+    assertThatThrownBy(() -> assertThat(finalWeight).isLessThan(1))
+        .isInstanceOf(AssertionError.class);
   }
 
   private static LatencySample createHeartbeatSample(double delayMillis) {

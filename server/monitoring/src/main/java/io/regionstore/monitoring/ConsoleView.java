@@ -4,6 +4,7 @@ import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.monitoring.RegionRow.Totals;
 import io.regionstore.monitoring.history.HistorySnapshot;
+import io.regionstore.protocol.GrowthRestriction;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -37,7 +38,15 @@ record ConsoleView(
     @Nullable FileHealthView fileHealth) {
   private static final ClusterSnapshot EMPTY_SNAPSHOT =
       new ClusterSnapshot(
-          0, List.of(), List.of(), List.of(), Duration.ZERO, 0, List.of(), Optional.empty());
+          0,
+          List.of(),
+          List.of(),
+          List.of(),
+          Duration.ZERO,
+          0,
+          List.of(),
+          Optional.empty(),
+          GrowthRestriction.NO_RESTRICTION);
 
   record TableView(String name, Totals totals) {}
 

@@ -107,6 +107,17 @@ final class HealthCheck {
           Level.DEGRADED,
           "a split has been stuck for %d s".formatted(snapshot.oldestSplitAge().toSeconds()));
     }
+    switch (snapshot.growthRestriction()) {
+      case NO_SPLITS ->
+          addCause(
+              Level.DEGRADED,
+              "no region splits: the metadata is at its limit in the master's heap");
+      case NO_WRITES, NO_FLUSHES ->
+          addCause(
+              Level.UNAVAILABLE,
+              "writes fail: the metadata is above its limit in the master's heap");
+      case NO_RESTRICTION, UNRECOGNIZED -> {}
+    }
     snapshot.fileHealth().ifPresent(this::checkFiles);
     checkFileServers(snapshot, FileServerSummary.State.UNREACHABLE, "the master cannot reach");
     checkFileServers(snapshot, FileServerSummary.State.DISK_FAILED, "the disk has failed on");

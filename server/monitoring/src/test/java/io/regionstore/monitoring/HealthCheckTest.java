@@ -1,33 +1,27 @@
 package io.regionstore.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.monitoring.HealthCheck.Cause;
 import io.regionstore.monitoring.HealthCheck.Level;
 import io.regionstore.monitoring.HealthCheck.Verdict;
 import io.regionstore.protocol.GrowthRestriction;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HealthCheckTest {
   private final MockConsoleSource source = new MockConsoleSource();
 
-  @Test
-  @Tag("expected-failure")
-  void receivesGrowthRestrictionInSnapshot() {
-    boolean hasRestriction =
-        Arrays.stream(ClusterSnapshot.class.getRecordComponents())
-            .anyMatch(component -> component.getType().equals(GrowthRestriction.class));
-
-    assertThatThrownBy(() -> assertThat(hasRestriction).isTrue())
-        .isInstanceOf(AssertionError.class);
+  @ParameterizedTest
+  @CsvSource({"NO_SPLITS, DEGRADED", "NO_WRITES, UNAVAILABLE", "NO_FLUSHES, UNAVAILABLE"})
+  void reportsGrowthRestriction(GrowthRestriction restriction, Level expectedLevel) {
+    source.growthRestriction = restriction;
+    assertThat(evaluateHealth().level()).isEqualTo(expectedLevel);
+    assertThat(evaluateHealth().causes().getFirst().description()).contains("master's heap");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.regionstore.monitoring;
 import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.monitoring.history.HistorySnapshot;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRole;
@@ -22,6 +23,7 @@ final class MockConsoleSource {
   volatile List<String> downNames = List.of();
   volatile List<HistoryInterval> intervals = List.of();
   volatile boolean isActive = true;
+  GrowthRestriction growthRestriction = GrowthRestriction.NO_RESTRICTION;
 
   /** The RPC address of master-2, which is the active master unless {@link #isActive}. */
   volatile Optional<Address> otherMaster = Optional.empty();
@@ -50,7 +52,8 @@ final class MockConsoleSource {
             Duration.ZERO,
             0,
             fileServers,
-            regions.fileHealth());
+            regions.fileHealth(),
+            growthRestriction);
     return new ConsoleState(
         "master-1",
         Optional.of(cluster).filter(_ -> isActive),

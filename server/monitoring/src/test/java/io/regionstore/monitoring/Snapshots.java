@@ -6,6 +6,7 @@ import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.master.RegionLoad;
 import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.HotKey;
 import io.regionstore.protocol.RegionRecord;
@@ -87,7 +88,8 @@ final class Snapshots {
         Duration.ZERO,
         0,
         List.of(),
-        Optional.of(new FileHealthReport(10, serverCount == 0 ? 3 : 0, List.of(), List.of())));
+        Optional.of(new FileHealthReport(10, serverCount == 0 ? 3 : 0, List.of(), List.of())),
+        GrowthRestriction.NO_RESTRICTION);
   }
 
   /** Returns a split with a stall of 12.5 ms, whose daughters are numbered as in a binary heap. */
