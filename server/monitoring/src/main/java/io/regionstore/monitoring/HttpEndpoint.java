@@ -134,6 +134,11 @@ final class HttpEndpoint implements AutoCloseable {
       headers.set("Cache-Control", "no-store");
       headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
       headers.set("X-Content-Type-Options", "nosniff");
+      if (response.status() == 503) {
+        // A browser that shows this plain text runs no script that could retry. Without a URL,
+        // it would only scroll to the page's fragment. The path is that of a route.
+        headers.set("Refresh", "2; url=" + exchange.getRequestURI().getPath());
+      }
       if (exchange.getRequestMethod().equals("HEAD")) {
         exchange.sendResponseHeaders(response.status(), -1);
       } else {

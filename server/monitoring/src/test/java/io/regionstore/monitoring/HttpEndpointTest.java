@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +64,6 @@ class HttpEndpointTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void unavailableResponseRequestsRefresh() throws IOException {
     endpoint.close();
     address = LocalPorts.reserveAddress();
@@ -83,8 +81,7 @@ class HttpEndpointTest {
     String refreshHeader = connection.getHeaderField("Refresh");
     connection.disconnect();
 
-    assertThatThrownBy(() -> assertThat(refreshHeader).isNotNull())
-        .isInstanceOf(AssertionError.class);
+    assertThat(refreshHeader).isEqualTo("2; url=/");
   }
 
   @Test
