@@ -190,9 +190,10 @@ final class MetadataRegion implements MetadataStorage {
     Settings settings = context.settings();
     double heapScale =
         Math.clamp((double) term.getHeapBytes() / UNSCALED_HEAP_BYTES, MIN_HEAP_SCALE, 1);
-    long flushSizeBytes =
-        Math.min(
-            settings.get(RegionSettings.FLUSH_SIZE), (long) (heapScale * MAX_FLUSH_SIZE_BYTES));
+    long maxFlushSizeBytes = (long) (heapScale * MAX_FLUSH_SIZE_BYTES);
+    long flushSizeBytes = Math.min(settings.get(RegionSettings.FLUSH_SIZE), maxFlushSizeBytes);
+    // A smaller log overflows during one flush, and regions stay offline for the rejected commits.
+    long logMaxSizeBytes = Math.max(settings.get(RegionSettings.LOG_MAX_SIZE), maxFlushSizeBytes);
     long cacheBytes =
         Math.min(
             settings.get(StorageSettings.BLOCK_CACHE_SIZE),
@@ -210,6 +211,7 @@ final class MetadataRegion implements MetadataStorage {
             .withValue(StorageSettings.MAX_ROW_SIZE, Long.toString(maxRowBytes))
             .withValue(RegionSettings.MEMTABLE_MEMORY, Long.toString(memtableBytes))
             .withValue(RegionSettings.FLUSH_SIZE, Long.toString(flushSizeBytes))
+            .withValue(RegionSettings.LOG_MAX_SIZE, Long.toString(logMaxSizeBytes))
             .withValue(StorageSettings.BLOCK_CACHE_SIZE, Long.toString(cacheBytes)));
   }
 
