@@ -146,6 +146,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [The gateway retries an expired drop, and drops the recreated table](expired-drop-deletes-recreated-table.md)
 - [A failed start kept its raised process counts](failed-start-keeps-process-counts.md)
 - [A file server whose name had a slash ended repair and `check` permanently](file-server-name-with-slash-stops-repair.md)
+- [The 100 ms test of a file server failure failed for one seed in six](file-server-test-measures-slow-coordinators.md)
 - [The first start after 0.1.0 adopts a minority's clock](first-start-adopts-minority-clock.md)
 - [One flipped bit in `acceptedEpoch` keeps a coordinator out of the quorum](flipped-epoch-bit-keeps-coordinator-out.md)
 - [One coordinator on another cluster's directory stops the healthy ones for good](foreign-directory-stops-healthy-coordinators.md)

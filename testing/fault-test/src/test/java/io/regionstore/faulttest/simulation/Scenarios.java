@@ -51,7 +51,15 @@ final class Scenarios {
   enum Outage {
     KILLED,
     PAUSED,
-    ISOLATED
+    ISOLATED;
+
+    void stopNode(Simulation simulation, Node node) {
+      switch (this) {
+        case KILLED -> node.getProcess().kill();
+        case PAUSED -> node.getProcess().pause();
+        case ISOLATED -> simulation.getNetwork().isolate(node.getAddress());
+      }
+    }
   }
 
   /** What happens to the first commit after a failpoint. */
@@ -112,9 +120,14 @@ final class Scenarios {
     runRandomFaults();
   }
 
-  /** Stops one file server on a network with a one-way latency of 0.1 ms. */
+  /**
+   * Stops one file server, at a one-way latency of 0.1 ms on the network and 0.2 ms to the
+   * coordinators. With slower coordinators, a flush that a range delete or a move waits for can
+   * take 100 ms without any fault. {@link FileServerOutageTest} covers those coordinators.
+   */
   void runFileServerFailure(Outage outage) {
     simulation.getNetwork().setLatency(Duration.ofNanos(100_000));
+    simulation.getCoordination().setLatency(Duration.ofNanos(200_000));
     runSingleFailure(Role.FILE_SERVER, outage, Duration.ofMillis(100));
   }
 
@@ -126,11 +139,7 @@ final class Scenarios {
         role == Role.MASTER
             ? cluster.getActiveMaster()
             : cluster.chooseFrom(cluster.getNodes(role));
-    switch (outage) {
-      case KILLED -> node.getProcess().kill();
-      case PAUSED -> node.getProcess().pause();
-      case ISOLATED -> simulation.getNetwork().isolate(node.getAddress());
-    }
+    outage.stopNode(simulation, node);
     simulation.runFor(Duration.ofSeconds(7));
     cluster.healAll();
     simulation.runFor(Duration.ofSeconds(3));
