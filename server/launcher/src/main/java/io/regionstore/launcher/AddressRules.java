@@ -49,19 +49,36 @@ final class AddressRules {
    * have the same loopback address, and would confirm a change of rights for each other.
    */
   static String createDefaultName(Role role, Address address, Settings settings) {
-    if (role != Role.GATEWAY
-        || !ServerSettings.usesTls(settings)
-        || !isLoopback(address)
-        || !settings.values().containsKey(CoordinatorSettings.COORDINATORS.key())
-        || settings.get(CoordinatorSettings.COORDINATORS).stream()
-            .allMatch(AddressRules::isLoopback)) {
+    if (!isAddressAmbiguous(role, address, settings)) {
       return address.toString();
     }
     try {
-      return address + "@" + Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+      return address + "@" + readHostName();
     } catch (IOException unknownHostName) {
       throw createError(address, "other machines have it too, so set " + ServerSettings.NAME.key());
     }
+  }
+
+  /** Returns the host name if other machines may have {@code address} too, and "" otherwise. */
+  static String readLoopbackHostName(Role role, Address address, Settings settings) {
+    try {
+      return isAddressAmbiguous(role, address, settings) ? readHostName() : "";
+    } catch (IOException unknownHostName) {
+      return "";
+    }
+  }
+
+  private static boolean isAddressAmbiguous(Role role, Address address, Settings settings) {
+    return role == Role.GATEWAY
+        && ServerSettings.usesTls(settings)
+        && isLoopback(address)
+        && settings.values().containsKey(CoordinatorSettings.COORDINATORS.key())
+        && !settings.get(CoordinatorSettings.COORDINATORS).stream()
+            .allMatch(AddressRules::isLoopback);
+  }
+
+  private static String readHostName() throws IOException {
+    return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
   }
 
   /** Identifies the processes that reach {@code address}. Empty unless it is a loopback address. */

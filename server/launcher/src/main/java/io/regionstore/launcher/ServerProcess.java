@@ -188,6 +188,9 @@ public final class ServerProcess {
             configuration.credential() == null
                 ? ""
                 : AddressRules.readLoopbackScope(configuration.address()))
+        .setLoopbackHostName(
+            AddressRules.readLoopbackHostName(
+                configuration.role(), configuration.address(), configuration.settings()))
         .build();
   }
 

@@ -5,13 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeHeartbeatList;
+import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeMethods;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.PeriodicTasks;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,7 +27,7 @@ final class HeartbeatTable {
 
   private record Entry(NodeHeartbeat heartbeat, long expiryTick) {}
 
-  private final Map<String, Entry> entriesByName = new TreeMap<>();
+  private final Map<NodeIdentity, Entry> entriesByIdentity = new LinkedHashMap<>();
   private long currentTick;
 
   void start(EventLoop loop, Transport transport) {
@@ -36,20 +37,20 @@ final class HeartbeatTable {
   }
 
   private CompletableFuture<Empty> recordHeartbeat(NodeHeartbeat heartbeat) {
-    entriesByName.put(
-        heartbeat.getIdentity().getName(), new Entry(heartbeat, currentTick + TIMEOUT_TICK_COUNT));
+    entriesByIdentity.put(
+        heartbeat.getIdentity(), new Entry(heartbeat, currentTick + TIMEOUT_TICK_COUNT));
     return completedFuture(Empty.getDefaultInstance());
   }
 
   private NodeHeartbeatList listHeartbeats() {
     return NodeHeartbeatList.newBuilder()
-        .addAllHeartbeats(entriesByName.values().stream().map(Entry::heartbeat).toList())
+        .addAllHeartbeats(entriesByIdentity.values().stream().map(Entry::heartbeat).toList())
         .setIsComplete(currentTick >= TIMEOUT_TICK_COUNT)
         .build();
   }
 
   private void advanceTick() {
     currentTick++;
-    entriesByName.values().removeIf(entry -> entry.expiryTick() <= currentTick);
+    entriesByIdentity.values().removeIf(entry -> entry.expiryTick() <= currentTick);
   }
 }

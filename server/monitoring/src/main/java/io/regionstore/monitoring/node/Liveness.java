@@ -14,23 +14,29 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
  * Which nodes run, according to the coordinators that responded. One heartbeat at any of them
  * suffices.
  *
+ * @param heartbeatsByName one heartbeat for each name
+ * @param heartbeatsByIdentity one heartbeat for each process, also if several have the same name
  * @param isComplete whether a node without a heartbeat is down
  * @param unresponsiveCoordinators addresses from the setting {@code coordinators}
  */
 record Liveness(
     Map<String, NodeHeartbeat> heartbeatsByName,
+    Map<NodeIdentity, NodeHeartbeat> heartbeatsByIdentity,
     boolean isComplete,
     int responsiveCoordinatorCount,
     List<Address> unresponsiveCoordinators) {
@@ -97,17 +103,24 @@ record Liveness(
       List<Address> coordinators, Map<Address, NodeHeartbeatList> responsesByCoordinator) {
     Collection<NodeHeartbeatList> responses = responsesByCoordinator.values();
     return new Liveness(
-        responses.stream()
-            .flatMap(response -> response.getHeartbeatsList().stream())
-            .collect(
-                Collectors.toMap(
-                    heartbeat -> heartbeat.getIdentity().getName(),
-                    heartbeat -> heartbeat,
-                    BinaryOperator.maxBy(
-                        Comparator.comparingLong(NodeHeartbeat::getSequenceNumber)),
-                    TreeMap::new)),
+        indexHeartbeats(responses, NodeIdentity::getName, TreeMap::new),
+        indexHeartbeats(responses, identity -> identity, LinkedHashMap::new),
         responses.stream().anyMatch(NodeHeartbeatList::getIsComplete),
         responses.size(),
         coordinators.stream().filter(Predicate.not(responsesByCoordinator::containsKey)).toList());
+  }
+
+  private static <K> Map<K, NodeHeartbeat> indexHeartbeats(
+      Collection<NodeHeartbeatList> responses,
+      Function<NodeIdentity, K> keyFunction,
+      Supplier<Map<K, NodeHeartbeat>> mapFactory) {
+    return responses.stream()
+        .flatMap(response -> response.getHeartbeatsList().stream())
+        .collect(
+            Collectors.toMap(
+                heartbeat -> keyFunction.apply(heartbeat.getIdentity()),
+                heartbeat -> heartbeat,
+                BinaryOperator.maxBy(Comparator.comparingLong(NodeHeartbeat::getSequenceNumber)),
+                mapFactory));
   }
 }

@@ -52,7 +52,7 @@ final class LossDeclarer {
         .fetchInventory()
         .thenCompose(
             inventory ->
-                checkNodeIsDown(nodeName, inventory.liveness())
+                checkNodeIsDown(nodeName, inventory, inventory.liveness())
                     .thenCompose(
                         _ ->
                             inventory
@@ -66,8 +66,9 @@ final class LossDeclarer {
    * The heartbeat of a node that has just died is still listed, so only a later one proves that it
    * runs.
    */
-  private CompletableFuture<Void> checkNodeIsDown(String nodeName, Liveness liveness) {
-    NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(nodeName);
+  private CompletableFuture<Void> checkNodeIsDown(
+      String nodeName, NodeInventory inventory, Liveness liveness) {
+    NodeHeartbeat heartbeat = inventory.findHeartbeat(nodeName, liveness).orElse(null);
     if (heartbeat == null) {
       return liveness.isComplete()
           ? Futures.completedVoid()
@@ -82,12 +83,12 @@ final class LossDeclarer {
             laterLiveness -> {
               StoreException.checkArgument(
                   laterLiveness
-                      .heartbeatsByName()
-                      .getOrDefault(nodeName, heartbeat)
+                      .heartbeatsByIdentity()
+                      .getOrDefault(heartbeat.getIdentity(), heartbeat)
                       .equals(heartbeat),
                   "node '%s' is running at %s: a live process cannot be declared lost, so stop it first"
                       .formatted(nodeName, heartbeat.getIdentity().getAddress()));
-              return checkNodeIsDown(nodeName, laterLiveness);
+              return checkNodeIsDown(nodeName, inventory, laterLiveness);
             });
   }
 
@@ -151,7 +152,7 @@ final class LossDeclarer {
 
   private static List<NodeRecord> markLost(
       String nodeName, List<NodeRecord> records, boolean isKnownElsewhere) {
-    Predicate<NodeRecord> hasName = record -> record.getIdentity().getName().equals(nodeName);
+    Predicate<NodeRecord> hasName = record -> NodeRecordSet.formatName(record).equals(nodeName);
     if (!isKnownElsewhere && records.stream().noneMatch(hasName)) {
       throw new StoreException(
           ErrorCode.NOT_FOUND,

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Everything that is known about the nodes at one moment.
@@ -26,7 +27,7 @@ record NodeInventory(Liveness liveness, List<NodeRecord> records, List<Member> m
     // Each source replaces what the less reliable ones before it state about a node.
     var nodesByName = new TreeMap<String, NodeSummary.Builder>();
     awaitedNodes.forEach((name, identity) -> nodesByName.put(name, summarizeAbsentNode(identity)));
-    for (NodeRecord record : records) {
+    for (NodeRecord record : NodeRecordSet.filterCurrentRecords(records)) {
       if (record.getIsDeclaredLost()) {
         nodesByName.remove(record.getIdentity().getName());
       } else {
@@ -37,16 +38,44 @@ record NodeInventory(Liveness liveness, List<NodeRecord> records, List<Member> m
     liveness
         .heartbeatsByName()
         .forEach((name, heartbeat) -> nodesByName.put(name, summarizeHeartbeat(heartbeat)));
+    Stream<NodeSummary.Builder> duplicates =
+        liveness.heartbeatsByIdentity().values().stream()
+            .filter(
+                heartbeat ->
+                    !heartbeat.equals(
+                        liveness.heartbeatsByName().get(heartbeat.getIdentity().getName())))
+            .map(NodeInventory::summarizeHeartbeat);
     return NodeList.newBuilder()
         .addAllNodes(
-            nodesByName.values().stream()
+            Stream.concat(nodesByName.values().stream(), duplicates)
                 .map(
                     node ->
                         node.setIsAwaited(awaitedNodes.containsKey(node.getIdentity().getName()))
                             .build())
-                .sorted(Comparator.comparing(node -> node.getIdentity().getRole()))
+                .sorted(
+                    Comparator.comparing(
+                        NodeSummary::getIdentity,
+                        Comparator.comparing(NodeIdentity::getRole)
+                            .thenComparing(NodeIdentity::getName)
+                            .thenComparing(NodeIdentity::getAddress)))
                 .toList())
         .build();
+  }
+
+  /**
+   * Returns a heartbeat of the process {@code nodeName}, which may be the name of a displaced one.
+   */
+  Optional<NodeHeartbeat> findHeartbeat(String nodeName, Liveness source) {
+    return Optional.ofNullable(source.heartbeatsByName().get(nodeName))
+        .or(
+            () ->
+                records.stream()
+                    .filter(record -> NodeRecordSet.formatName(record).equals(nodeName))
+                    .flatMap(
+                        record ->
+                            Stream.ofNullable(
+                                source.heartbeatsByIdentity().get(record.getIdentity())))
+                    .findFirst());
   }
 
   Optional<Member> findMember(String nodeName) {

@@ -18,19 +18,20 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.PolicyEnforcers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Takes the processes from the registry, and their policy versions from their heartbeats. A process
  * without a heartbeat may be paused, so it counts until its port refuses connections or it is
- * declared lost.
+ * declared lost. That also holds if another process has taken its name.
  */
 public final class NodePolicyEnforcers implements PolicyEnforcers {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_CONCURRENT_PROBES = 256;
 
   private final ProcessContext context;
@@ -47,17 +48,55 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
 
   @Override
   public CompletableFuture<Void> registerProcess() {
-    return registry.updateRecords(
-        records -> {
-          var recordsByName = new TreeMap<String, NodeRecord>();
-          records.forEach(record -> recordsByName.put(record.getIdentity().getName(), record));
-          NodeRecord stored =
-              recordsByName.getOrDefault(identity.getName(), NodeRecord.getDefaultInstance());
-          recordsByName.put(
-              identity.getName(),
-              stored.toBuilder().setIdentity(identity).clearIsDeclaredLost().build());
-          return completedFuture(List.copyOf(recordsByName.values()));
-        });
+    return registry
+        .updateRecords(
+            records -> {
+              var recordSet = new NodeRecordSet(records);
+              recordSet.registerEnforcer(identity);
+              return completedFuture(recordSet.listRecords());
+            })
+        .thenRun(this::scheduleCleanup);
+  }
+
+  /** Repeats while this process has a displaced predecessor or duplicate. */
+  private void scheduleCleanup() {
+    if (registry.getCachedRecords().stream().anyMatch(this::isDisplacedDuplicate)) {
+      loop.schedule(
+          CLEANUP_INTERVAL,
+          () ->
+              Futures.handleOutcome(
+                  registry.updateRecords(this::removeStoppedDuplicates),
+                  (_, _) -> scheduleCleanup()));
+    }
+  }
+
+  private boolean isDisplacedDuplicate(NodeRecord record) {
+    return record.getIsDisplaced()
+        && !record.getIsDeclaredLost()
+        && record.getIdentity().getName().equals(identity.getName());
+  }
+
+  /**
+   * A stopped predecessor would block changes of rights once its machine is unreachable. If it
+   * starts after the probe, its registration makes its record current, so this update fails.
+   */
+  private CompletableFuture<List<NodeRecord>> removeStoppedDuplicates(List<NodeRecord> records) {
+    var remainingRecords = new ArrayList<>(records);
+    return AsyncLoops.forEach(
+            loop,
+            records.stream()
+                .filter(record -> isDisplacedDuplicate(record) && record.hasDownSinceMicros())
+                .toList(),
+            MAX_CONCURRENT_PROBES,
+            record ->
+                probeIsStopped(record.getIdentity())
+                    .thenAccept(
+                        isStopped -> {
+                          if (isStopped) {
+                            remainingRecords.remove(record);
+                          }
+                        }))
+        .thenApply(_ -> remainingRecords);
   }
 
   @Override
@@ -86,16 +125,18 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
   private CompletableFuture<Void> checkVersions(
       List<NodeRecord> records, Liveness liveness, long policyVersion) {
     var unconfirmedNames = new TreeSet<String>();
+    var recordSet = new NodeRecordSet(records);
+    recordSet.applyHeartbeats(liveness);
     return AsyncLoops.forEach(
             loop,
-            records,
+            recordSet.listRecords(),
             MAX_CONCURRENT_PROBES,
             record ->
                 confirmVersion(record, liveness, policyVersion)
                     .thenAccept(
                         isConfirmed -> {
                           if (!isConfirmed) {
-                            unconfirmedNames.add(record.getIdentity().getName());
+                            unconfirmedNames.add(NodeRecordSet.formatName(record));
                           }
                         }))
         .thenRun(
@@ -112,7 +153,7 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
   private CompletableFuture<Boolean> confirmVersion(
       NodeRecord record, Liveness liveness, long policyVersion) {
     NodeIdentity node = record.getIdentity();
-    NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(node.getName());
+    NodeHeartbeat heartbeat = liveness.heartbeatsByIdentity().get(node);
     if (heartbeat != null) {
       return completedFuture(
           heartbeat.hasPolicyVersion() && heartbeat.getPolicyVersion() >= policyVersion);
@@ -121,15 +162,14 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
     if (record.getIsDeclaredLost() || node.getAddress().isEmpty()) {
       return completedFuture(true);
     }
-    boolean isAddressValidHere =
-        node.getLoopbackScope().isEmpty()
-            || node.getLoopbackScope().equals(identity.getLoopbackScope());
-    return liveness.isComplete() && isAddressValidHere
-        ? probeIsStopped(node)
-        : completedFuture(false);
+    return liveness.isComplete() ? probeIsStopped(node) : completedFuture(false);
   }
 
   private CompletableFuture<Boolean> probeIsStopped(NodeIdentity node) {
+    if (!node.getLoopbackScope().isEmpty()
+        && !node.getLoopbackScope().equals(identity.getLoopbackScope())) {
+      return completedFuture(false);
+    }
     Address address = Address.parse(node.getAddress());
     return context
         .transport()

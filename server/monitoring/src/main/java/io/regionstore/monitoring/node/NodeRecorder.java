@@ -10,7 +10,6 @@ import io.regionstore.runtime.PeriodicTasks;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,8 +73,9 @@ final class NodeRecorder {
                     addClockVoters(records), liveness, context.environment().getWallClockMicros()))
         .thenApply(
             newRecords -> {
-              removeVotesOfLostNodes(newRecords);
-              eventDetector.observeRecords(newRecords);
+              List<NodeRecord> currentRecords = NodeRecordSet.filterCurrentRecords(newRecords);
+              removeVotesOfLostNodes(currentRecords);
+              eventDetector.observeRecords(currentRecords);
               return newRecords;
             });
   }
@@ -105,28 +105,27 @@ final class NodeRecorder {
 
   static List<NodeRecord> applyLiveness(
       List<NodeRecord> records, Liveness liveness, long nowMicros) {
-    var recordsByName = new TreeMap<String, NodeRecord>();
-    for (NodeRecord record : records) {
-      recordsByName.put(
-          record.getIdentity().getName(),
-          liveness.isComplete() && !record.hasDownSinceMicros()
-              ? record.toBuilder().setDownSinceMicros(nowMicros).build()
-              : record);
-    }
-    liveness
-        .heartbeatsByName()
-        .forEach(
-            (name, heartbeat) ->
-                recordsByName.put(
-                    name, NodeRecord.newBuilder().setIdentity(heartbeat.getIdentity()).build()));
-    List.copyOf(recordsByName.values()).stream()
-        .filter(
-            record ->
-                record.hasDownSinceMicros()
-                    && !NodeRoles.hasDataDirectory(record.getIdentity().getRole()))
-        .sorted(Comparator.comparingLong(NodeRecord::getDownSinceMicros).reversed())
-        .skip(MAX_DOWN_DISKLESS_NODE_COUNT)
-        .forEach(record -> recordsByName.remove(record.getIdentity().getName()));
-    return List.copyOf(recordsByName.values());
+    var recordSet =
+        new NodeRecordSet(
+            records.stream()
+                .map(
+                    record ->
+                        liveness.isComplete() && !record.hasDownSinceMicros()
+                            ? record.toBuilder().setDownSinceMicros(nowMicros).build()
+                            : record)
+                .toList());
+    recordSet.applyHeartbeats(liveness);
+    List<NodeRecord> newRecords = recordSet.listRecords();
+    Set<NodeRecord> evictedRecords =
+        newRecords.stream()
+            .filter(
+                record ->
+                    record.hasDownSinceMicros()
+                        && (record.getIsDisplaced()
+                            || !NodeRoles.hasDataDirectory(record.getIdentity().getRole())))
+            .sorted(Comparator.comparingLong(NodeRecord::getDownSinceMicros).reversed())
+            .skip(MAX_DOWN_DISKLESS_NODE_COUNT)
+            .collect(Collectors.toSet());
+    return newRecords.stream().filter(record -> !evictedRecords.contains(record)).toList();
   }
 }

@@ -36,7 +36,7 @@ final class NodeRegistry {
 
   /** Returns the name of the node at {@code address}, or that address if no record has it. */
   static String getNameAt(Address address, List<NodeRecord> records) {
-    return records.stream()
+    return NodeRecordSet.filterCurrentRecords(records).stream()
         .map(NodeRecord::getIdentity)
         .filter(node -> node.getAddress().equals(address.toString()))
         .map(NodeIdentity::getName)

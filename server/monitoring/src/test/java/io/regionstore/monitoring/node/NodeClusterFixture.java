@@ -87,6 +87,13 @@ abstract class NodeClusterFixture {
 
   /** Starts the role that {@code nodeName} begins with. */
   void startNode(String nodeName) {
+    startNode(nodeName, nodeName);
+  }
+
+  /**
+   * {@code nodeName} selects the role and address, and {@code serverName} is {@code server.name}.
+   */
+  void startNode(String nodeName, String serverName) {
     NodeRole role =
         Stream.of(NodeRole.values())
             .filter(each -> nodeName.startsWith(NodeRoles.formatRole(each)))
@@ -95,7 +102,7 @@ abstract class NodeClusterFixture {
     Address address = Simulation.getDefaultAddress(nodeName);
     Address rpcAddress =
         role == NodeRole.COORDINATOR ? CoordinatorSettings.getRpcAddress(address) : address;
-    SimulatedProcess process = simulation.startProcess(nodeName, rpcAddress, SETTINGS);
+    SimulatedProcess process = simulation.startProcess(serverName, rpcAddress, SETTINGS);
     processesByName.put(nodeName, process);
     ProcessContext context = process.getContext();
     EventLoop loop = context.environment().getEventLoop();
@@ -131,7 +138,7 @@ abstract class NodeClusterFixture {
         loop,
         context.transport(),
         NodeIdentity.newBuilder()
-            .setName(nodeName)
+            .setName(serverName)
             .setRole(role)
             .setAddress(address.toString())
             .build(),

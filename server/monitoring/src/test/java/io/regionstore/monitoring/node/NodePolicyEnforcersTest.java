@@ -1,5 +1,6 @@
 package io.regionstore.monitoring.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,9 +9,11 @@ import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
 import java.time.Duration;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodePolicyEnforcersTest extends NodeClusterFixture {
   @Test
@@ -67,7 +70,6 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
   }
 
   @Test
-  @Tag("expected-failure")
   void waitsForUnconfirmedProcessWithNameOfAnother() {
     NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
     SimulatedProcess duplicate = simulation.startProcess("duplicate");
@@ -79,10 +81,95 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
             .build();
     await(new NodePolicyEnforcers(duplicate.getContext(), identity).registerProcess());
 
-    assertThatThrownBy(
-            () ->
-                assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[region-server-2]"))
-        .isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> awaitVersion(1))
+        .hasMessageContaining("[region-server-2@" + duplicate.getAddress() + "]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "gateway, gateway-1", "gateway, gateway-3",
+    "master, master-2", "master, master-3",
+    "region-server, region-server-2", "region-server, region-server-3"
+  })
+  void waitsForEachProcessOfOneNameUntilItIsDeclaredLost(String role, String pausedName) {
+    startNode("gateway-1");
+    String serverName = role.equals("gateway") ? "gateway-1" : role + "-2";
+    startNode(role + "-3", serverName);
+    processesByName.keySet().forEach(name -> policyVersionsByName.put(name, 1L));
+    policyVersionsByName.put(pausedName, 0L);
+    runForSeconds(5);
+    assertThat(listNodeNames()).filteredOn(serverName::equals).hasSize(2);
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[" + serverName);
+
+    processesByName.get(pausedName).pause();
+    runForSeconds(10);
+
+    String displacedName = serverName + "@" + Simulation.getDefaultAddress(pausedName);
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[" + displacedName + "]");
+    await(admin.declareNodeLost(displacedName));
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+    assertThat(getNode(serverName).state()).isEqualTo("live");
+
+    processesByName.get(pausedName).resume();
+    runForSeconds(5);
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[" + displacedName + "]");
+    assertThatThrownBy(() -> await(admin.declareNodeLost(displacedName)))
+        .hasMessageContaining("is running");
+  }
+
+  @Test
+  void keepsClockVoteOfNameAfterDisplacedProcessIsDeclaredLost() {
+    registerProcess("duplicate", createIdentity("file-server-4", "duplicate"));
+    runForSeconds(5);
+
+    await(admin.declareNodeLost("file-server-4@" + Simulation.getDefaultAddress("duplicate")));
+
+    for (int i = 0; i < 100; i++) {
+      simulation.runFor(Duration.ofMillis(50));
+      assertThat(listClockVoterNames()).contains("file-server-4");
+    }
+  }
+
+  @Test
+  void ignoresStoppedPredecessorWhoseMachineBecomesUnreachable() {
+    startNode("gateway-1");
+    runForSeconds(5);
+    killNode("gateway-1");
+    startNode("gateway-2", "gateway-1");
+    registerProcess("registrar", createIdentity("gateway-1", "gateway-2"));
+    processesByName.keySet().forEach(name -> policyVersionsByName.put(name, 1L));
+    runForSeconds(15);
+
+    simulation.getNetwork().isolate(Simulation.getDefaultAddress("gateway-1"));
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @Test
+  void waitsForLoopbackAddressOfAnotherHostButNotOfEarlierBoot() {
+    NodeIdentity.Builder identity = createIdentity("gateway-1", "gateway-1").toBuilder();
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+    String address = identity.getAddress();
+    registerProcess("a-1", identity.setLoopbackHostName("a").setLoopbackScope("1 net").build());
+    registerProcess("b-1", identity.setLoopbackHostName("b").setLoopbackScope("2 net").build());
+    registerProcess("b-2", identity.setLoopbackScope("2 other-net").build());
+    registerProcess("b-3", identity.setLoopbackScope("3 net").setAddress("gateway-1:1").build());
+
+    assertThatThrownBy(() -> awaitVersion(1))
+        .hasMessageContaining("[gateway-1, gateway-1@" + address + "@a]");
+  }
+
+  private static NodeIdentity createIdentity(String serverName, String nodeName) {
+    return NodeIdentity.newBuilder()
+        .setName(serverName)
+        .setRole(NodeRole.GATEWAY)
+        .setAddress(Simulation.getDefaultAddress(nodeName).toString())
+        .build();
+  }
+
+  private void registerProcess(String processName, NodeIdentity identity) {
+    ProcessContext context = simulation.startProcess(processName).getContext();
+    await(new NodePolicyEnforcers(context, identity).registerProcess());
   }
 
   private void awaitVersion(long policyVersion) {

@@ -206,7 +206,7 @@ class NodeServicesTest extends NodeClusterFixture {
                         .setDownSinceMicros(index)
                         .build())
             .toList();
-    var liveness = new Liveness(Map.of(), /* isComplete= */ true, 3, List.of());
+    var liveness = new Liveness(Map.of(), Map.of(), /* isComplete= */ true, 3, List.of());
     assertThat(NodeRecorder.applyLiveness(records, liveness, Long.MAX_VALUE))
         .hasSize(records.size() - 1)
         .doesNotContain(records.get(1));

@@ -28,7 +28,7 @@ class NodeWaitsTest {
               .setUnreadyReason("it is verifying its disk")
               .build());
     }
-    var liveness = new Liveness(heartbeatsByName, /* isComplete= */ true, 3, List.of());
+    var liveness = new Liveness(heartbeatsByName, Map.of(), /* isComplete= */ true, 3, List.of());
 
     String waits = String.join("\n", NodeWaits.describeWaits(liveness, List.of()));
 
@@ -56,7 +56,7 @@ class NodeWaitsTest {
             NodeHeartbeat.newBuilder().addAwaitedNodeNames(SERVER_NAME).build(),
             SERVER_NAME,
             NodeHeartbeat.newBuilder().setUnreadyReason(unreadyReason).build());
-    var liveness = new Liveness(heartbeatsByName, /* isComplete= */ true, 3, List.of());
+    var liveness = new Liveness(heartbeatsByName, Map.of(), /* isComplete= */ true, 3, List.of());
     return String.join("\n", NodeWaits.describeWaits(liveness, List.of()));
   }
 }
