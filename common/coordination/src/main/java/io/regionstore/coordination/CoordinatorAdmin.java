@@ -51,12 +51,22 @@ public final class CoordinatorAdmin {
 
   /** Returns every member, in the configured order. A failed call makes a member unreachable. */
   public CompletableFuture<List<Member>> listMembers() {
-    return Futures.collectAll(addresses.stream().map(this::fetchReport).toList())
+    return Futures.collectAll(
+            addresses.stream().map(address -> fetchReport(address, REPORT_TIMEOUT)).toList())
         .thenApply(
             reports ->
                 IntStream.range(0, addresses.size())
                     .mapToObj(index -> describeMember(index, reports))
                     .toList());
+  }
+
+  /** Returns whether a member responds within {@code timeout} that it is in a quorum. */
+  public CompletableFuture<Boolean> hasServingMember(Duration timeout) {
+    return Futures.collectAll(
+            addresses.stream().map(address -> fetchReport(address, timeout)).toList())
+        .thenApply(
+            reports ->
+                reports.stream().flatMap(Optional::stream).anyMatch(MemberReport::getIsServing));
   }
 
   /**
@@ -109,13 +119,13 @@ public final class CoordinatorAdmin {
             .toList());
   }
 
-  private CompletableFuture<Optional<MemberReport>> fetchReport(Address address) {
+  private CompletableFuture<Optional<MemberReport>> fetchReport(Address address, Duration timeout) {
     return transport
         .call(
             Ensemble.getTransportAddress(address),
             AdminHandlers.GET_REPORT,
             Empty.getDefaultInstance(),
-            REPORT_TIMEOUT)
+            timeout)
         .thenApply(
             report ->
                 Optional.of(report).filter(_ -> report.getMemberNamesCount() == addresses.size()))

@@ -79,6 +79,9 @@ final class DiskGuard {
   /** Also read by ZooKeeper's thread. It takes a member index. */
   private volatile IntPredicate isApprovedLeader = _ -> false;
 
+  /** The error of the last step, which is empty if that succeeded. */
+  private Optional<String> stepError = Optional.empty();
+
   private CompletableFuture<Void> currentStep = Futures.completedVoid();
   private boolean isStopped;
 
@@ -139,10 +142,13 @@ final class DiskGuard {
       return Optional.of(
           "it waits for the absent coordinator " + String.join(" or ", awaitedNames));
     }
+    String errorSuffix = stepError.map(error -> ", after an error: " + error).orElse("");
     if (phase != Phase.RUNNING && phase != Phase.JOINING) {
-      return Optional.of("it is verifying its disk, in phase " + phase);
+      return Optional.of("it is verifying its disk, in phase " + phase + errorSuffix);
     }
-    return zooKeeper.isServing() ? Optional.empty() : Optional.of("it is in no quorum");
+    return zooKeeper.isServing()
+        ? Optional.empty()
+        : Optional.of("it is in no quorum" + errorSuffix);
   }
 
   void reportMetrics(MetricSink sink) {
@@ -172,6 +178,7 @@ final class DiskGuard {
   }
 
   private @Nullable Void finishStep(@Nullable Throwable failure) {
+    stepError = Optional.ofNullable(failure).map(Futures::unwrap).map(Throwable::getMessage);
     if (failure != null) {
       LOGGER.error("Coordinator phase {} failed, and is retried", phase, Futures.unwrap(failure));
     }

@@ -145,6 +145,22 @@ class CoordinatorDiskFaultTest extends EnsembleFixture {
   }
 
   @Test
+  void namesDiskErrorInUnreadyReason() {
+    formEnsembleWithRecord();
+    ensemble.setDiskHook(
+        2,
+        _ -> {
+          throw new IOException("injected disk error");
+        });
+    createRecord("/later");
+
+    ensemble.waitUntilUnready(2, "injected disk error");
+
+    ensemble.setDiskHook(2, DiskHook.NONE);
+    assertRecovered("/later");
+  }
+
+  @Test
   void deposesALeaderWhoseDiskHangs() {
     formEnsembleWithRecord();
     int hungIndex = ensemble.findLeader();

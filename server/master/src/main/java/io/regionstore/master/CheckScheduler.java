@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * Runs one check at a time, because each indexes a copy of the metadata. The requests that arrive
- * meanwhile share the next run. While the metadata log is stalled, they get the cause instead.
+ * meanwhile share the next run. While the metadata log is stalled, or the coordinators are
+ * unreachable, they get the cause instead.
  */
 final class CheckScheduler {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -29,12 +30,17 @@ final class CheckScheduler {
   /** Below a client's default timeout of 30 s. */
   private static final Duration STALL_REPORT_DELAY = Duration.ofSeconds(20);
 
+  /** Exceeds a leader election. Counted in polls, so that a pause of this process adds one. */
+  private static final Duration COORDINATION_OUTAGE_REPORT_DELAY = Duration.ofSeconds(8);
+
   private final MetadataStore store;
   private final FileServiceClient fileService;
   private final Supplier<CompletableFuture<CheckReport>> check;
   private final List<CompletableFuture<CheckReport>> runningRequests = new ArrayList<>();
   private final List<CompletableFuture<CheckReport>> queuedRequests = new ArrayList<>();
   private boolean isRunning;
+  private long lastRegistryReadCount;
+  private Duration coordinationOutage = Duration.ZERO;
 
   CheckScheduler(
       MetadataStore store,
@@ -65,7 +71,7 @@ final class CheckScheduler {
         store.getTerm().getLoop(),
         POLL_INTERVAL,
         () -> !report.isDone() && store.getTerm().isActive(),
-        () -> findStallCause().ifPresent(this::reportStall));
+        () -> pollCoordinationOutage().or(this::findStallCause).ifPresent(this::reportStall));
     store
         .getTerm()
         .runInBackground(
@@ -87,6 +93,19 @@ final class CheckScheduler {
                     .formatted(cause)));
     completeRequests(runningRequests, report);
     completeRequests(queuedRequests, report);
+  }
+
+  /** A check retries its reads of the coordination store until the term ends. */
+  private Optional<String> pollCoordinationOutage() {
+    long readCount = store.getTerm().getRegistryReadCount();
+    coordinationOutage =
+        readCount == lastRegistryReadCount ? coordinationOutage.plus(POLL_INTERVAL) : Duration.ZERO;
+    lastRegistryReadCount = readCount;
+    return coordinationOutage.compareTo(COORDINATION_OUTAGE_REPORT_DELAY) < 0
+        ? Optional.empty()
+        : Optional.of(
+            "%s has reached no quorum of the coordinators for at least %d s"
+                .formatted(store.getTerm().getContext().name(), coordinationOutage.toSeconds()));
   }
 
   private Optional<String> findStallCause() {

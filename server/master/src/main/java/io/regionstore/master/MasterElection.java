@@ -301,6 +301,7 @@ final class MasterElection {
         .thenAccept(
             leader -> {
               lastRegistryReadNanos = term.getNowNanos();
+              term.recordRegistryRead();
               if (leader.isPresent() && leader.get().getTerm() > term.getNumber()) {
                 term.end(leader.get().getName() + " has claimed a later term");
               }

@@ -32,6 +32,7 @@ final class MasterTerm {
   private final PendingFutures boundFutures = new PendingFutures();
   private boolean isActive = true;
   private long lastActivationStepNanos;
+  private long registryReadCount;
 
   MasterTerm(ProcessContext context, long number) {
     this.context = context;
@@ -68,6 +69,15 @@ final class MasterTerm {
   long getHeapBytes() {
     return EffectiveHeap.computeBytes(
         getSetting(MasterSettings.MAX_HEAP_SIZE), Runtime.getRuntime().maxMemory());
+  }
+
+  void recordRegistryRead() {
+    registryReadCount++;
+  }
+
+  /** Increases twice a second while this process reaches a quorum of the coordinators. */
+  long getRegistryReadCount() {
+    return registryReadCount;
   }
 
   void reachFailpoint(Failpoint failpoint) {

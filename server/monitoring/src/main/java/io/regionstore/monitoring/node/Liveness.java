@@ -76,12 +76,21 @@ record Liveness(
         .toList();
   }
 
-  /** A ready coordinator is in a quorum, even if this process cannot reach the other members. */
+  /**
+   * A ready coordinator is in a quorum, even if this process cannot reach the other members.
+   * Without any coordinator's heartbeat, a majority that responds counts as a quorum.
+   */
   boolean hasCoordinatorMajority() {
-    return responsiveCoordinatorCount > unresponsiveCoordinators.size()
-        || heartbeatsByName.values().stream()
-            .map(NodeHeartbeat::getIdentity)
-            .anyMatch(node -> node.getRole() == NodeRole.COORDINATOR && isReady(node.getName()));
+    List<NodeHeartbeat> coordinators = listHeartbeats(NodeRole.COORDINATOR);
+    return coordinators.isEmpty()
+        ? responsiveCoordinatorCount > unresponsiveCoordinators.size()
+        : coordinators.stream().anyMatch(heartbeat -> heartbeat.getUnreadyReason().isEmpty());
+  }
+
+  List<NodeHeartbeat> listHeartbeats(NodeRole role) {
+    return heartbeatsByName.values().stream()
+        .filter(heartbeat -> heartbeat.getIdentity().getRole() == role)
+        .toList();
   }
 
   /** Returns the nodes that any running node waits for, without their addresses, by name. */

@@ -25,6 +25,9 @@ final class NodeQueries {
 
   private static final Duration MASTER_CALL_TIMEOUT = Duration.ofSeconds(1);
 
+  /** With a paused coordinator, the query for waits must end within a client's 2 s per call. */
+  private static final Duration MEMBER_CALL_TIMEOUT = Duration.ofMillis(500);
+
   private final ProcessContext context;
   private final NodeRegistry registry;
   private final CoordinatorAdmin coordinatorAdmin;
@@ -42,15 +45,25 @@ final class NodeQueries {
 
   CompletableFuture<NodeWaitList> listWaits() {
     return Liveness.fetchFromCoordinators(context)
-        .thenCompose(
-            liveness ->
-                // The records only supply the names of coordinators that do not respond.
-                (liveness.hasCoordinatorMajority()
-                        ? completedFuture(registry.getCachedRecords())
-                        : fetchCachedRecords(liveness))
-                    .thenApply(records -> NodeWaits.describeWaits(liveness, records)))
+        .thenCompose(this::describeWaits)
         .thenApply(
             descriptions -> NodeWaitList.newBuilder().addAllDescriptions(descriptions).build());
+  }
+
+  private CompletableFuture<List<String>> describeWaits(Liveness liveness) {
+    if (liveness.hasCoordinatorMajority()) {
+      return completedFuture(NodeWaits.describeWaitsExceptQuorum(liveness));
+    }
+    // A heartbeat may be outdated, and a member with an invalid certificate serves while unready.
+    // The records only supply the names of coordinators that do not respond.
+    return coordinatorAdmin
+        .hasServingMember(MEMBER_CALL_TIMEOUT)
+        .thenCombine(
+            fetchCachedRecords(liveness),
+            (hasQuorum, records) ->
+                hasQuorum
+                    ? NodeWaits.describeWaitsExceptQuorum(liveness)
+                    : NodeWaits.describeWaits(liveness, records));
   }
 
   /** Fails with {@code UNAVAILABLE} for the first seconds after all coordinators have started. */

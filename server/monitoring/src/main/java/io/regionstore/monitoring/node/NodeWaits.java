@@ -48,13 +48,14 @@ public final class NodeWaits {
   static List<String> describeWaits(Liveness liveness, List<NodeRecord> records) {
     var descriptions = new ArrayList<String>();
     if (!liveness.hasCoordinatorMajority()) {
-      descriptions.add(
-          "the coordinators have no quorum, because %s do not respond. Start them"
-              .formatted(
-                  liveness.unresponsiveCoordinators().stream()
-                      .map(address -> NodeRegistry.getNameAt(address, records))
-                      .toList()));
+      descriptions.add(describeLostQuorum(liveness, records));
     }
+    descriptions.addAll(describeWaitsExceptQuorum(liveness));
+    return descriptions;
+  }
+
+  static List<String> describeWaitsExceptQuorum(Liveness liveness) {
+    var descriptions = new ArrayList<String>();
     // A wait is still reported for a moment after the awaited node has returned.
     liveness.getAwaitedNodes().values().stream()
         .filter(node -> !liveness.isReady(node.getName()))
@@ -63,13 +64,36 @@ public final class NodeWaits {
     return descriptions;
   }
 
+  private static String describeLostQuorum(Liveness liveness, List<NodeRecord> records) {
+    var causes = new ArrayList<String>();
+    if (!liveness.unresponsiveCoordinators().isEmpty()) {
+      causes.add(
+          "%s do not respond. Start them"
+              .formatted(
+                  liveness.unresponsiveCoordinators().stream()
+                      .map(address -> NodeRegistry.getNameAt(address, records))
+                      .toList()));
+    }
+    if (liveness.responsiveCoordinatorCount() > liveness.unresponsiveCoordinators().size()) {
+      liveness.listHeartbeats(NodeRole.COORDINATOR).stream()
+          .map(NodeWaits::describeUnreadiness)
+          .forEach(causes::add);
+    }
+    return "the coordinators have no quorum, because " + String.join("; ", causes);
+  }
+
+  private static String describeUnreadiness(NodeHeartbeat heartbeat) {
+    return "%s is not ready: %s"
+        .formatted(heartbeat.getIdentity().getName(), heartbeat.getUnreadyReason());
+  }
+
   /** Region servers with invalid certificates keep their regions if no takeover could succeed. */
   private static List<String> describeInvalidCertificates(Liveness liveness) {
-    List<NodeHeartbeat> regionServers = listHeartbeats(liveness, NodeRole.REGION_SERVER);
+    List<NodeHeartbeat> regionServers = liveness.listHeartbeats(NodeRole.REGION_SERVER);
     String effect;
     if (regionServers.stream().allMatch(NodeHeartbeat::getHasInvalidCertificate)) {
       effect = "no region server accepts new connections";
-    } else if (listHeartbeats(liveness, NodeRole.FILE_SERVER).stream()
+    } else if (liveness.listHeartbeats(NodeRole.FILE_SERVER).stream()
         .anyMatch(NodeHeartbeat::getHasInvalidCertificate)) {
       effect =
           "no regions are taken over while a file server's certificate is not valid, unless all in the other failure domains accept connections";
@@ -78,17 +102,7 @@ public final class NodeWaits {
     }
     return regionServers.stream()
         .filter(NodeHeartbeat::getHasInvalidCertificate)
-        .map(
-            heartbeat ->
-                "%s. %s is not ready: %s"
-                    .formatted(
-                        effect, heartbeat.getIdentity().getName(), heartbeat.getUnreadyReason()))
-        .toList();
-  }
-
-  private static List<NodeHeartbeat> listHeartbeats(Liveness liveness, NodeRole role) {
-    return liveness.heartbeatsByName().values().stream()
-        .filter(heartbeat -> heartbeat.getIdentity().getRole() == role)
+        .map(heartbeat -> effect + ". " + describeUnreadiness(heartbeat))
         .toList();
   }
 

@@ -173,6 +173,25 @@ class NodeServicesTest extends NodeClusterFixture {
   }
 
   @Test
+  void checkReportsLostQuorumOfRunningCoordinators() {
+    removeQuorum();
+    runForSeconds(1);
+    assertThat(simulation.await(admin.checkCluster(), Duration.ofSeconds(15)).violations())
+        .anyMatch(violation -> violation.contains("coordinator-1 is not ready"));
+  }
+
+  @Test
+  void checkEndsIfOnlyMasterReachesNoCoordinationStore() {
+    killNode("master-2");
+    runForSeconds(10);
+    simulation.getCoordination().setAvailable(false);
+    assertThat(simulation.await(admin.checkCluster(), Duration.ofSeconds(15)).violations())
+        .singleElement()
+        .asString()
+        .contains("AVAILABLE", "master-1", "coordinators");
+  }
+
+  @Test
   void checkPassesIfOnlyReachableCoordinatorIsInQuorum() {
     Stream.of("coordinator-1", "coordinator-2")
         .forEach(name -> simulation.getNetwork().isolate(processesByName.get(name).getAddress()));

@@ -1,7 +1,6 @@
 package io.regionstore.monitoring.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.protocol.NodeHeartbeat;
@@ -10,14 +9,12 @@ import io.regionstore.protocol.NodeRole;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class NodeWaitsTest {
   private static final String SERVER_NAME = "file-server-1";
 
   @Test
-  @Tag("expected-failure")
   void reportsLostQuorumOfRunningCoordinators() {
     var heartbeatsByName = new HashMap<String, NodeHeartbeat>();
     for (String name : List.of("coordinator-1", "coordinator-2", "coordinator-3")) {
@@ -32,8 +29,7 @@ class NodeWaitsTest {
 
     String waits = String.join("\n", NodeWaits.describeWaits(liveness, List.of()));
 
-    assertThatThrownBy(() -> assertThat(waits).contains("no quorum"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(waits).contains("no quorum", "coordinator-2 is not ready: it is verifying its disk");
   }
 
   @Test
