@@ -3,6 +3,8 @@ package io.regionstore.monitoring.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.DeploymentCheck;
+import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
@@ -48,13 +50,23 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
 
   @Override
   public CompletableFuture<Void> registerProcess() {
-    return registry
-        .updateRecords(
-            records -> {
-              var recordSet = new NodeRecordSet(records);
-              recordSet.registerEnforcer(identity);
-              return completedFuture(recordSet.listRecords());
-            })
+    return context
+        .coordinationStore()
+        .read(DeploymentCheck.PATH)
+        .thenApply(
+            stored ->
+                stored
+                    .map(DeploymentCheck::parseRecord)
+                    .map(DeploymentRecord::getDeploymentId)
+                    .orElse(0L))
+        .thenCompose(
+            deploymentId ->
+                registry.updateRecords(
+                    records -> {
+                      var recordSet = new NodeRecordSet(records);
+                      recordSet.registerEnforcer(identity, deploymentId);
+                      return completedFuture(recordSet.listRecords());
+                    }))
         .thenRun(this::scheduleCleanup);
   }
 

@@ -38,10 +38,18 @@ final class NodeRecordSet {
   }
 
   /** Records that the starting process {@code identity} is about to read the policy. */
-  void registerEnforcer(NodeIdentity identity) {
+  void registerEnforcer(NodeIdentity identity, long deploymentId) {
     boolean isNewIdentity = !findRecord(identity).getIsPolicyEnforcer();
     setCurrentRecord(
-        findRecord(identity).toBuilder().setIsPolicyEnforcer(true).clearIsDeclaredLost());
+        findRecord(identity).toBuilder()
+            .setIsPolicyEnforcer(true)
+            .setDeploymentId(deploymentId)
+            .clearIsDeclaredLost());
+    // The registry of a copy of the cluster names the original's processes.
+    displacedRecordsByIdentity
+        .values()
+        .removeIf(
+            record -> record.getDeploymentId() != 0 && record.getDeploymentId() != deploymentId);
     if (isNewIdentity) {
       // A reboot changes the loopback scope, and no probe can reach the earlier scope.
       displacedRecordsByIdentity.keySet().removeIf(other -> isPredecessor(other, identity));
@@ -53,10 +61,10 @@ final class NodeRecordSet {
     for (NodeHeartbeat heartbeat : liveness.heartbeatsByIdentity().values()) {
       NodeIdentity identity = heartbeat.getIdentity();
       NodeRecord.Builder record =
-          NodeRecord.newBuilder()
-              .setIdentity(identity)
-              .setIsPolicyEnforcer(
-                  heartbeat.hasPolicyVersion() || findRecord(identity).getIsPolicyEnforcer());
+          findRecord(identity).toBuilder().clearDownSinceMicros().clearIsDeclaredLost();
+      if (heartbeat.hasPolicyVersion()) {
+        record.setIsPolicyEnforcer(true);
+      }
       NodeRecord current = currentRecordsByName.get(identity.getName());
       if (current == null
           || current.getIdentity().equals(identity)

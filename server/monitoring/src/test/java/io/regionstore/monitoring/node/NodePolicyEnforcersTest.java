@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,6 +159,20 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
 
     assertThatThrownBy(() -> awaitVersion(1))
         .hasMessageContaining("[gateway-1, gateway-1@" + address + "@a]");
+  }
+
+  @Test
+  void ignoresProcessesOfOriginalInCopyOfCluster() {
+    var original = new NodeRecordSet(List.of());
+    original.registerEnforcer(createIdentity("gateway-1", "original"), /* deploymentId= */ 1);
+    var copy = new NodeRecordSet(original.listRecords());
+    NodeIdentity identity = createIdentity("gateway-1", "copy");
+
+    original.registerEnforcer(identity, /* deploymentId= */ 1);
+    copy.registerEnforcer(identity, /* deploymentId= */ 2);
+
+    assertThat(original.listRecords()).hasSize(2);
+    assertThat(copy.listRecords()).extracting(NodeRecord::getIdentity).containsExactly(identity);
   }
 
   private static NodeIdentity createIdentity(String serverName, String nodeName) {
