@@ -156,6 +156,11 @@ class CoordinatorRollbackTest {
         .contains("no serving owner", "cannot seal fileId=", "They were deleted or lost");
   }
 
+  @Test
+  void detectsCopyAfterWhichNoFileServerReachedCoordinators() {
+    assertDetectsRollbackAfterPartition();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 9})
   void detectsCopyAfterWhichNoFileServerReachedCoordinators(int fileServerCount) {
@@ -166,6 +171,10 @@ class CoordinatorRollbackTest {
                 Map.of("log.segment-size", "1KiB", "region.flush-size", "1MiB"),
                 fileServerCount));
     script.await(script.admin.createTable(ScriptedCluster.defineTable()));
+    assertDetectsRollbackAfterPartition();
+  }
+
+  private void assertDetectsRollbackAfterPartition() {
     partitionFileServersFromCoordinators();
     script.simulation.runFor(Duration.ofSeconds(1));
     var oldRecords = script.simulation.getCoordination().takeSnapshot();
