@@ -50,14 +50,32 @@ The same script now ends with three waiting file servers, and with all rows afte
 **Rejected.** A zxid, as above. One counter for the cluster, because the servers without evidence would raise it past the others. A wait for the next disk epoch, because writes would stop in such a partition.
 
 **Failed attempts.** Seals first waited for the sync too. That prolonged flushes, and failed two seeds of `ClusterSimulationTest.hidesFileServerFailureWithin100Milliseconds`.
-A lost seal fails reads, and is never silent, so no seal waits now. The first order of the identity file's pages ignored that the counter wraps.
+The first order of the identity file's pages ignored that the counter wraps.
 
 **Cost.** Three writes to ZooKeeper, three calls and up to three synced pages per sealed file, and per listed or deleted log segment. A commit to the root has one of each per server of the master's log.
 The start of a log and a master's activation wait for them. The time was not measured.
 
 **Tests.** `CoordinatorRollbackTest.detectsCopyAfterWhichNoFileServerReachedCoordinators` and `detectsCopyThatPrecedesOnlyRootOfNewTerm`, and four tests of `CatalogRollbackTest`, failed without the fix.
 
+## Two crash windows
+
+A model's reading of that fix left both open. Both then showed in a simulation with the file servers partitioned from the coordinators, and were not run on real processes.
+
+| crash | result | fix | test |
+| --- | --- | --- | --- |
+| After a log's roll past its copied spares, with 30 file servers | A scan returned 12 of 16 rows. Only servers that the recovery did not call had evidence | A listing also waits for the servers of the previous record's last segment | `CoordinatorRollbackTest.detectsCopyThatLacksSegmentOnOtherFileServers`, `ReplicatedLogTest.usesSegmentOnlyAfterServersOfPredecessorHaveStoredCatalogVersion` |
+| Right after a flush | The cluster ran on the copy, and no master became active after the current directories had returned | The seal of a store file waits for the sync | `CoordinatorRollbackTest.detectsCopyThatPrecedesOnlySealOfStoreFile` |
+
+The 100 ms test that had rejected that wait [measured slow coordinators](file-server-test-measures-slow-coordinators.md), and passes with it now.
+
+**A third defect.** The fix changed the random choices of the test with nine file servers, and it failed. One server had received no evidence, ran on the copy, and then rejected the current coordinators.
+It had done so before too, but no recovery had needed it. Each listing now also advances the versions of up to 8 random other servers, in the background.
+
+**Cost.** Per listed segment, up to 11 more writes to ZooKeeper, calls and synced pages. Each flush or compaction output waits for one write to ZooKeeper and one sync more. The time was not measured.
+
 ## What remains
 
-Disks that only 0.2.0 or earlier has used detect nothing. A crash within milliseconds of a seal can leave that seal without evidence, and its file then fails reads under older coordinators.
-With over three file servers, a crash as soon after a log's first roll past its copied spares can leave the evidence only on the new segment's servers. They wait and report it, but the recovery of the log does not ask them. That case was not run.
+Disks that only 0.2.0 or earlier has used detect nothing. The rest needs file servers that have published no disk epoch since the copy:
+
+- A log does not wait for failed servers. If none of the previous segment's servers responds at a listing, or repair had sealed that segment, only the random servers can stop the recovery. That case was not run.
+- With over three file servers, one can lack evidence. It runs on the older coordinators, and afterwards needs the override to accept the current ones.

@@ -27,6 +27,12 @@ public interface FileWriter {
    */
   CompletableFuture<Void> checkCoordinatorsAreCurrent();
 
+  /**
+   * As {@link #checkCoordinatorsAreCurrent}, but it also works on a closed writer, and never closes
+   * one. Servers that do not respond learn nothing.
+   */
+  CompletableFuture<Void> advanceCatalogVersions();
+
   /** Returns whether a replica has failed or lags, and a new file would get a better set. */
   boolean shouldReplace();
 

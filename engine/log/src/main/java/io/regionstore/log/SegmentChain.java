@@ -52,6 +52,9 @@ final class SegmentChain {
   /** The files to delete once a record without them has been written. */
   private final List<Long> droppedFileIds = new ArrayList<>();
 
+  /** The last segment of the last record that has been written and checked. */
+  private @Nullable Segment lastListedSegment;
+
   private long releasedLsn;
   private long truncatedLsn;
   private boolean isCreating;
@@ -212,19 +215,17 @@ final class SegmentChain {
     List<Segment> addedSegments = List.copyOf(unlistedSegments);
     List<Long> removedFileIds = List.copyOf(droppedFileIds);
     LogRecord.Builder logRecord = LogRecordStore.createBuilder().setTruncatedLsn(truncatedLsn);
-    Stream.of(usedSegments, spares, addedSegments)
-        .flatMap(Collection::stream)
-        .forEach(segment -> logRecord.addSegmentIds(segment.getFileId()));
+    List<Segment> listedSegments =
+        Stream.of(usedSegments, spares, addedSegments).flatMap(Collection::stream).toList();
+    listedSegments.forEach(segment -> logRecord.addSegmentIds(segment.getFileId()));
     return recordWriter
         .writeRecord(logRecord.build())
-        .thenCompose(
-            _ ->
-                Futures.awaitAll(
-                    addedSegments.stream()
-                        .map(segment -> segment.getWriter().checkCoordinatorsAreCurrent())
-                        .toList()))
+        .thenCompose(_ -> checkListing(addedSegments))
         .thenRun(
             () -> {
+              if (!listedSegments.isEmpty()) {
+                lastListedSegment = listedSegments.getLast();
+              }
               if (!removedFileIds.isEmpty()) {
                 environment.reachFailpoint(Failpoint.LOG_TRUNCATED);
                 droppedFileIds.removeAll(removedFileIds);
@@ -237,6 +238,19 @@ final class SegmentChain {
                 listener.handleSpareListed();
               }
             });
+  }
+
+  /**
+   * The recovery of an older record calls none of the servers that only {@code addedSegments} have,
+   * so the servers of that record's last segment must detect the rollback too.
+   */
+  private CompletableFuture<Void> checkListing(List<Segment> addedSegments) {
+    var checks = new ArrayList<CompletableFuture<Void>>();
+    addedSegments.forEach(segment -> checks.add(segment.getWriter().checkCoordinatorsAreCurrent()));
+    if (!addedSegments.isEmpty() && lastListedSegment != null) {
+      checks.add(lastListedSegment.getWriter().advanceCatalogVersions());
+    }
+    return Futures.awaitAll(checks);
   }
 
   private void dropSpare(Segment spare) {

@@ -35,6 +35,9 @@ final class InMemoryFiles {
     boolean isStalled;
     boolean shouldReplace;
 
+    /** Completes when the file's servers have stored a catalog version. */
+    CompletableFuture<Void> catalogVersionSync = Futures.completedVoid();
+
     /** The time that an append takes beyond a barrier's. */
     Duration syncDelay = Duration.ZERO;
 
@@ -230,6 +233,11 @@ final class InMemoryFiles {
     @Override
     public CompletableFuture<Void> checkCoordinatorsAreCurrent() {
       return Futures.completedVoid();
+    }
+
+    @Override
+    public CompletableFuture<Void> advanceCatalogVersions() {
+      return file.catalogVersionSync;
     }
 
     @Override

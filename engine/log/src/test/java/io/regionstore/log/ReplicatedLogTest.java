@@ -141,6 +141,24 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void usesSegmentOnlyAfterServersOfPredecessorHaveStoredCatalogVersion() {
+    WriteAheadLog log = fixture.createLog();
+    long lastSpareId = files.filesById.lastKey();
+    var sync = new CompletableFuture<Void>();
+    files.filesById.get(lastSpareId).catalogVersionSync = sync;
+    files.filesById.values().forEach(file -> file.isFenced = true);
+
+    CompletableFuture<Void> append = fixture.appendEntry(log, ENTRY_BYTES);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(files.filesById.lastKey()).isGreaterThan(lastSpareId);
+    assertThat(append).isNotDone();
+
+    fixture.writer.getContext().environment().getEventLoop().execute(() -> sync.complete(null));
+    fixture.await(append);
+    assertThat(fixture.recoverLsns(0)).containsExactly(1L);
+  }
+
+  @Test
   void rollsAwayFromStalledSegment() {
     WriteAheadLog log = fixture.createLog();
     files.filesById.get(1L).isStalled = true;

@@ -3,6 +3,7 @@ package io.regionstore.fileservice.client;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.CatalogVersions;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.ErrorCode;
@@ -10,10 +11,12 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /**
  * A client's check that the catalog has the disk epochs and {@link CatalogVersions} which file
@@ -24,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
 record CatalogEpochCheck(Catalog catalog) {
   /** That of an append to a log segment, which is also one sync. */
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Keeps the cost of {@link #advanceOtherVersions} independent of the cluster's size. */
+  private static final int MAX_OTHER_SERVER_COUNT = 8;
 
   /** As {@link #checkStatuses}, with the last status that each of {@code servers} has reported. */
   CompletableFuture<Map<String, Integer>> checkServers(List<RemoteServer> servers) {
@@ -59,9 +65,24 @@ record CatalogEpochCheck(Catalog catalog) {
   }
 
   /**
+   * Starts {@link #advanceVersions} for random servers that {@code file} does not list. A server
+   * that detects no rollback publishes disk epochs to the older coordinators, and then rejects the
+   * current ones.
+   */
+  void advanceOtherVersions(ServerDirectory directory, FileRecord file, RandomGenerator random) {
+    var servers = new ArrayList<>(directory.getServers());
+    servers.removeAll(directory.getServers(file));
+    servers.removeIf(server -> !server.isOperational());
+    if (!servers.isEmpty()) {
+      Collections.shuffle(servers, random);
+      var _ = advanceVersions(servers.stream().limit(MAX_OTHER_SERVER_COUNT).toList());
+    }
+  }
+
+  /**
    * Gives each operational server the successor of its version in a result of {@link
    * #checkServers}. Returns whether two have synced it. Those detect the loss of any write to the
-   * coordination store that preceded that check.
+   * coordination store that preceded that check. It also waits for a sole operational server.
    */
   CompletableFuture<Boolean> storeNextVersions(
       List<RemoteServer> servers, Map<String, Integer> versionsByServerName) {
@@ -75,11 +96,14 @@ record CatalogEpochCheck(Catalog catalog) {
         calls.add(increment.thenCompose(it -> server.storeCatalogVersion(it, STORE_TIMEOUT)));
       }
     }
+    int awaitedCount = Math.min(calls.size(), FileRecords.WRITE_QUORUM);
     return Futures.awaitAll(increments)
         .thenCompose(
             _ ->
-                Quorum.awaitQuorum(calls, FileRecords.WRITE_QUORUM, "storing a catalog version")
-                    .handle((_, failure) -> failure == null));
+                Quorum.awaitQuorum(calls, awaitedCount, "storing a catalog version")
+                    .handle(
+                        (_, failure) ->
+                            failure == null && awaitedCount == FileRecords.WRITE_QUORUM));
   }
 
   private static void checkStatus(ServerStatus status, long recordedEpoch, int recordedVersion) {

@@ -407,6 +407,11 @@ public final class FileServiceClient implements FileService {
           }
 
           @Override
+          public void onCatalogVersionStored() {
+            epochCheck.advanceOtherVersions(directory, file, environment.getRandom());
+          }
+
+          @Override
           public void onReplicasAbandoned(List<String> serverNames, long durableLength) {
             // No request waits for the seal of a dead writer's store file.
             if (kind == FileKind.LOG_SEGMENT) {
@@ -475,13 +480,13 @@ public final class FileServiceClient implements FileService {
     List<RemoteServer> servers = directory.getServers(file);
     return epochCheck
         .checkServers(servers)
-        .thenApply(
+        .thenCompose(
             versions -> {
-              // No flush waits for this: a lost seal fails the reads of its file, and so is never
-              // silent.
-              var _ = epochCheck.storeNextVersions(servers, versions);
-              return cacheSealedFile(fileId, file);
-            });
+              CompletableFuture<Boolean> sync = epochCheck.storeNextVersions(servers, versions);
+              // Recovery repeats the lost seal of a log segment.
+              return file.getIsLogSegment() ? Futures.completedVoid() : sync.thenRun(() -> {});
+            })
+        .thenApply(_ -> cacheSealedFile(fileId, file));
   }
 
   private long cacheSealedFile(long fileId, FileRecord file) {

@@ -59,6 +59,9 @@ final class ReplicatedFileWriter implements FileWriter {
     /** See {@link CatalogEpochCheck#advanceVersions}. */
     CompletableFuture<Boolean> advanceCatalogVersions();
 
+    /** Called when two of the file's servers have stored a new catalog version. */
+    void onCatalogVersionStored();
+
     /**
      * Called when {@code serverNames} count for no later barrier, nor beyond {@code durableLength}.
      */
@@ -191,13 +194,20 @@ final class ReplicatedFileWriter implements FileWriter {
         .advanceCatalogVersions()
         .thenAccept(
             isStored -> {
-              if (!isStored) {
+              if (isStored) {
+                listener.onCatalogVersionStored();
+              } else {
                 close(
                     ErrorCode.UNAVAILABLE,
                     "fewer than two servers of fileId=%d have stored a catalog version"
                         .formatted(fileId));
               }
             });
+  }
+
+  @Override
+  public CompletableFuture<Void> advanceCatalogVersions() {
+    return listener.advanceCatalogVersions().thenRun(() -> {});
   }
 
   boolean isLogSegment() {

@@ -9,7 +9,9 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.StoredMessages;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedCoordination;
 import io.regionstore.simulation.Simulation;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CoordinatorRollbackTest {
   private static final int ROW_COUNT = 50;
   private static final String ROOT_PATH = "/metadata-root";
+  private static final String FILES_PATH = "/file-service/files/";
 
   /** Exceeds every delay of a deletion. */
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(200);
@@ -137,7 +141,7 @@ class CoordinatorRollbackTest {
     var records = new TreeMap<>(script.simulation.getCoordination().takeSnapshot());
     records.replaceAll(
         (path, stored) -> {
-          if (!path.startsWith("/file-service/files/")) {
+          if (!path.startsWith(FILES_PATH)) {
             return stored;
           }
           FileRecord file = StoredMessages.parse(FileRecord.parser(), stored.value(), path);
@@ -164,13 +168,7 @@ class CoordinatorRollbackTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 9})
   void detectsCopyAfterWhichNoFileServerReachedCoordinators(int fileServerCount) {
-    script =
-        new ScriptedCluster(
-            new SimulatedCluster(
-                new Simulation(1),
-                Map.of("log.segment-size", "1KiB", "region.flush-size", "1MiB"),
-                fileServerCount));
-    script.await(script.admin.createTable(ScriptedCluster.defineTable()));
+    script = createClusterWithFileServers(1, fileServerCount, "1KiB");
     assertDetectsRollbackAfterPartition();
   }
 
@@ -188,6 +186,63 @@ class CoordinatorRollbackTest {
         .isInstanceOf(RequestRefusedException.class);
     restartOnRecords(currentRecords);
     assertThat(script.scanValues(TABLE)).hasSize(ROW_COUNT);
+  }
+
+  /** All processes crash before a seal of any segment that the restored copy lists. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void detectsCopyThatLacksSegmentOnOtherFileServers(long seed) {
+    script = createClusterWithFileServers(seed, 30, "1KiB");
+    SimulatedCoordination coordination = script.simulation.getCoordination();
+    partitionFileServersFromCoordinators();
+    script.simulation.runFor(Duration.ofSeconds(1));
+    var oldRecords = coordination.takeSnapshot();
+    var isSealBlocked = new AtomicBoolean(true);
+    for (int index = 0; index < 1000; index++) {
+      coordination.failNextWrite(
+          path ->
+              isSealBlocked.get() && path.startsWith(FILES_PATH) && oldRecords.containsKey(path),
+          SimulatedCoordination.UnknownOutcome.NOT_APPLIED);
+    }
+    // The rows exceed the current segment and its two spares.
+    for (int index = 0; index < 16; index++) {
+      script.put("row-" + index, "v".repeat(200));
+      script.simulation.runFor(Duration.ofMillis(50));
+    }
+    killNodes(script.cluster.getNodes());
+    isSealBlocked.set(false);
+
+    restartOnRecords(oldRecords);
+
+    var scan = script.table.scanToList(Scan.ALL).thenApply(List::size);
+    script.simulation.runFor(OBSERVATION_PERIOD);
+    assertThat(scan).isCompletedExceptionally();
+  }
+
+  /** All processes crash as soon as the flush is committed. */
+  @Test
+  void detectsCopyThatPrecedesOnlySealOfStoreFile() {
+    script = createClusterWithFileServers(1, 3, "1MiB");
+    script.put("first", "value");
+    partitionFileServersFromCoordinators();
+    script.simulation.runFor(Duration.ofSeconds(1));
+    var oldRecords = script.simulation.getCoordination().takeSnapshot();
+    script
+        .simulation
+        .getNetwork()
+        .delayMessages(
+            NetworkRule.matchRequests(FileMethods.STORE_CATALOG_VERSION), Duration.ofSeconds(1));
+    script.await(script.admin.flushTable(TABLE));
+    killNodes(script.cluster.getNodes());
+    script.simulation.runFor(Duration.ofSeconds(2));
+    script.simulation.getNetwork().healAll();
+    var currentRecords = script.simulation.getCoordination().takeSnapshot();
+
+    restartOnRecords(oldRecords);
+    script.simulation.runFor(OBSERVATION_PERIOD);
+
+    restartOnRecords(currentRecords);
+    assertThat(script.scanValues(TABLE)).containsExactly("value");
   }
 
   /** The restored copy precedes only the last write of the root, which adds the new term's log. */
@@ -247,6 +302,18 @@ class CoordinatorRollbackTest {
         1,
         ScriptedCluster.defineTable(),
         Map.of("log.segment-size", "1MiB", "region.flush-size", "1MiB"));
+  }
+
+  private static ScriptedCluster createClusterWithFileServers(
+      long seed, int fileServerCount, String segmentSize) {
+    var created =
+        new ScriptedCluster(
+            new SimulatedCluster(
+                new Simulation(seed),
+                Map.of("log.segment-size", segmentSize, "region.flush-size", "1MiB"),
+                fileServerCount));
+    created.await(created.admin.createTable(ScriptedCluster.defineTable()));
+    return created;
   }
 
   private void partitionFileServersFromCoordinators() {
