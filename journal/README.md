@@ -228,6 +228,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A scanner skips a page after its caller's timeout](scanner-skips-page-after-timeout.md)
 - [A schema change returns before a dead server is fenced, and later writes are lost](schema-change-returns-before-dead-server-is-fenced.md)
 - [The scrubber verified the page cache instead of the disk](scrubber-reads-the-page-cache.md)
+- [A second `declare-lost` gave up the only copy of the coordinators' records](second-declaration-discards-the-only-copy.md)
 - [A server whose certificate has expired stays ready, and fails the calls that choose it as a seed](server-with-expired-certificate-stays-ready.md)
 - [A server that reaches no coordinator keeps regions whose writes it rejects](server-without-coordinators-keeps-regions.md)
 - [One caller's short deadline stalled the other callers of a client](short-deadline-stalls-other-callers.md)

@@ -9,11 +9,10 @@ import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
-import io.regionstore.runtime.Futures;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A member's side of {@link CoordinatorAdmin}. Confined to the event loop. */
 record AdminHandlers(Ensemble ensemble, DiskEpochFile diskEpochs, PeerExchange peers) {
@@ -38,21 +37,23 @@ record AdminHandlers(Ensemble ensemble, DiskEpochFile diskEpochs, PeerExchange p
                 .thenApply(_ -> Empty.getDefaultInstance()));
   }
 
+  /** A lost member that responds again has no usable data until it has rejoined a quorum. */
   private CompletableFuture<Empty> validateDeclaration(int peerIndex) {
-    List<Integer> otherLostIndexes =
-        diskEpochs.listLostPeers().stream().filter(index -> index != peerIndex).toList();
+    List<String> otherLostNames =
+        IntStream.range(0, ensemble.getMemberCount())
+            .filter(index -> index != peerIndex && diskEpochs.isDeclaredLost(index))
+            .mapToObj(diskEpochs::getMemberName)
+            .toList();
     return peers
         .probePeer(peerIndex)
-        .thenCombine(
-            Futures.collectAll(otherLostIndexes.stream().map(peers::probePeer).toList()),
-            (isResponding, otherProbeResults) -> {
+        .thenApply(
+            isResponding -> {
               checkArgument(!isResponding, describeRespondingMember(peerIndex));
               checkArgument(
-                  Collections.frequency(otherProbeResults, false) < ensemble.getQuorumPeerCount(),
-                  "no majority of coordinators would remain without %s: first replace %s"
-                      .formatted(
-                          diskEpochs.getMemberName(peerIndex),
-                          otherLostIndexes.stream().map(diskEpochs::getMemberName).toList()));
+                  otherLostNames.size() < ensemble.getQuorumPeerCount(),
+                  ("no majority of coordinators would remain without %1$s, which may hold the only copy of records: the lost %2$s must first rejoin."
+                          + " Start %1$s. If its disk is lost too, start it with an empty directory, which discards those records")
+                      .formatted(diskEpochs.getMemberName(peerIndex), otherLostNames));
               return Empty.getDefaultInstance();
             });
   }

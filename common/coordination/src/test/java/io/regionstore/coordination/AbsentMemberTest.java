@@ -10,6 +10,7 @@ import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The wait of restarted coordinators for an absent one, and each way in which it ends. */
@@ -140,6 +141,32 @@ class AbsentMemberTest extends EnsembleFixture {
   }
 
   @Test
+  void rejectsSecondDeclarationUntilFirstMemberHasCopiedData() throws IOException {
+    replaceMemberOneWithoutMemberTwo();
+
+    assertDeclarationFails("member-2", ErrorCode.INVALID_ARGUMENT, "may hold the only copy");
+
+    assertThat(listLostNames()).containsExactly("member-1");
+    ensemble.startMembers(2);
+    ensemble.waitUntilAllServe();
+    assertRecordExists("/record");
+    ensemble.stopMembers(2);
+    declareLost("member-2");
+    assertRecordExists("/record");
+  }
+
+  @Test
+  void continuesFromLastDiskOnceSecondLostMemberStartsEmpty() throws IOException {
+    replaceMemberOneWithoutMemberTwo();
+
+    ensemble.wipeDisk(2);
+    ensemble.startMembers(2);
+
+    ensemble.waitUntilAllServe();
+    assertThat(IntStream.range(0, 3)).allMatch(index -> ensemble.hasRecord(index, "/earlier"));
+  }
+
+  @Test
   void rejectsAnInvalidDeclaration() {
     formEnsemble();
     assertDeclarationFails("member-9", ErrorCode.NOT_FOUND, "[member-0, member-1, member-2]");
@@ -148,7 +175,7 @@ class AbsentMemberTest extends EnsembleFixture {
 
     ensemble.stopMembers(1, 2);
     declareLost(ensemble.getAddresses().get(1).toString());
-    assertDeclarationFails("member-2", ErrorCode.INVALID_ARGUMENT, "first replace [member-1]");
+    assertDeclarationFails("member-2", ErrorCode.INVALID_ARGUMENT, "[member-1] must first rejoin");
     ensemble.stopMembers(0);
     assertDeclarationFails("member-2", ErrorCode.UNAVAILABLE, "no coordinator");
   }
@@ -177,6 +204,19 @@ class AbsentMemberTest extends EnsembleFixture {
     ensemble.restoreDisk(2);
     ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "500ms");
     assertMemberTwoSynchronizesBeforeVoting();
+  }
+
+  /** Member 1 is declared lost and runs on an empty disk, so only member 2 has "/record". */
+  private void replaceMemberOneWithoutMemberTwo() throws IOException {
+    formEnsemble();
+    createRecord("/earlier");
+    assertRecovered("/earlier");
+    createRecordWithoutMemberZero();
+    ensemble.startMembers(0);
+    declareLost("member-1");
+    ensemble.wipeDisk(1);
+    ensemble.startMembers(1);
+    ensemble.waitUntilAwaiting(1, "member-2");
   }
 
   /** No disk is damaged, but members 0 and 2 cannot know that. */

@@ -8,6 +8,7 @@ import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.OpenSegmentFixture;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -241,6 +242,49 @@ class AbsentReplicaTest extends OpenSegmentFixture {
 
     second.start();
     assertRecoversWithin(PROMPT_RECOVERY);
+  }
+
+  @Test
+  void sealsNothingAfterTwoDeclarationsUntilOneServerReturns() {
+    owner.process().kill();
+    declareFirstAndSecondLost();
+    cluster.runForSeconds(120);
+
+    assertThat(cluster.awaitFailure(cluster.startClient().files().fenceAndSeal(fileId)))
+        .hasMessageContaining("counted as lost: [server-0, server-1]");
+
+    second.start();
+    assertRecoversWithin(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void keepsOnlyCopiesListedAfterTwoDeclarations() {
+    cluster.await(writer.seal());
+    FileRepairer repairer = declareFirstAndSecondLost();
+    cluster.runForSeconds(300);
+
+    assertThat(cluster.await(repairer.checkHealth()).unavailableFiles())
+        .singleElement()
+        .satisfies(
+            file ->
+                assertThat(file.neededServerNames())
+                    .containsExactlyInAnyOrder(first.name, second.name));
+
+    second.start();
+    cluster.waitUntilHealthy(repairer);
+    cluster.assertContent(cluster.startClient(), fileId, CONTENT, CONTENT.length);
+  }
+
+  /** Returns a repairer that has two new servers as targets. */
+  private FileRepairer declareFirstAndSecondLost() {
+    first.process.kill();
+    second.process.kill();
+    cluster.addNode();
+    cluster.addNode();
+    FileRepairer repairer = cluster.startRepairer();
+    declareLost(first);
+    declareLost(second);
+    return repairer;
   }
 
   private void deleteReplicaOfFirst() {
