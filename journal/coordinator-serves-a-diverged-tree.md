@@ -15,10 +15,15 @@ Members publish what they have rejected, and `DivergenceEvidence` retires the da
 
 **Cost.** Up to four checksums of a znode per transaction. The time was not measured.
 
-**Remains.** A diverged tree that is consistent with its own log can still reach an empty follower in a snapshot. No known disk fault produces such a tree now, but 0.2.0 could.
+**An empty follower.** A model's reading found that a diverged leader could send its tree to an empty member. Two runs did not show it, because the healthy member had rejected the leader first.
+In an idle ensemble it showed at once: the two formed a majority, the healthy member retired its data, and the record was absent from its tree and the new member's.
+Now an empty or old member retires its data and joins only after a majority of the others has reported equal digests, or has verified a transaction since it began to ask.
+So it must reach that majority, where one serving member sufficed. `CoordinatorDiskFaultTest#copiesNoDivergedTreeToEmptyMember` failed without the rule.
+
+**Remains.** A diverged tree can still reach a member in a snapshot if it diverges after that confirmation, or if the member has data but lags far behind.
+Such a member must be able to form a quorum with the leader alone. No known disk fault produces such a tree now, but 0.2.0 could.
 If a diverged member was the last leader under 0.2.0, the other members' logs have its digests, and their loads fail. All data then stays in place until one of them is declared lost.
-In two runs of the first case, the healthy member had rejected the leader before the empty one started. For 15 s the empty member did not serve, and the healthy one kept its data.
-No rule guarantees that. The second case was not run.
+These cases were not run.
 
 **Tests.** `VerifiedDatabaseTest#rejectsALogWithAGapBeforeANewEpoch`, `#rejectsAnOlderSnapshotThatTheLogCannotComplete` and `#logsNoProposalOfADivergedLeader`;
 `CoordinatorDiskFaultTest#retiresOnlyTheDivergedMember` and `#replacesALogThatIsDamagedBeforeASyncedRecord`.

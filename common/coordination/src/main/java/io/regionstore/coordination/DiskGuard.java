@@ -268,7 +268,7 @@ final class DiskGuard {
       retirement =
           DiskTasks.runOnDisk(environment, zooKeeper::retireData)
               .thenCompose(_ -> DiskTasks.runOnDisk(environment, zooKeeper::initializeData));
-    } else if (peers.countServingPeers() > 0) {
+    } else if (divergence.isTreeConfirmedByMajority()) {
       LOGGER.info("Copying the coordination data from the leader before this member votes");
       retirement = DiskTasks.runOnDisk(environment, zooKeeper::retireData);
     } else if (isLoadRetryable && !diskEpochs.isDiskOld() && stepsInPhase > STEPS_PER_LOAD_RETRY) {
@@ -377,6 +377,7 @@ final class DiskGuard {
     }
     zooKeeper.findLogPosition().ifPresent(status::setLogPosition);
     zooKeeper.findRejection().ifPresent(status::setRejection);
+    zooKeeper.findTreeState().ifPresent(status::setTreeState);
     return status;
   }
 
@@ -406,6 +407,7 @@ final class DiskGuard {
     LOGGER.info("Coordinator {} is {}", ensemble.ownIndex() + 1, newPhase);
     phase = newPhase;
     stepsInPhase = 0;
+    divergence.resetTreeConfirmation();
   }
 
   private CompletableFuture<Void> awaitPeers(String subject) {

@@ -3,8 +3,11 @@ package io.regionstore.coordination;
 import io.regionstore.coordination.CoordinatorMessages.DigestRejection;
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
+import io.regionstore.coordination.CoordinatorMessages.TreeState;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
@@ -23,6 +26,9 @@ final class DivergenceEvidence {
   private final PeerExchange peers;
   private Duration epochConflictDuration = Duration.ZERO;
   private long lastAcceptedEpoch;
+
+  /** The highest verified zxid when {@link #isTreeConfirmedByMajority} first found a quorum. */
+  private OptionalLong baselineZxid = OptionalLong.empty();
 
   DivergenceEvidence(Ensemble ensemble, EmbeddedZooKeeper zooKeeper, PeerExchange peers) {
     this.ensemble = ensemble;
@@ -43,6 +49,38 @@ final class DivergenceEvidence {
         .findRejection()
         .filter(this::isLoggedByMajority)
         .map(_ -> "a majority has logged a transaction whose digest this member's tree lacks");
+  }
+
+  /**
+   * Returns whether a majority that excludes this member has equal trees. Otherwise a copy of a
+   * diverged leader's tree would form a majority with that leader. Under load the reported digests
+   * differ, so a transaction that a majority has verified since an earlier call also suffices.
+   */
+  boolean isTreeConfirmedByMajority() {
+    List<TreeState> trees =
+        peers.listCurrentStatuses().stream()
+            .filter(MemberStatus::hasTreeState)
+            .map(MemberStatus::getTreeState)
+            .toList();
+    if (trees.size() <= ensemble.getQuorumPeerCount()) {
+      resetTreeConfirmation();
+      return false;
+    }
+    if (baselineZxid.isEmpty()) {
+      baselineZxid = trees.stream().mapToLong(TreeState::getVerifiedZxid).max();
+    }
+    return hasMajorityTree(tree -> tree.getVerifiedZxid() > baselineZxid.orElseThrow())
+        || trees.stream()
+            .anyMatch(it -> hasMajorityTree(tree -> tree.getDigest() == it.getDigest()));
+  }
+
+  void resetTreeConfirmation() {
+    baselineZxid = OptionalLong.empty();
+  }
+
+  private boolean hasMajorityTree(Predicate<TreeState> condition) {
+    return isReportedByMajority(
+        status -> status.hasTreeState() && condition.test(status.getTreeState()));
   }
 
   /** The file {@code acceptedEpoch} has no checksum, and a member follows no lower epoch. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.coordination.CoordinatorMessages.DigestRejection;
 import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
+import io.regionstore.coordination.CoordinatorMessages.TreeState;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.ErrorCode;
@@ -154,6 +155,11 @@ final class EmbeddedZooKeeper {
 
   Optional<LogPosition> findLogPosition() {
     return findWorkingPeer().flatMap(GuardedPeer::findLogPosition);
+  }
+
+  /** Returns nothing unless this member serves. */
+  Optional<TreeState> findTreeState() {
+    return findServingPeer().map(member -> member.getTree().describeState());
   }
 
   /** See {@link GuardedPeer#findProposedPosition}. */

@@ -1,5 +1,6 @@
 package io.regionstore.coordination;
 
+import io.regionstore.coordination.CoordinatorMessages.TreeState;
 import java.io.UncheckedIOException;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ final class SnapshotAwareTree extends DataTree {
   private boolean hasComparedDigest;
   private boolean hasMismatch;
   private long lastAppliedZxid = -1;
+  private volatile long lastVerifiedZxid;
   private volatile long lastCommittedZxid;
   private volatile boolean isDiscarded;
 
@@ -39,6 +41,14 @@ final class SnapshotAwareTree extends DataTree {
   /** Returns the last transaction that was applied at a leader's commit, or 0. */
   long getLastCommittedZxid() {
     return lastCommittedZxid;
+  }
+
+  /** Takes no lock, because a thread that holds it may be blocked on the disk. */
+  TreeState describeState() {
+    return TreeState.newBuilder()
+        .setDigest(getTreeDigest())
+        .setVerifiedZxid(lastVerifiedZxid)
+        .build();
   }
 
   /** Returns whether the last digest that was compared differs. */
@@ -94,6 +104,9 @@ final class SnapshotAwareTree extends DataTree {
     if (digest != null) {
       hasComparedDigest = true;
       hasMismatch = digest.getTreeDigest() != getTreeDigest();
+      if (!hasMismatch) {
+        lastVerifiedZxid = header.getZxid();
+      }
     }
     if (hasMismatch && !isReplaying) {
       var mismatch = new DigestMismatchException(header.getZxid());

@@ -144,6 +144,26 @@ class CoordinatorDiskFaultTest extends EnsembleFixture {
     }
   }
 
+  /** No transaction precedes the empty member's start, so the follower has rejected nothing. */
+  @Test
+  void copiesNoDivergedTreeToEmptyMember() throws IOException, KeeperException {
+    formEnsembleWithRecord();
+    int leaderIndex = ensemble.findLeader();
+    int intactIndex = (leaderIndex + 1) % 3;
+    int emptyIndex = (leaderIndex + 2) % 3;
+    stopAndExclude(emptyIndex);
+    ensemble.wipeDisk(emptyIndex);
+    ensemble.getTree(leaderIndex).deleteNode("/record", 0);
+
+    ensemble.startMembers(emptyIndex);
+
+    assertNotServingFor(Duration.ofSeconds(5), emptyIndex);
+    ensemble.stopMembers(leaderIndex);
+    declareLost("member-" + leaderIndex);
+    assertThat(ensemble.hasRecord(emptyIndex, "/record")).isTrue();
+    assertThat(ensemble.hasRetiredData(intactIndex)).isFalse();
+  }
+
   @Test
   void namesDiskErrorInUnreadyReason() {
     formEnsembleWithRecord();
