@@ -156,6 +156,11 @@ final class NettyEnvironment implements Environment, EventLoop {
         : OptionalLong.empty();
   }
 
+  @Override
+  public long getExternalPauseNanos() {
+    return ExternalPauseMeter.getProcessMeter().getPauseNanos();
+  }
+
   private static void runTask(Runnable task) {
     try {
       task.run();

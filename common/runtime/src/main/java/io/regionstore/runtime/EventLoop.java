@@ -39,6 +39,11 @@ public interface EventLoop extends Executor {
     return OptionalLong.empty();
   }
 
+  /** Returns the total measured time of the process's pauses that its own load cannot cause. */
+  default long getExternalPauseNanos() {
+    return 0;
+  }
+
   /** Returns whether the calling thread runs this loop. May be called from any thread. */
   boolean isCurrentThread();
 

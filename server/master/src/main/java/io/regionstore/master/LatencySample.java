@@ -15,6 +15,7 @@ import java.util.function.ToDoubleFunction;
  * @param nanosPerRow the execution time of requests, per row read or written
  * @param cpuShare the share of the time in which the event loop ran on a CPU, or 0 if it is not
  *     reported. Unlike the other components, it excludes pauses and the wait for a CPU
+ * @param externalPauseShare the share of the time in pauses that the server's load cannot cause
  */
 record LatencySample(
     double heartbeatDelayMillis,
@@ -23,9 +24,10 @@ record LatencySample(
     double utilization,
     double busyShare,
     double nanosPerRow,
-    double cpuShare) {
+    double cpuShare,
+    double externalPauseShare) {
   static final LatencySample EMPTY =
-      new LatencySample(Double.NaN, Double.NaN, Double.NaN, 0, 0, Double.NaN, 0);
+      new LatencySample(Double.NaN, Double.NaN, Double.NaN, 0, 0, Double.NaN, 0, 0);
 
   // Latencies up to these thresholds are acceptable, whatever the other servers achieve.
   private static final double HEARTBEAT_THRESHOLD_MILLIS = 10;
@@ -55,6 +57,9 @@ record LatencySample(
 
   private static final double HIGH_CPU_FACTOR = 2;
 
+  /** Above this, a new owner would be faster, whatever the load is. */
+  private static final double MAX_EXTERNAL_PAUSE_SHARE = 0.25;
+
   /** Returns the lower median of each component, over the samples that have it. */
   static LatencySample computeMedian(Collection<LatencySample> samples) {
     return new LatencySample(
@@ -64,7 +69,8 @@ record LatencySample(
         computeMedian(samples, LatencySample::utilization),
         computeMedian(samples, sample -> sample.hasRequests() ? sample.busyShare : Double.NaN),
         computeMedian(samples, LatencySample::nanosPerRow),
-        computeMedian(samples, LatencySample::cpuShare));
+        computeMedian(samples, LatencySample::cpuShare),
+        computeMedian(samples, LatencySample::externalPauseShare));
   }
 
   private static double computeMedian(
@@ -85,12 +91,17 @@ record LatencySample(
 
   /** Returns whether the event loop uses more CPU time than a paused or starved one would. */
   boolean hasHighCpuShare(LatencySample median) {
-    return cpuShare > HIGH_CPU_SHARE || exceedsMedianCpuShare(median, HIGH_CPU_FACTOR);
+    return !isPausedExternally()
+        && (cpuShare > HIGH_CPU_SHARE || exceedsMedianCpuShare(median, HIGH_CPU_FACTOR));
   }
 
   /** Returns whether the median shard has too little load for its latencies to be comparable. */
   boolean isLoadOutlier(LatencySample median) {
-    return exceedsMedianCpuShare(median, OUTLIER_FACTOR);
+    return !isPausedExternally() && exceedsMedianCpuShare(median, OUTLIER_FACTOR);
+  }
+
+  private boolean isPausedExternally() {
+    return externalPauseShare > MAX_EXTERNAL_PAUSE_SHARE;
   }
 
   private boolean exceedsMedianCpuShare(LatencySample median, double factor) {

@@ -20,6 +20,7 @@ final class LatencyTracker {
   private long executionNanos;
   private long busyNanos;
   private long cpuNanos;
+  private long externalPauseNanos;
   private long rowCount;
   private int remainingGraceSampleCount;
   private LatencySample lastSample = LatencySample.EMPTY;
@@ -36,6 +37,7 @@ final class LatencyTracker {
     executionNanos += report.getExecutionNanos();
     busyNanos += report.getBusyNanos();
     cpuNanos += report.getCpuNanos();
+    externalPauseNanos += report.getExternalPauseNanos();
     rowCount += report.getReads().getRowCount() + report.getWrites().getRowCount();
   }
 
@@ -72,7 +74,10 @@ final class LatencyTracker {
             hasReport ? executionNanos / 1e6 / reportedMillis : lastSample.utilization(),
             hasReport ? busyNanos / 1e6 / reportedMillis : lastSample.busyShare(),
             hasReport ? (double) executionNanos / rowCount : lastSample.nanosPerRow(),
-            hasReport ? cpuNanos / 1e6 / reportedMillis : lastSample.cpuShare());
+            hasReport ? cpuNanos / 1e6 / reportedMillis : lastSample.cpuShare(),
+            hasReport
+                ? externalPauseNanos / 1e6 / reportedMillis
+                : lastSample.externalPauseShare());
     roundTripNanos = new LongSummaryStatistics();
     Arrays.fill(readCounts, 0);
     Arrays.fill(writeCounts, 0);
@@ -80,6 +85,7 @@ final class LatencyTracker {
     executionNanos = 0;
     busyNanos = 0;
     cpuNanos = 0;
+    externalPauseNanos = 0;
     rowCount = 0;
     remainingGraceSampleCount = Math.max(0, remainingGraceSampleCount - 1);
     return lastSample;

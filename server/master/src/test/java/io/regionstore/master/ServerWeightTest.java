@@ -1,11 +1,8 @@
 package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -106,8 +103,8 @@ class ServerWeightTest {
       double busyShare, double medianBusyShare, double medianDelayMillis, double expectedWeight) {
     for (int second = 0; second < 3; second++) {
       weight.update(
-          new LatencySample(80, 8, 8, 0.2, busyShare, 2_000, 0),
-          new LatencySample(medianDelayMillis, 8, 8, 0.2, medianBusyShare, 1_000, 0),
+          new LatencySample(80, 8, 8, 0.2, busyShare, 2_000, 0, 0),
+          new LatencySample(medianDelayMillis, 8, 8, 0.2, medianBusyShare, 1_000, 0, 0),
           false,
           false,
           1);
@@ -132,29 +129,28 @@ class ServerWeightTest {
     assertThat(weight.getValue()).isCloseTo(expectedWeight, within(1e-9));
   }
 
-  @Test
-  @Tag("expected-failure")
-  void fallsForRepeatedlyPausedShardBesideIdleShards() {
-    var pausedSample = new LatencySample(300, 280, 280, 0.2, 0.95, 1_000, 0.1);
-    var idleMedian = new LatencySample(1, 1, 1, 0.01, 0.01, 1_000, 0.01);
+  @ParameterizedTest
+  @CsvSource({"0.7, 0", "0.3, 0", "0.1, 1", "0, 1"})
+  void fallsForRepeatedlyPausedShardBesideIdleShards(
+      double externalPauseShare, double expectedWeight) {
+    var pausedSample = new LatencySample(300, 280, 280, 0.2, 0.95, 1_000, 0.1, externalPauseShare);
+    var idleMedian = new LatencySample(1, 1, 1, 0.01, 0.01, 1_000, 0.01, 0);
     for (int second = 0; second < 30; second++) {
       weight.update(pausedSample, idleMedian, false, false, 1);
     }
 
-    double finalWeight = weight.getValue();
-    assertThatThrownBy(() -> assertThat(finalWeight).isLessThan(1))
-        .isInstanceOf(AssertionError.class);
+    assertThat(weight.getValue()).isEqualTo(expectedWeight);
   }
 
   private static LatencySample createHeartbeatSample(double delayMillis) {
-    return new LatencySample(delayMillis, 8, 8, 0.2, 0.8, 1_000, 0);
+    return new LatencySample(delayMillis, 8, 8, 0.2, 0.8, 1_000, 0, 0);
   }
 
   private static LatencySample createBusySample(double busyShare, double nanosPerRow) {
-    return new LatencySample(1, 8, 8, 0.5, busyShare, nanosPerRow, 0);
+    return new LatencySample(1, 8, 8, 0.5, busyShare, nanosPerRow, 0, 0);
   }
 
   private static LatencySample createSample(double p90Millis) {
-    return new LatencySample(1, p90Millis, p90Millis, 0.5, 0.6, 1_000, 0);
+    return new LatencySample(1, p90Millis, p90Millis, 0.5, 0.6, 1_000, 0, 0);
   }
 }

@@ -79,6 +79,7 @@ final class RequestStatistics {
   private long lastReportNanos;
   private long lastIdleNanos;
   private long lastCpuNanos;
+  private long lastExternalPauseNanos;
   private long requestCount;
   private long stepRowCount;
   private int rowsUntilSample = ROWS_PER_SAMPLE;
@@ -89,6 +90,7 @@ final class RequestStatistics {
     lastReportNanos = loop.getMonotonicNanos();
     lastIdleNanos = loop.getIdleNanos().orElse(0);
     lastCpuNanos = loop.getCpuNanos().orElse(0);
+    lastExternalPauseNanos = loop.getExternalPauseNanos();
   }
 
   /** Must be called before the RPC handler returns, while the caller is known. */
@@ -190,6 +192,9 @@ final class RequestStatistics {
     long cpuNanos = loop.getCpuNanos().orElse(lastCpuNanos);
     report.setCpuNanos(cpuNanos - lastCpuNanos);
     lastCpuNanos = cpuNanos;
+    long externalPauseNanos = loop.getExternalPauseNanos();
+    report.setExternalPauseNanos(externalPauseNanos - lastExternalPauseNanos);
+    lastExternalPauseNanos = externalPauseNanos;
     lastReportNanos = nowNanos;
     if (interval != null) {
       report

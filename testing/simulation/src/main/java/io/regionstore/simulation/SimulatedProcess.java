@@ -56,6 +56,7 @@ public final class SimulatedProcess {
   private double loopBusyShare;
   private double loopCpuShare;
   private long cpuNanos;
+  private long externalPauseNanos;
   private long lastCpuUpdateNanos;
   private long idleNanos;
   private long lastIdleUpdateNanos;
@@ -186,6 +187,11 @@ public final class SimulatedProcess {
   public void setLoopCpuShare(double cpuShare) {
     updateCpuNanos();
     loopCpuShare = cpuShare;
+  }
+
+  /** Adds to the external pauses that the event loop reports. It delays no task. */
+  public void addExternalPause(Duration duration) {
+    externalPauseNanos += duration.toNanos();
   }
 
   private void updateCpuNanos() {
@@ -343,6 +349,11 @@ public final class SimulatedProcess {
     public OptionalLong getCpuNanos() {
       updateCpuNanos();
       return OptionalLong.of(cpuNanos);
+    }
+
+    @Override
+    public long getExternalPauseNanos() {
+      return externalPauseNanos;
     }
 
     @Override

@@ -36,6 +36,7 @@ class BalancerTest {
   private ScriptedCluster script;
   private List<Node> servers;
   private Node server;
+  private boolean arePausesExternal;
 
   @AfterEach
   void checkThatAllWritesAreStored() {
@@ -82,6 +83,14 @@ class BalancerTest {
 
     assertThat(countFencesDuringStall(cpuShare, 0.01)).isZero();
     assertThat(moves.getMatchCount()).isZero();
+  }
+
+  @Test
+  void fencesOnlyLoadedServerIfItsPausesAreExternal() {
+    startLoad(REGION_COUNT);
+    arePausesExternal = true;
+
+    assertThat(countFencesDuringStall(0.1, 0.01)).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -441,6 +450,9 @@ class BalancerTest {
     nodes.forEach(node -> node.getProcess().setLoopBusyShare(1));
     nodes.forEach(node -> node.getProcess().pause());
     simulation.runFor(duration);
+    if (arePausesExternal) {
+      nodes.forEach(node -> node.getProcess().addExternalPause(duration));
+    }
     nodes.forEach(node -> node.getProcess().resume());
     nodes.forEach(node -> node.getProcess().setLoopBusyShare(0));
   }

@@ -1,0 +1,97 @@
+package io.regionstore.rpc;
+
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Measures the pauses of this process that its own load cannot cause, as by {@code SIGSTOP} or a
+ * hypervisor. They are the delays of a sleeping thread, less its wait for a CPU and the garbage
+ * collector's pauses. The total stays 0 without Linux's scheduler statistics.
+ */
+final class ExternalPauseMeter {
+  /** A pause is underestimated by up to this much. */
+  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
+
+  /** The threads of a loaded process need time to reach a safepoint, which no counter includes. */
+  private static final Duration MIN_PAUSE = Duration.ofMillis(50);
+
+  /** Its second field is the thread's time on a run queue, in nanoseconds. */
+  private static final Path SCHEDULER_STATISTICS_PATH = Path.of("/proc/thread-self/schedstat");
+
+  // Written only by the sampling thread.
+  private OptionalLong lastLoadDelayNanos = OptionalLong.empty();
+  private volatile long pauseNanos;
+
+  private static final class ProcessMeterHolder {
+    static final ExternalPauseMeter METER = startMeter();
+  }
+
+  /** The first call starts the sampling thread. */
+  static ExternalPauseMeter getProcessMeter() {
+    return ProcessMeterHolder.METER;
+  }
+
+  long getPauseNanos() {
+    return pauseNanos;
+  }
+
+  /**
+   * Records a sleep of {@link #SAMPLE_INTERVAL} that took {@code elapsedNanos}.
+   *
+   * @param loadDelayNanos the total delay of the calling thread that load can cause, if it is known
+   */
+  void recordSample(long elapsedNanos, OptionalLong loadDelayNanos) {
+    OptionalLong previousNanos = lastLoadDelayNanos;
+    lastLoadDelayNanos = loadDelayNanos;
+    if (previousNanos.isEmpty() || loadDelayNanos.isEmpty()) {
+      return;
+    }
+    long explainedNanos = loadDelayNanos.getAsLong() - previousNanos.getAsLong();
+    long delayNanos = elapsedNanos - SAMPLE_INTERVAL.toNanos() - explainedNanos;
+    if (delayNanos >= MIN_PAUSE.toNanos()) {
+      pauseNanos = getPauseNanos() + delayNanos;
+    }
+  }
+
+  private static ExternalPauseMeter startMeter() {
+    var meter = new ExternalPauseMeter();
+    if (Files.exists(SCHEDULER_STATISTICS_PATH)) {
+      var thread = new Thread(meter::runSampling, "external-pause-meter");
+      thread.setDaemon(true);
+      thread.start();
+    }
+    return meter;
+  }
+
+  private void runSampling() {
+    // The "Cycles" beans of Shenandoah and ZGC count concurrent work.
+    List<GarbageCollectorMXBean> collectors =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .toList();
+    while (!Thread.currentThread().isInterrupted()) {
+      // Two readings of the load delay enclose the measured time, so they cover each preemption.
+      long startNanos = System.nanoTime();
+      LockSupport.parkNanos(SAMPLE_INTERVAL.toNanos());
+      recordSample(System.nanoTime() - startNanos, readLoadDelayNanos(collectors));
+    }
+  }
+
+  private static OptionalLong readLoadDelayNanos(List<GarbageCollectorMXBean> collectors) {
+    try {
+      String[] fields = Files.readString(SCHEDULER_STATISTICS_PATH).split(" ", 3);
+      long collectionMillis =
+          collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+      return OptionalLong.of(Long.parseLong(fields[1]) + collectionMillis * 1_000_000);
+    } catch (IOException exception) {
+      return OptionalLong.empty();
+    }
+  }
+}
