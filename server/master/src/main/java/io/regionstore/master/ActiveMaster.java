@@ -197,6 +197,7 @@ final class ActiveMaster {
             .multipliedBy(monitor.getReplayPeriod().isActive() ? REPLAY_STALL_FACTOR : 1)
             .plus(monitor.computeSharedPauseMargin());
     if (metadataRegion.getLogStallDuration().compareTo(timeout) > 0
+        && !monitor.isDiskStallShared()
         && 2 * monitor.listAssignableServers().size() > monitor.listJoinedServers().size()) {
       return Optional.of("its log is stalled while other logs progress");
     }

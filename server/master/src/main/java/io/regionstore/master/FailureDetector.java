@@ -44,6 +44,7 @@ final class FailureDetector {
 
   private long lastCallNanos;
   private long clockNanos;
+  private boolean isDiskStallShared;
 
   /** A peer that has failed, and has been removed from the detector. */
   record Verdict(long peerId, String reason) {}
@@ -67,6 +68,11 @@ final class FailureDetector {
 
   Duration getTimeout() {
     return Duration.ofNanos(timeoutNanos);
+  }
+
+  /** While {@code isDiskStallShared}, a stalled log counts against no peer. */
+  void setDiskStallShared(boolean isDiskStallShared) {
+    this.isDiskStallShared = isDiskStallShared;
   }
 
   void removePeer(long peerId) {
@@ -182,7 +188,8 @@ final class FailureDetector {
     double suspectShare = (double) otherSuspectCount / Math.max(1, otherCount);
     double timeoutFactor = 1 + (MAX_TIMEOUT_FACTOR - 1) * suspectShare * suspectShare;
     // A stall that most logs share is caused by the file service, and new owners would stall too.
-    boolean doMostLogsProgress = 2 * countProcesses(this::isHealthy) > otherCount;
+    boolean doMostLogsProgress =
+        !isDiskStallShared && 2 * countProcesses(this::isHealthy) > otherCount;
     long minTimeoutNanos = computeMinTimeoutNanos();
     var verdicts = new ArrayList<Verdict>();
     peersById.forEach(

@@ -71,6 +71,7 @@ final class ServerMonitor {
   private final ConnectivityDetector connectivity;
   private final InvalidCertificateDetector certificates = new InvalidCertificateDetector();
   private final FileServerPartitionDetector partitions = new FileServerPartitionDetector();
+  private final SharedDiskStallDetector diskStalls = new SharedDiskStallDetector();
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
   private long totalMemtableBytes;
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
@@ -113,6 +114,7 @@ final class ServerMonitor {
 
   void start(FailoverProbes probes) {
     partitions.watchFileServers(probes.getFileService().getDirectory());
+    diskStalls.watchFileServers(probes.getFileService().getDirectory());
     certificates.watchFileServers(probes.getFileService().getDirectory());
     for (ServerRecord server : store.getState().getServers()) {
       addSession(server).isFromEarlierTerm = true;
@@ -247,6 +249,10 @@ final class ServerMonitor {
 
   ReplayPeriod getReplayPeriod() {
     return replayPeriod;
+  }
+
+  boolean isDiskStallShared() {
+    return diskStalls.isStallShared(listJoinedServers());
   }
 
   Duration computeSharedPauseMargin() {
@@ -418,6 +424,10 @@ final class ServerMonitor {
   private void runHeartbeatRound() {
     growthLimiter.refreshState();
     long nowNanos = term.getNowNanos();
+    if (isAnyLogStalled()) {
+      diskStalls.refreshStatuses();
+    }
+    detector.setDiskStallShared(isDiskStallShared());
     detector
         .detectFailures(nowNanos)
         .forEach(verdict -> declareDead(verdict.peerId(), verdict.reason()));
@@ -445,6 +455,12 @@ final class ServerMonitor {
       }
       term.runInBackground(sendHeartbeat(session, isReportDue), "heartbeat");
     }
+  }
+
+  private boolean isAnyLogStalled() {
+    Duration minStall = detector.getTimeout().dividedBy(2);
+    return store.getStallDuration().compareTo(minStall) > 0
+        || sessionsById.values().stream().anyMatch(it -> it.logStall.compareTo(minStall) > 0);
   }
 
   private boolean canSendTime(ServerSession session) {

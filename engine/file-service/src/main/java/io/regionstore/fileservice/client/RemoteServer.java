@@ -115,6 +115,11 @@ public final class RemoteServer {
     return status != null && !FileRecords.hasFailedDisk(status);
   }
 
+  /** Returns whether the server responds, and reports that its disk is slow or has failed. */
+  public boolean hasSlowDisk() {
+    return status != null && status.getIsDiskSlow();
+  }
+
   /** Returns whether the server responds, but only on connections that are already open. */
   public boolean hasInvalidCertificate() {
     return status != null && status.getHasInvalidCertificate();

@@ -25,6 +25,12 @@ final class DiskMonitor {
 
   private static final int RECOVERY_PROBE_COUNT = 3;
 
+  /** Well below the timeout of an append, after which a log reports its stall. */
+  private static final int SLOW_INTERVAL_COUNT = 2;
+
+  /** Covers the start of the next slow probe, and the time in which stalled logs resume. */
+  private static final int SLOW_HOLD_INTERVAL_COUNT = 5;
+
   private final List<DiskProbe> probes;
   private final DiskScheduler scheduler;
 
@@ -33,6 +39,7 @@ final class DiskMonitor {
   private boolean isProbeRunning;
   private int elapsedIntervalCount;
   private int consecutiveSuccessCount;
+  private int remainingSlowIntervalCount;
 
   DiskMonitor(List<Disk> disks, DiskScheduler scheduler) {
     this.probes = disks.stream().map(DiskProbe::new).toList();
@@ -50,9 +57,19 @@ final class DiskMonitor {
     return Optional.ofNullable(failureReason);
   }
 
+  /** Returns whether the disk has recently been failed, or has delayed a probe. */
+  boolean isSlow() {
+    return failureReason != null || remainingSlowIntervalCount > 0;
+  }
+
   private void checkDisk() {
+    elapsedIntervalCount = isProbeRunning ? elapsedIntervalCount + 1 : 0;
+    remainingSlowIntervalCount =
+        failureReason != null || elapsedIntervalCount >= SLOW_INTERVAL_COUNT
+            ? SLOW_HOLD_INTERVAL_COUNT
+            : Math.max(0, remainingSlowIntervalCount - 1);
     if (isProbeRunning) {
-      if (++elapsedIntervalCount == TIMEOUT_INTERVAL_COUNT) {
+      if (elapsedIntervalCount == TIMEOUT_INTERVAL_COUNT) {
         recordFailure(
             "a probe has not completed within %d s"
                 .formatted(PROBE_INTERVAL.multipliedBy(TIMEOUT_INTERVAL_COUNT).toSeconds()));
@@ -60,7 +77,6 @@ final class DiskMonitor {
       return;
     }
     isProbeRunning = true;
-    elapsedIntervalCount = 0;
     Futures.handleOutcome(
         scheduler.run(Priority.URGENT, this::probeDisks),
         (_, failure) -> {

@@ -299,6 +299,7 @@ final class ReplicaService {
         .setHasInvalidCertificate(!hasValidCertificate.getAsBoolean())
         .setIsDecommissioning(isDecommissioning)
         .setDiskFailure(diskFailure.orElse(""))
+        .setIsDiskSlow(diskMonitor.isSlow())
         .setFreeLogBytes(store.getSpace().getLogSpace().freeBytes())
         .setHeldLogBytes(store.getSpace().getLogSpace().heldBytes())
         .setReservedBytes(store.getSpace().getLogSpace().reservedBytes())
