@@ -214,9 +214,11 @@ final class Balancer {
   }
 
   private void drainServers() {
-    List<ServerSession> sources =
-        monitor.listJoinedServers().stream().filter(server -> server.isDraining).toList();
-    List<ServerSession> targets = sources.isEmpty() ? List.of() : listMoveTargets();
+    List<ServerSession> sources = monitor.listServersToDrain();
+    List<ServerSession> targets =
+        sources.isEmpty()
+            ? List.of()
+            : listMoveTargets().stream().filter(it -> !sources.contains(it)).toList();
     if (targets.isEmpty()) {
       return;
     }

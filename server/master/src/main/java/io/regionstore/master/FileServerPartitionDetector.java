@@ -1,74 +1,134 @@
 package io.regionstore.master;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.ServerDirectory;
+import io.regionstore.rpc.Address;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
 /**
  * Finds the servers that reach so few file servers that a file can have no reachable replica. They
- * count as partitioned only while this master and half of the other processes reach a quorum of
- * every replica set, so an outage of file servers counts against no server. Failed reads are no
- * input, because a lost file fails them on every owner.
+ * count as partitioned only while half of the other processes reach more, so an outage of file
+ * servers counts against no server. Failed reads are no input, because a lost file fails them on
+ * every owner.
+ *
+ * <p>Such a server is fenced if those processes and this master reach a quorum of every replica
+ * set. Otherwise its log may be impossible to fence or replay, so it is drained.
  */
 final class FileServerPartitionDetector {
   /** Longer than the 5 s in which a process probes each unresponsive file server again. */
   private static final Duration PARTITION_TIMEOUT = Duration.ofSeconds(8);
 
-  private final AgeTracker partitionAges = new AgeTracker();
+  /** A server's partitioned time falls this many times more slowly than it rises. */
+  private static final int DECAY_DIVISOR = 4;
+
+  /** By address, so that a fence does not reset it. */
+  private final Map<Address, Long> partitionedNanosByAddress = new HashMap<>();
+
   private Supplier<List<RemoteServer>> fileServers = List::of;
-  private Set<Long> partitionedIds = Set.of();
+  private Set<Address> partitionedAddresses = Set.of();
+  private Set<Long> drainedIds = Set.of();
+  private long lastCallNanos;
 
   void watchFileServers(ServerDirectory directory) {
     fileServers = () -> directory.getServers().stream().filter(it -> !it.isDeclaredLost()).toList();
   }
 
-  /** Returns those of {@code servers} that are not partitioned, or all if there is none. */
+  /** Returns those of {@code servers} without a present or recent partition, or else all. */
   List<ServerSession> preferConnectedServers(List<ServerSession> servers) {
     List<ServerSession> connectedServers =
-        servers.stream().filter(server -> !partitionedIds.contains(server.getId())).toList();
+        servers.stream()
+            .filter(server -> !partitionedAddresses.contains(server.address))
+            .filter(server -> !isPartitionedFor(server, PARTITION_TIMEOUT.dividedBy(2)))
+            .toList();
     return connectedServers.isEmpty() ? servers : connectedServers;
   }
 
-  /**
-   * Returns the ids of the {@code servers} that own regions and are partitioned for the timeout.
-   */
+  boolean needsDrain(long serverId) {
+    return drainedIds.contains(serverId);
+  }
+
+  /** Returns the ids of the {@code servers} that own regions and must be fenced. */
   List<Long> detectFailures(
       List<ServerSession> servers,
       List<ServerSession> healthyServers,
       MetadataState state,
       Duration reportInterval,
       long nowNanos) {
-    List<Long> serverIds = listPartitionedIds(servers, healthyServers);
-    partitionedIds = Set.copyOf(serverIds);
-    partitionAges.setPresentIds(serverIds, nowNanos);
-    Duration timeout = PARTITION_TIMEOUT.plus(reportInterval);
-    return serverIds.stream()
-        .filter(serverId -> partitionAges.getAge(serverId, nowNanos).compareTo(timeout) > 0)
-        .filter(serverId -> !state.getOwnedRegions(serverId).isEmpty())
-        .toList();
+    List<RemoteServer> knownFileServers = fileServers.get();
+    int minQuorumCount =
+        knownFileServers.size() - (FileRecords.REPLICA_COUNT - FileRecords.WRITE_QUORUM);
+    int commonCount = computeCommonCount(servers, healthyServers, knownFileServers);
+    int maxPartitionedCount =
+        Math.min(commonCount - 1, knownFileServers.size() - FileRecords.REPLICA_COUNT);
+    // A starting server also reports 0. FailureDetector covers a log without any file server.
+    List<ServerSession> partitionedServers =
+        servers.stream()
+            .filter(it -> it.operationalFileServerCount > 0)
+            .filter(it -> it.operationalFileServerCount <= maxPartitionedCount)
+            .toList();
+    Duration fenceTimeout = PARTITION_TIMEOUT.plus(reportInterval);
+    // Until all processes have noticed an outage of file servers, their counts differ.
+    Duration drainTimeout =
+        fenceTimeout.plus(ServerDirectory.computeProbeCycleDuration(knownFileServers.size()));
+    updatePartitionedTimes(partitionedServers, drainTimeout, nowNanos);
+    long ownCount = knownFileServers.stream().filter(RemoteServer::isOperational).count();
+    boolean canFence = Math.min(commonCount, ownCount) >= minQuorumCount;
+    List<Long> serverIds =
+        partitionedServers.stream()
+            .filter(server -> isPartitionedFor(server, canFence ? fenceTimeout : drainTimeout))
+            .map(ServerSession::getId)
+            .filter(serverId -> !state.getOwnedRegions(serverId).isEmpty())
+            .toList();
+    drainedIds = canFence ? Set.of() : Set.copyOf(serverIds);
+    return canFence ? serverIds : List.of();
   }
 
-  private List<Long> listPartitionedIds(
-      List<ServerSession> servers, List<ServerSession> healthyServers) {
-    List<RemoteServer> knownFileServers = fileServers.get();
-    int minConnectedCount =
-        knownFileServers.size() - (FileRecords.REPLICA_COUNT - FileRecords.WRITE_QUORUM);
-    int maxPartitionedCount = knownFileServers.size() - FileRecords.REPLICA_COUNT;
-    List<ServerSession> targets =
-        healthyServers.stream().filter(it -> it.liveFileServerCount >= minConnectedCount).toList();
-    if (knownFileServers.stream().filter(RemoteServer::isOperational).count() < minConnectedCount
-        || ConnectivityDetector.isMinority(targets, servers)
-        || !InvalidCertificateDetector.canTakeOver(targets, knownFileServers)) {
-      return List.of();
-    }
-    // A starting server also reports 0. FailureDetector covers a log without any file server.
-    return servers.stream()
-        .filter(it -> it.liveFileServerCount > 0 && it.liveFileServerCount <= maxPartitionedCount)
-        .map(ServerSession::getId)
-        .toList();
+  /** Returns the most file servers that half of the other processes reach, or 0. */
+  private static int computeCommonCount(
+      List<ServerSession> servers,
+      List<ServerSession> healthyServers,
+      List<RemoteServer> knownFileServers) {
+    return healthyServers.stream()
+        .map(server -> server.operationalFileServerCount)
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .filter(
+            count -> {
+              List<ServerSession> targets =
+                  healthyServers.stream()
+                      .filter(it -> it.operationalFileServerCount >= count)
+                      .toList();
+              return !ConnectivityDetector.isMinority(targets, servers)
+                  && InvalidCertificateDetector.canTakeOver(targets, knownFileServers);
+            })
+        .findFirst()
+        .orElse(0);
+  }
+
+  private boolean isPartitionedFor(ServerSession server, Duration duration) {
+    return partitionedNanosByAddress.getOrDefault(server.address, 0L) >= duration.toNanos();
+  }
+
+  private void updatePartitionedTimes(
+      List<ServerSession> partitionedServers, Duration maxTime, long nowNanos) {
+    long stepNanos = nowNanos - lastCallNanos;
+    lastCallNanos = nowNanos;
+    partitionedAddresses = partitionedServers.stream().map(it -> it.address).collect(toSet());
+    partitionedNanosByAddress.replaceAll(
+        (address, nanos) ->
+            partitionedAddresses.contains(address)
+                ? Math.min(nanos + stepNanos, maxTime.toNanos())
+                : nanos - stepNanos / DECAY_DIVISOR);
+    partitionedNanosByAddress.values().removeIf(nanos -> nanos < 0);
+    partitionedAddresses.forEach(address -> partitionedNanosByAddress.putIfAbsent(address, 0L));
   }
 }

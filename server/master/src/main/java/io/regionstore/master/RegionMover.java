@@ -33,7 +33,7 @@ final class RegionMover {
     BALANCE,
     /** Takes load from a slow server. */
     EVICTION,
-    /** Empties a stopping server. */
+    /** Empties a stopping or partitioned server. */
     DRAIN,
     /** Gives two regions one owner. */
     MERGE,

@@ -188,6 +188,13 @@ final class ServerMonitor {
         InvalidCertificateDetector.preferValidCertificates(listHealthyServers()));
   }
 
+  /** Returns the servers whose regions must all move: stopping ones, and some partitioned ones. */
+  List<ServerSession> listServersToDrain() {
+    return listJoinedServers().stream()
+        .filter(session -> session.isDraining || partitions.needsDrain(session.getId()))
+        .toList();
+  }
+
   /** Returns the joined servers that are healthy and whose process is not draining, in id order. */
   private List<ServerSession> listHealthyServers() {
     Set<String> drainingAddresses =
@@ -557,6 +564,7 @@ final class ServerMonitor {
               response.getRegionsList(), (nowNanos - session.lastReportNanos) / 1e9);
       session.lastReportNanos = nowNanos;
       session.liveFileServerCount = response.getLiveFileServerCount();
+      session.operationalFileServerCount = response.getOperationalFileServerCount();
       session.splits = response.getSplitsList();
       session.requests = response.getRequests();
       session.latency.recordReport(session.requests);

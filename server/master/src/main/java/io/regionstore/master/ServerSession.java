@@ -35,6 +35,7 @@ final class ServerSession {
   boolean isDisconnected;
   boolean hasInvalidCertificate;
   int liveFileServerCount;
+  int operationalFileServerCount;
 
   /** From the last heartbeat response. */
   long memtableBytes;

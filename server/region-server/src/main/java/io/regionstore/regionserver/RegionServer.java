@@ -358,6 +358,10 @@ public final class RegionServer implements Service {
         .setHasInvalidCertificate(hasInvalidCertificate())
         .setLiveFileServerCount(
             request.getIsReportRequested() ? fileService.getLiveFileServerCount() : 0)
+        .setOperationalFileServerCount(
+            request.getIsReportRequested()
+                ? fileService.getDirectory().countOperationalServers()
+                : 0)
         .setIsNewProcess(isNewProcess)
         .setIsWarmingUp(isWarmingUp && isNewProcess)
         .setRequests(requests)

@@ -103,6 +103,15 @@ public final class ServerDirectory {
     return List.copyOf(serversByName.values());
   }
 
+  public int countOperationalServers() {
+    return (int) serversByName.values().stream().filter(RemoteServer::isOperational).count();
+  }
+
+  /** Returns the time in which a client probes each of {@code serverCount} servers once. */
+  public static Duration computeProbeCycleDuration(int serverCount) {
+    return POLL_INTERVAL.multipliedBy(Math.ceilDiv(serverCount, PROBES_PER_POLL));
+  }
+
   public List<RemoteServer> getServers(FileRecord file) {
     var servers = new ArrayList<RemoteServer>(file.getReplicasCount());
     for (int index = 0; index < file.getReplicasCount(); index++) {

@@ -1,15 +1,17 @@
 package io.regionstore.faulttest.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Processes lose their links to four of six running file servers, so their logs continue. */
@@ -54,9 +56,10 @@ class FileServerPartitionTest {
     assertThat(script.findRegion("a").epoch()).isEqualTo(epoch);
   }
 
-  @Test
-  @Tag("expected-failure")
-  void reassignsRegionsOfPartitionedServerWhileTwoFileServersAreDown() {
+  @ParameterizedTest
+  @CsvSource({"false, 4", "false, 1", "true, 1"})
+  void reassignsRegionsOfPartitionedServerWhileTwoFileServersAreDown(
+      boolean hasOnlyDiskFailed, int partitionedCount) {
     startCluster(/* fileServerCount= */ 8);
     script
         .cluster
@@ -64,20 +67,65 @@ class FileServerPartitionTest {
         .subList(6, 8)
         .forEach(
             node -> {
-              node.getProcess().kill();
+              if (hasOnlyDiskFailed) {
+                node.getProcess().setDiskBlocked(true);
+              } else {
+                node.getProcess().kill();
+              }
               script.simulation.runFor(Duration.ofMinutes(2));
             });
     Node owner = script.findOwner("a");
+    script.put("b", "unflushed");
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
 
-    partitionNodes(List.of(owner));
+    partitionNodes(List.of(owner), partitionedCount);
 
-    Node laterOwner = script.findOwner("a");
-    assertThatThrownBy(() -> assertThat(laterOwner).isNotEqualTo(owner))
-        .isInstanceOf(AssertionError.class);
+    assertThat(script.findOwner("a")).isNotEqualTo(owner);
+    assertThat(script.get("a")).contains("value");
+    assertThat(script.get("b")).contains("unflushed");
+    assertThat(registrations.getMatchCount()).as("fenced servers").isZero();
+  }
+
+  @Test
+  void keepsRegionsWhileThreeFileServersAreDown() {
+    startCluster(/* fileServerCount= */ 40);
+    long epoch = script.findRegion("a").epoch();
+
+    script
+        .cluster
+        .getNodes(Node.Role.FILE_SERVER)
+        .subList(0, 3)
+        .forEach(it -> it.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(script.findRegion("a").epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void reassignsRegionsOfServerWithFlappingPartition() {
+    startCluster(/* fileServerCount= */ 6);
+    Node owner = script.findOwner("a");
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    partitionNodes(List.of(owner), /* fileServerCount= */ 2);
+
+    SimulatedNetwork network = script.simulation.getNetwork();
+    for (int cycle = 0; cycle < 5; cycle++) {
+      network.partition(owner.getAddress(), fileServers.get(2).getAddress());
+      script.simulation.runFor(Duration.ofSeconds(7));
+      network.heal(fileServers.get(2).getAddress());
+      script.simulation.runFor(Duration.ofSeconds(4));
+    }
+
+    assertThat(script.findOwner("a")).isNotEqualTo(owner);
   }
 
   private void partitionNodes(List<Node> nodes) {
-    for (Node fileServer : script.cluster.getNodes(Node.Role.FILE_SERVER).subList(0, 4)) {
+    partitionNodes(nodes, /* fileServerCount= */ 4);
+  }
+
+  private void partitionNodes(List<Node> nodes, int fileServerCount) {
+    for (Node fileServer :
+        script.cluster.getNodes(Node.Role.FILE_SERVER).subList(0, fileServerCount)) {
       for (Node node : nodes) {
         script.simulation.getNetwork().partition(node.getAddress(), fileServer.getAddress());
       }
