@@ -14,10 +14,20 @@ so that they can fence its log and read its files. Reporting failed reads was re
 
 ## Cost and limits
 
-The server is fenced even if each of its files has a reachable replica. It is not fenced if it misses only two file servers,
-or while two that are not declared lost are down for the master too.
+The server is fenced even if each of its files has a reachable replica. It keeps its regions if it misses only two file servers,
+or no more than most others do: the detector compares counts, not sets.
 
 ## Test
 
 `FileServerPartitionTest.reassignsRegionsOfPartitionedServerOnce` failed without the fix. The other test there covers partitions that all servers share.
 In one run of the tester's script, the first scan returned all 30,000 rows 18 s after the partition began, and no scan failed.
+
+## With two file servers down, or a flapping partition
+
+The first fix did nothing while two file servers were down for everyone, because a replay may then be impossible. Each interruption of a partition also reset its timeout.
+
+Such a server is now drained, as a stopping one is: a move needs only a flush. Heartbeats also carry the count of working disks, and the partitioned time decays instead of being reset.
+The cost is that a server gets no regions for about 30 s after a long partition, and longer with dozens of file servers.
+
+The tests `reassignsRegionsOfPartitionedServerWhileTwoFileServersAreDown` and `reassignsRegionsOfServerWithFlappingPartition` failed without this.
+With two of eight file servers killed and four more cut off in turn, the tester's scans failed for all of the 65 s observed before, and none failed after. Each is one run.
