@@ -239,6 +239,8 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A standby is ready while no master is active](standby-is-ready-without-active-master.md)
 - [One start without the data device emptied the journal into the mount point](start-without-data-device-empties-journal.md)
 - [The only loaded server kept its regions while it paused repeatedly](repeatedly-paused-server-keeps-busy-region.md)
+- [The only loaded server keeps its regions while it pauses repeatedly](repeatedly-paused-server-keeps-busy-region.md)
+- [A delayed `DropRowRange` deleted rows that were written after its repetition](delayed-gateway-call-deletes-later-writes.md)
 - [With TLS, an open console stays on an error page](tls-console-stays-on-error-page.md)
 - [Transient read errors made file servers discard intact replicas](transient-read-errors-destroy-replicas.md)
 - [A started copy of the directories destroys rows of the original](started-copy-destroys-rows-of-original.md)

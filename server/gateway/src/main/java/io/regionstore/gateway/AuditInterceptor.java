@@ -11,19 +11,15 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.CurrentCaller;
-import java.util.Set;
 
 /**
  * Logs each administrative change with its client. The master knows only the gateway as the client.
  */
 final class AuditInterceptor implements ServerInterceptor {
-  private static final Set<String> CHANGE_METHOD_NAMES =
-      Set.of("CreateTable", "ModifyColumnFamilies", "DropRowRange", "DeleteTable");
-
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    if (!CHANGE_METHOD_NAMES.contains(call.getMethodDescriptor().getBareMethodName())) {
+    if (!TableAdminService.isChange(call.getMethodDescriptor())) {
       return next.startCall(call, headers);
     }
     String methodName = call.getMethodDescriptor().getFullMethodName();

@@ -4,17 +4,20 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -204,8 +207,47 @@ final class BoundedCall extends SimpleForwardingServerCall<InputStream, InputStr
     if (request == null) {
       throw Statuses.createInvalidArgument("the call has no request message");
     }
+    if (TableAdminService.isChange(getMethodDescriptor())) {
+      confirmCaller();
+    } else {
+      acquireRequestMemory();
+    }
+  }
+
+  /**
+   * gRPC's timeout is relative, so a request that was delayed in transit gets a late deadline. A
+   * caller that has stopped waiting has reset the stream, and the reset precedes its response to a
+   * ping. The round trip also estimates the request's delay.
+   */
+  private void confirmCaller() {
+    long startNanos = System.nanoTime();
+    CompletableFuture<Void> response =
+        Objects.requireNonNull(getAttributes().get(ConnectionPinger.ATTRIBUTE)).sendPing();
+    Futures.handleOutcome(
+        Calls.cancelWithCall(response),
+        _ -> runStep(() -> admitConfirmedRequest(System.nanoTime() - startNanos)),
+        _ -> {});
+  }
+
+  private void admitConfirmedRequest(long roundTripNanos) {
+    Deadline deadline = context.getDeadline();
+    if (deadline != null && deadline.timeRemaining(TimeUnit.NANOSECONDS) <= roundTripNanos) {
+      abortCall(
+          Status.DEADLINE_EXCEEDED.withDescription(
+              "the change was not started: a round trip of %d ms exceeds the remaining timeout"
+                  .formatted(TimeUnit.NANOSECONDS.toMillis(roundTripNanos))));
+    } else {
+      acquireRequestMemory();
+    }
+  }
+
+  private void acquireRequestMemory() {
+    ByteString encodedRequest = Objects.requireNonNull(request);
     memory.acquireParsedBytes(
-        request.size(), limits.countFields(request), loop, () -> runStep(this::deliverRequest));
+        encodedRequest.size(),
+        limits.countFields(encodedRequest),
+        loop,
+        () -> runStep(this::deliverRequest));
   }
 
   private void deliverRequest() {

@@ -85,9 +85,13 @@ public final class Gateway implements Service {
     long clientTimeoutNanos = settings.get(GatewaySettings.CLIENT_TIMEOUT).toNanos();
     var channelFactory =
         new ReflectiveChannelFactory<ServerChannel>(runtime.getServerChannelClass());
+    var pingerInstaller = new ConnectionPinger.Installer();
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
-            .channelFactory(() -> ResetCodeRewriter.addToConnections(channelFactory.newChannel()))
+            .channelFactory(
+                () ->
+                    pingerInstaller.trackConnections(
+                        ResetCodeRewriter.addToConnections(channelFactory.newChannel())))
             .bossEventLoopGroup(runtime.getNettyEventLoop())
             .workerEventLoopGroup(runtime.createShardLoopGroup())
             .directExecutor()
@@ -96,6 +100,7 @@ public final class Gateway implements Service {
                     runtime.getEnvironment().getEventLoop(), () -> getCurrentShard().getMetrics()))
             .addStreamTracerFactory(RequestTracer.FACTORY)
             .addTransportFilter(ConnectionUsage.FILTER)
+            .addTransportFilter(pingerInstaller)
             .maxInboundMessageSize(RequestLimits.MAX_DATA_REQUEST_BYTES)
             .keepAliveTime(clientTimeoutNanos, TimeUnit.NANOSECONDS)
             .keepAliveTimeout(clientTimeoutNanos, TimeUnit.NANOSECONDS)

@@ -18,6 +18,7 @@ import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.Table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import io.grpc.MethodDescriptor;
 import io.grpc.stub.StreamObserver;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
@@ -25,6 +26,7 @@ import io.regionstore.client.GatewayClient;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.security.ClientRights;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -39,10 +41,17 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
    */
   private static final String CONSISTENCY_TOKEN_PREFIX = "consistent:";
 
+  private static final Set<String> CHANGE_METHOD_NAMES =
+      Set.of("CreateTable", "ModifyColumnFamilies", "DropRowRange", "DeleteTable");
+
   private final GatewayClient client;
 
   TableAdminService(GatewayClient client) {
     this.client = client;
+  }
+
+  static boolean isChange(MethodDescriptor<?, ?> method) {
+    return CHANGE_METHOD_NAMES.contains(method.getBareMethodName());
   }
 
   @Override
