@@ -61,7 +61,9 @@ final class GarbageInspector {
     return client
         .getAsyncTable("regionstore.metadata")
         .scanToList(Scan.ALL)
-        .thenCombine(fileService.listFiles(), this::compareWithMetadata)
+        // The metadata region's own files change during a slow scan, even in an idle cluster.
+        .thenCompose(
+            rows -> fileService.listFiles().thenApply(files -> compareWithMetadata(rows, files)))
         .thenCombine(
             client.getAsyncAdmin().checkCluster(),
             (findings, result) -> {
