@@ -3,6 +3,8 @@ package io.regionstore.coordination;
 import io.regionstore.coordination.DiskEpochFile.UnreadableFileException;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.DirectoryIdentity;
+import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -136,6 +138,17 @@ public final class Coordinator implements Service {
 
   private CompletableFuture<DiskGuard> createGuard(boolean isDataExpendable) {
     var ensemble = Ensemble.create(settings.get(CoordinatorSettings.COORDINATORS), clientAddress);
+    return DiskTasks.supplyOnDisk(
+            environment,
+            () -> {
+              DurableFiles.createDirectories(dataDirectory);
+              return DirectoryIdentity.readIdentity(dataDirectory);
+            })
+        .thenCompose(identity -> createGuard(ensemble, identity, isDataExpendable));
+  }
+
+  private CompletableFuture<DiskGuard> createGuard(
+      Ensemble ensemble, DirectoryIdentity directoryIdentity, boolean isDataExpendable) {
     Duration diskTimeout =
         Collections.max(
             List.of(
@@ -143,7 +156,7 @@ public final class Coordinator implements Service {
                 settings
                     .get(CoordinatorSettings.FAILURE_TIMEOUT)
                     .multipliedBy(MAX_SYNCS_PER_WRITE)));
-    var monitor = new DiskMonitor(diskHook, diskTimeout);
+    var monitor = new DiskMonitor(directoryIdentity, diskHook, diskTimeout);
     var zooKeeper = new EmbeddedZooKeeper(settings, ensemble, dataDirectory, monitor);
     Optional<Duration> absentMemberTimeout =
         settings.get(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT);

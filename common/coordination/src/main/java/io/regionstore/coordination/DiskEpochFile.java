@@ -99,7 +99,6 @@ final class DiskEpochFile {
       DiskSupplier<Long> clusterIdReader,
       boolean isDataExpendable)
       throws IOException {
-    DurableFiles.createDirectories(directory);
     DiskEpochRecord record =
         readRecord(directory.resolve(FILE_NAME), isDataExpendable)
             .orElse(

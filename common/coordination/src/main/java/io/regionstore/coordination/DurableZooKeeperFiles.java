@@ -105,6 +105,7 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
       throw new IOException(directory.path() + " is closed", findFailure().orElse(null));
     }
     try {
+      monitor.checkDirectory();
       task.run();
     } catch (IOException | RuntimeException exception) {
       recordFailure(exception);
@@ -253,10 +254,12 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
         LOGGER.warn("Skipping a snapshot: the log lacks zxid=0x{}", Long.toHexString(endZxid));
         return;
       }
+      monitor.checkDirectory();
       Files.move(temporaryFile, getSnapshotPath(zxid), ATOMIC_MOVE);
       DurableFiles.syncDirectory(directory.path());
       raiseDurableZxid(zxid);
     } finally {
+      monitor.checkDirectory();
       Files.deleteIfExists(temporaryFile);
     }
   }

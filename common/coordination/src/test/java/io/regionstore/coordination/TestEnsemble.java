@@ -7,6 +7,7 @@ import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.runtime.DirectoryIdentity;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Setting;
@@ -137,7 +138,8 @@ final class TestEnsemble implements AutoCloseable {
             settings,
             new Ensemble(addresses, index),
             getDirectory(index),
-            new DiskMonitor(DiskHook.NONE, TIMEOUT));
+            new DiskMonitor(
+                DirectoryIdentity.readIdentity(getDirectory(index)), DiskHook.NONE, TIMEOUT));
     assertThat(zooKeeper.start(readDiskEpochs(index), _ -> true, _ -> false)).isTrue();
     try {
       action.run();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.coordination.DiskHook.Operation;
+import io.regionstore.runtime.DirectoryIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -205,7 +206,11 @@ class VerifiedDatabaseTest {
   }
 
   private void openDatabase() throws IOException {
-    var monitor = new DiskMonitor(operation -> hook.interceptOperation(operation), Duration.ZERO);
+    var monitor =
+        new DiskMonitor(
+            DirectoryIdentity.readIdentity(directory),
+            operation -> hook.interceptOperation(operation),
+            Duration.ZERO);
     files = new DurableZooKeeperFiles(directory.toFile(), monitor);
     files.recoverLog(0);
     database = new VerifiedDatabase(files, 0);

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.regionstore.runtime.DirectoryIdentity;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Disk.DiskFile;
 import io.regionstore.runtime.DurableFiles;
@@ -16,12 +17,10 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,8 +53,7 @@ public final class LocalDisk implements Disk, Closeable {
   private final FileStore fileStore;
   private final FileChannel lockChannel;
   private final OpenOption[] writeOptions;
-  private final Map<String, Object> directoryIdentity;
-  private final Map<String, Object> lockFileIdentity;
+  private final DirectoryIdentity directoryIdentity;
 
   private LocalDisk(
       Path directory, FileStore fileStore, FileChannel lockChannel, OpenOption[] writeOptions)
@@ -64,8 +62,8 @@ public final class LocalDisk implements Disk, Closeable {
     this.fileStore = fileStore;
     this.lockChannel = lockChannel;
     this.writeOptions = writeOptions;
-    this.directoryIdentity = readDirectoryIdentity(directory);
-    this.lockFileIdentity = readLockFileIdentity(directory);
+    this.directoryIdentity =
+        DirectoryIdentity.readIdentity(directory, directory.resolve(LOCK_FILE_NAME));
   }
 
   /**
@@ -176,33 +174,8 @@ public final class LocalDisk implements Disk, Closeable {
     return directory.resolve(name);
   }
 
-  /** Never throws {@link NoSuchFileException}, which callers take for the absence of their file. */
   private void checkDirectory() throws IOException {
-    if (!isSameDirectory()) {
-      throw new IOException(
-          "%s is no longer the directory that the file server started on: mount that disk again, or restart the file server"
-              .formatted(directory));
-    }
-  }
-
-  private boolean isSameDirectory() throws IOException {
-    try {
-      return readDirectoryIdentity(directory).equals(directoryIdentity)
-          || readLockFileIdentity(directory).equals(lockFileIdentity);
-    } catch (NoSuchFileException _) {
-      return false;
-    }
-  }
-
-  private static Map<String, Object> readDirectoryIdentity(Path directory) throws IOException {
-    return Files.readAttributes(directory, "unix:dev,ino");
-  }
-
-  /**
-   * Identifies a disk that was reattached with another device number. The file is never written.
-   */
-  private static Map<String, Object> readLockFileIdentity(Path directory) throws IOException {
-    return Files.readAttributes(directory.resolve(LOCK_FILE_NAME), "unix:ino,lastModifiedTime");
+    directoryIdentity.checkDirectory("file server");
   }
 
   private static void truncateInSteps(FileChannel channel, long sizeBytes) throws IOException {

@@ -1,0 +1,80 @@
+package io.regionstore.coordination;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A rename of a running member's data directory has the effect of a mount, and needs no root. */
+class LateMountTest extends EnsembleFixture {
+  private static final String DIRECTORY_ERROR = "no longer the directory that the coordinator";
+
+  @Test
+  void changesNoDiskThatIsMountedAfterTheStart() throws IOException {
+    formEnsemble();
+    createRecord("/record");
+    assertRecovered("/record");
+    ensemble.stopMembers(0, 1, 2);
+    Map<Path, ByteBuffer> expectedContents = readAllFiles();
+    for (int index = 0; index < 3; index++) {
+      Files.move(ensemble.getDirectory(index), getSiblingPath(index, "disk"));
+    }
+    formEnsemble();
+
+    for (int index = 0; index < 3; index++) {
+      exchangeDirectory(index, "mount-point", "disk");
+    }
+
+    for (int index = 0; index < 3; index++) {
+      ensemble.waitUntilUnready(index, DIRECTORY_ERROR);
+    }
+    assertNotServing(0, 1, 2);
+    ensemble.stopMembers(0, 1, 2);
+    assertThat(readAllFiles()).isEqualTo(expectedContents);
+    ensemble.replaceClient();
+    ensemble.startMembers(0, 1, 2);
+    assertRecovered("/record");
+  }
+
+  @Test
+  void rejoinsWhenItsDiskIsMountedAgain() throws IOException {
+    formEnsemble();
+    Files.createDirectory(getSiblingPath(2, "mount-point"));
+
+    exchangeDirectory(2, "disk", "mount-point");
+    ensemble.waitUntilUnready(2, DIRECTORY_ERROR);
+    createRecord("/record");
+    assertNotServing(2);
+    assertThat(ensemble.getDirectory(2)).isEmptyDirectory();
+    exchangeDirectory(2, "mount-point", "disk");
+
+    assertRecovered("/record");
+  }
+
+  private Map<Path, ByteBuffer> readAllFiles() throws IOException {
+    var contentsByPath = new HashMap<Path, ByteBuffer>();
+    for (int index = 0; index < 3; index++) {
+      try (Stream<Path> paths = Files.walk(ensemble.getDirectory(index))) {
+        for (Path file : paths.filter(Files::isRegularFile).toList()) {
+          contentsByPath.put(file, ByteBuffer.wrap(Files.readAllBytes(file)));
+        }
+      }
+    }
+    return contentsByPath;
+  }
+
+  private void exchangeDirectory(int index, String oldSuffix, String newSuffix) throws IOException {
+    Files.move(ensemble.getDirectory(index), getSiblingPath(index, oldSuffix));
+    Files.move(getSiblingPath(index, newSuffix), ensemble.getDirectory(index));
+  }
+
+  private Path getSiblingPath(int index, String suffix) {
+    return Path.of(ensemble.getDirectory(index) + "-" + suffix);
+  }
+}

@@ -1,0 +1,67 @@
+package io.regionstore.runtime;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * The directory that a path named when a process started. After a mount or a lazy unmount, the path
+ * names another one. Calls block, and any thread may make them.
+ */
+public final class DirectoryIdentity {
+  private static final String DIRECTORY_ATTRIBUTES = "unix:dev,ino";
+
+  private final Path directory;
+  private final Path markerPath;
+  private final String markerAttributes;
+  private final Map<String, Object> directoryValues;
+  private final Map<String, Object> markerValues;
+
+  private DirectoryIdentity(Path directory, Path markerPath, String timeAttribute)
+      throws IOException {
+    this.directory = directory;
+    this.markerPath = markerPath;
+    this.markerAttributes = "unix:ino," + timeAttribute;
+    this.directoryValues = Files.readAttributes(directory, DIRECTORY_ATTRIBUTES);
+    this.markerValues = Files.readAttributes(markerPath, markerAttributes);
+  }
+
+  /**
+   * The creation time of {@code directory} identifies a disk that was reattached with another
+   * device number, if the file system records that time.
+   */
+  public static DirectoryIdentity readIdentity(Path directory) throws IOException {
+    return new DirectoryIdentity(directory, directory, "creationTime");
+  }
+
+  /**
+   * {@code markerFile}, which is never written, identifies a disk that was reattached with another
+   * device number.
+   */
+  public static DirectoryIdentity readIdentity(Path directory, Path markerFile) throws IOException {
+    return new DirectoryIdentity(directory, markerFile, "lastModifiedTime");
+  }
+
+  /**
+   * Throws if the path names another directory, or none. Never throws {@link NoSuchFileException},
+   * which callers take for the absence of their file.
+   */
+  public void checkDirectory(String roleName) throws IOException {
+    if (!isSameDirectory()) {
+      throw new IOException(
+          "%s is no longer the directory that the %s started on: mount that disk again, or restart the %s"
+              .formatted(directory, roleName, roleName));
+    }
+  }
+
+  private boolean isSameDirectory() throws IOException {
+    try {
+      return Files.readAttributes(directory, DIRECTORY_ATTRIBUTES).equals(directoryValues)
+          || Files.readAttributes(markerPath, markerAttributes).equals(markerValues);
+    } catch (NoSuchFileException exception) {
+      return false;
+    }
+  }
+}
