@@ -266,11 +266,11 @@ final class DiskGuard {
           "This disk is empty, old or corrupt, and another is declared lost. Continuing from the"
               + " remaining coordinators: a record that only those two disks had is lost");
       retirement =
-          DiskTasks.runOnDisk(environment, zooKeeper::retireData)
+          retireData()
               .thenCompose(_ -> DiskTasks.runOnDisk(environment, zooKeeper::initializeData));
     } else if (divergence.isTreeConfirmedByMajority()) {
       LOGGER.info("Copying the coordination data from the leader before this member votes");
-      retirement = DiskTasks.runOnDisk(environment, zooKeeper::retireData);
+      retirement = retireData();
     } else if (isLoadRetryable && !diskEpochs.isDiskOld() && stepsInPhase > STEPS_PER_LOAD_RETRY) {
       return loadData();
     } else {
@@ -282,6 +282,11 @@ final class DiskGuard {
     return retirement
         .thenCompose(_ -> diskEpochs.renewDisk())
         .thenRun(() -> enterPhase(Phase.PUBLISHING));
+  }
+
+  private CompletableFuture<Void> retireData() {
+    long clusterId = diskEpochs.getRecord().getIdentity().getClusterId();
+    return DiskTasks.runOnDisk(environment, () -> zooKeeper.retireData(clusterId));
   }
 
   private CompletableFuture<Void> startZooKeeper() {

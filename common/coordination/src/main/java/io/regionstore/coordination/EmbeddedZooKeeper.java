@@ -212,8 +212,20 @@ final class EmbeddedZooKeeper {
 
   /**
    * Renames the data to {@code zookeeper.old}, so that the member cannot vote until it has joined.
+   * Throws if it is of another cluster than {@code expectedClusterId}, which may have no other
+   * copy.
    */
-  synchronized void retireData() throws IOException {
+  synchronized void retireData(long expectedClusterId) throws IOException {
+    monitor.checkDirectory();
+    long dataClusterId = readClusterId();
+    if (EnsembleIdentities.areDifferentClusters(dataClusterId, expectedClusterId)) {
+      throw new IOException(
+          ("%s has clusterId=%x, but the file %s beside it has clusterId=%x. Stop this coordinator,"
+                  + " and move whichever of the two is of the wrong cluster out of its directory")
+              .formatted(directory, dataClusterId, DiskEpochFile.FILE_NAME, expectedClusterId));
+    }
+    // The read of the data may have been slow.
+    monitor.checkDirectory();
     Path oldDirectory = directory.resolveSibling("zookeeper.old");
     if (Files.exists(directory)) {
       if (Files.exists(oldDirectory)) {
@@ -267,6 +279,7 @@ final class EmbeddedZooKeeper {
 
   /** Deletes old snapshots, and the transaction logs that only they need. */
   synchronized void purgeSnapshots() throws IOException {
+    monitor.checkDirectory();
     // A purge would create the directory, which retireData would then move over the retired data.
     if (Files.exists(directory)) {
       PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
@@ -340,6 +353,7 @@ final class EmbeddedZooKeeper {
   }
 
   private DurableZooKeeperFiles openFiles() throws IOException {
+    monitor.checkDirectory();
     return new DurableZooKeeperFiles(directory.toFile(), monitor);
   }
 

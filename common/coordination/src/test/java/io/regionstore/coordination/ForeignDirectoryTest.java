@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +36,37 @@ class ForeignDirectoryTest extends EnsembleFixture {
     ensemble.stopMembers(2);
     ensemble.restoreDisk(2);
     ensemble.startMembers(2);
+    assertRecovered("/record");
+  }
+
+  @Test
+  void retiresNoDataOfAnotherCluster(@TempDir Path foreignRoot) throws IOException {
+    Path foreignDirectory = createForeignDirectory(foreignRoot, /* isOldRelease= */ false);
+    createCluster(ensemble, /* isOldRelease= */ false);
+    Path dataDirectory = ensemble.getDirectory(2).resolve("zookeeper");
+    PathUtils.deleteDirectory(dataDirectory);
+    Files.move(foreignDirectory.resolve("zookeeper"), dataDirectory);
+    ensemble.startMembers(0, 1, 2);
+
+    ensemble.waitUntilUnready(2, "is of the wrong cluster");
+
+    assertThat(ensemble.hasRetiredData(2)).isFalse();
+    ensemble.stopMembers(2);
+    PathUtils.deleteDirectory(dataDirectory);
+    ensemble.startMembers(2);
+    ensemble.waitUntilAllServe();
+    assertThat(ensemble.hasRecord(2, "/record")).isTrue();
+  }
+
+  @Test
+  void keepsDataWhenEveryDiskEpochFileIsRemoved() throws IOException {
+    createCluster(ensemble, /* isOldRelease= */ false);
+    for (int index = 0; index < 3; index++) {
+      Files.delete(ensemble.getDirectory(index).resolve(DiskEpochFile.FILE_NAME));
+    }
+
+    ensemble.startMembers(0, 1, 2);
+
     assertRecovered("/record");
   }
 
