@@ -40,8 +40,11 @@ The settings combined automatic merges after 1 s, rebalancing every second, scar
 | Random faults, with values of 2 to 3 MB | 248 | 0 |
 | `ClusterModelTest`, with clones and undrops added | 6,052 | 0 |
 
-A first attempt also gave the metadata region blocks of one byte, and 8 of 1,697 runs failed with a timeout or in `GarbageInspector`. All eight had that setting. The likely cause is
-a scan of the metadata so slow that the master's files changed during it. The failures ended once that region kept blocks of 1 KiB.
+A first attempt also gave the metadata region blocks of one byte, and 8 of 1,697 runs failed with a timeout or in `GarbageInspector`. All eight had that setting. The failures ended once that region kept blocks of 1 KiB.
+
+A later model reproduced the `GarbageInspector` failure in 1 of 200 runs with `storage.block-size=1B`, and it was the inspector's own. Its scan of the metadata took 8 s, and the idle metadata region flushed every 5 s.
+It compared a file listing from before the scan with the root record from after it: each "missing" file existed, and each "unreferenced" one had been deleted. It now lists the files after the scan,
+and that run and 96 new ones pass. The timeouts did not recur.
 
 ## Found by reading
 

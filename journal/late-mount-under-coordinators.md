@@ -1,0 +1,18 @@
+# A late mount under running coordinators overwrote their real disks
+
+An independent model tester found it with real processes. All processes started on empty mount points and formed a new cluster. The disks were mounted, and everything was restarted 3 s later.
+No coordinator could load its data again. With a rolling restart, each renamed its real data to `zookeeper.old` and copied the empty cluster's.
+
+**Cause.** A coordinator replaces the file `generations` by path every second, so each real disk got the ids of the accidental cluster. The intact data then counted as corrupt.
+The fix of [the same trigger for file servers](file-servers-write-to-the-wrong-mount.md) had not been applied to coordinators.
+
+**Fix.** That check is now `DirectoryIdentity`. A coordinator runs it around every write, and before every load, purge and retirement. After a failed check it leaves the quorum and is unready, until its directory returns or it restarts.
+It has no lock file, so the directory's inode and creation time identify a disk that was reattached with another device number.
+A coordinator also never retires data whose cluster id differs from that in `generations`.
+
+**Cost.** Up to six `stat` calls per logged transaction, and one more read of the data before a retirement. A foreign `zookeeper` directory beside the right `generations` was replaced unattended, and now needs an operator.
+
+**What remains.** ZooKeeper opens its files by path, so a mount in the microseconds between a check and the next call can still misdirect one write. If that write is to `generations` and has a cluster id, the second rule keeps the data.
+
+**Tests.** `LateMountTest.changesNoDiskThatIsMountedAfterTheStart` and `ForeignDirectoryTest.retiresNoDataOfAnotherCluster` failed without their checks. The tester's script now reads 1,000 of 1,000 rows.
+In its rolling variant, the restarted coordinators stay unready until the last one has restarted, and all rows are read then.
