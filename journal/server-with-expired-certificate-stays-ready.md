@@ -41,3 +41,18 @@ Invalid file servers count as a lost machine if they are in one failure domain a
 **Cost.** A failover, and a copy of the file server's data. Writers with open connections still place new files on it, which repair then moves.
 
 **Tests.** `InvalidCertificateTest#replacesMasterAndRegionServerOfOneMachine` and `InvalidCertificateRepairTest`.
+
+## `check` reported a violation after the takeover
+
+**Found by** a model's reading of the code. On real processes, `count` succeeded 23 s after one machine's certificate had expired, and `check` then said that no regions are taken over.
+
+**Cause.** `NodeWaits` reported every region server with an invalid certificate while any file server had one.
+
+**Fix.** Its heartbeat says whether such a server still owns regions, and only then is it reported.
+
+**Test.** `InvalidCertificateTest#replacesMasterAndRegionServerOfOneMachine`.
+
+## A standby with an expired certificate does not replace a paused master
+
+A model tester suspected a bug. With the master paused and a region server killed, that server's regions stay offline.
+A takeover would not help: with the master killed instead, the standby claimed a term, did not activate, and the same read failed. The cluster has no usable master in both cases, so nothing was changed.

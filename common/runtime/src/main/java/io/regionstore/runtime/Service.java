@@ -28,6 +28,11 @@ public interface Service {
     return false;
   }
 
+  /** Returns whether the process owns regions although its certificate is invalid. */
+  default boolean hasUnreachableRegions() {
+    return false;
+  }
+
   /** Reports the role's own metrics. */
   default void reportMetrics(MetricSink sink) {}
 }

@@ -48,6 +48,11 @@ public record CertificateCheckedService(Service delegate, Credential credential)
   }
 
   @Override
+  public boolean hasUnreachableRegions() {
+    return delegate.hasUnreachableRegions();
+  }
+
+  @Override
   public void reportMetrics(MetricSink sink) {
     delegate.reportMetrics(sink);
   }

@@ -242,6 +242,13 @@ public final class RegionServer implements Service {
   }
 
   @Override
+  public boolean hasUnreachableRegions() {
+    return hasInvalidCertificate()
+        && membership instanceof Joined joined
+        && joined.host.hasOwnedRegions();
+  }
+
+  @Override
   public Set<String> getAwaitedNodeNames() {
     return fileService.getAwaitedServerNames();
   }

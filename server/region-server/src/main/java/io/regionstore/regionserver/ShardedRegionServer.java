@@ -24,14 +24,18 @@ import org.jspecify.annotations.Nullable;
 public final class ShardedRegionServer implements Service {
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
 
-  private record Status(Optional<String> unreadyReason, Set<String> awaitedNodeNames) {}
+  private record Status(
+      Optional<String> unreadyReason,
+      Set<String> awaitedNodeNames,
+      boolean hasUnreachableRegions) {}
 
   private static final class Shard {
     final EventLoop loop;
     final RegionServer server;
 
     /** A copy for shard 0, which is at most {@link #STATUS_INTERVAL} old. */
-    volatile Status publishedStatus = new Status(Optional.of("it is starting"), Set.of());
+    volatile Status publishedStatus =
+        new Status(Optional.of("it is starting"), Set.of(), /* hasUnreachableRegions= */ false);
 
     Shard(ProcessContext context) {
       loop = context.environment().getEventLoop();
@@ -40,7 +44,10 @@ public final class ShardedRegionServer implements Service {
 
     Status getStatus() {
       return loop.isCurrentThread()
-          ? new Status(server.findUnreadyReason(), Set.copyOf(server.getAwaitedNodeNames()))
+          ? new Status(
+              server.findUnreadyReason(),
+              Set.copyOf(server.getAwaitedNodeNames()),
+              server.hasUnreachableRegions())
           : publishedStatus;
     }
   }
@@ -132,6 +139,11 @@ public final class ShardedRegionServer implements Service {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  @Override
+  public boolean hasUnreachableRegions() {
+    return shards.stream().anyMatch(shard -> shard.getStatus().hasUnreachableRegions());
   }
 
   @Override

@@ -322,6 +322,10 @@ public final class RegionHost {
     return host.statistics().takeReport();
   }
 
+  public boolean hasOwnedRegions() {
+    return host.regions().listAll().stream().anyMatch(Region::isOwned);
+  }
+
   public List<SplitReport> reportSplits() {
     return splitter.getTracker().reportSplits();
   }

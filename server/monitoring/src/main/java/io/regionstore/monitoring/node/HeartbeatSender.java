@@ -75,6 +75,7 @@ final class HeartbeatSender {
             .setSequenceNumber(lastHeartbeat.getSequenceNumber())
             .setUnreadyReason(NodeWaits.findUnreadyReason(service).orElse(""))
             .setHasInvalidCertificate(service.hasInvalidCertificate())
+            .setHasUnreachableRegions(service.hasUnreachableRegions())
             .addAllAwaitedNodeNames(service.getAwaitedNodeNames());
     policyVersion.get().ifPresent(heartbeat::setPolicyVersion);
     if (!heartbeat.build().equals(lastHeartbeat)

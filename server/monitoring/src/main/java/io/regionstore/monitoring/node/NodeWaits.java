@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Describes waits for absent nodes to the operator, with the actions that end them. */
@@ -91,17 +92,20 @@ public final class NodeWaits {
   private static List<String> describeInvalidCertificates(Liveness liveness) {
     List<NodeHeartbeat> regionServers = liveness.listHeartbeats(NodeRole.REGION_SERVER);
     String effect;
+    Predicate<NodeHeartbeat> isAffected;
     if (regionServers.stream().allMatch(NodeHeartbeat::getHasInvalidCertificate)) {
       effect = "no region server accepts new connections";
+      isAffected = _ -> true;
     } else if (liveness.listHeartbeats(NodeRole.FILE_SERVER).stream()
         .anyMatch(NodeHeartbeat::getHasInvalidCertificate)) {
       effect =
           "no regions are taken over while a file server's certificate is not valid, unless all in the other failure domains accept connections";
+      isAffected = NodeHeartbeat::getHasUnreachableRegions;
     } else {
       return List.of();
     }
     return regionServers.stream()
-        .filter(NodeHeartbeat::getHasInvalidCertificate)
+        .filter(isAffected)
         .map(heartbeat -> effect + ". " + describeUnreadiness(heartbeat))
         .toList();
   }

@@ -107,6 +107,7 @@ class InvalidCertificateTest extends NodeClusterFixture {
     MasterRecord successor = readMasterRecord();
     assertThat(successor.getName()).isNotEqualTo(masterName);
     assertThat(getOwnerName()).isEqualTo(otherName);
+    assertThat(await(admin.checkCluster()).violations()).isEmpty();
 
     // The former master cannot open a connection to its successor.
     simulation
