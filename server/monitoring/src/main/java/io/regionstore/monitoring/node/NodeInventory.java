@@ -11,6 +11,7 @@ import io.regionstore.protocol.NodeSummary.State;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -42,7 +43,8 @@ record NodeInventory(Liveness liveness, List<NodeRecord> records, List<Member> m
         liveness.heartbeatsByIdentity().values().stream()
             .filter(
                 heartbeat ->
-                    !heartbeat.equals(
+                    !Objects.equals(
+                        heartbeat,
                         liveness.heartbeatsByName().get(heartbeat.getIdentity().getName())))
             .map(NodeInventory::summarizeHeartbeat);
     return NodeList.newBuilder()
