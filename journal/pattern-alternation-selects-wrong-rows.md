@@ -63,4 +63,16 @@ The second case of `RowFilterTest.compilesALargePatternInTheBackground` failed w
 An independent model tester saw `(?i)\P{Ll}` match `A`. RE2 folds a class and then negates it. RE2/J does not add the other case of ASCII letters to `Ll`, so
 `(?i)\p{Ll}` and the forms in brackets were wrong too. `PatternTranslator` now evaluates `Ll` and `Lu` as `L` for ASCII bytes under `(?i)`.
 **Cost:** one more compilation per distinct such class. Six new cases of `matchesAsRe2InLatin1Mode` failed without the fix.
-Their expected values follow from that rule, and were not compared with a build of RE2.
+
+## A comparison with RE2
+
+An independent model tester compared 128,000 patterns on a running cluster with RE2 20220601 in Latin-1 mode. That release folds bytes above 0x7f, and has the factoring bug too.
+RE2 2025-11-05 has neither: of 41,023 patterns, none differed on ASCII or in folding. Two differences were real.
+
+| difference | cause | fix |
+| --- | --- | --- |
+| `\p{Ll}` matched 0xaa and 0xba, and `\pP` missed 0xa7 and 0xb6 | RE2/J has the categories of Unicode 6.0 | A class that differs becomes a list of bytes |
+| `[^[:]` was rejected | RE2/J takes `[:]` for a named class | The colon is escaped |
+
+Afterwards, none of 35,398 patterns matched differently. A few malformed ones are accepted that RE2 rejects, such as a backslash before a byte above 0x7f.
+**Cost:** 256 matches per distinct Unicode class of a pattern, at its compilation. Ten new cases of `matchesAsRe2InLatin1Mode` failed without the fix.

@@ -7,10 +7,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 
 /**
  * Rewrites an RE2 pattern into one that RE2/J matches as RE2 does in its Latin-1 mode. RE2/J 1.8
- * differs in five ways:
+ * differs in seven ways:
  *
  * <ul>
  *   <li>It factors a common first character out of alternatives, and there takes {@code E} and the
@@ -18,6 +19,8 @@ import java.util.Map;
  *       alternation, a case-sensitive upper-case letter becomes a class.
  *   <li>It folds the case of bytes above 0x7f, which in UTF-8 belong to unrelated characters.
  *   <li>It folds ASCII letters inconsistently in the Unicode classes {@code Ll} and {@code Lu}.
+ *   <li>Its Unicode 6.0 has outdated categories for four bytes.
+ *   <li>It takes {@code [:]} at the end of a class for a named class.
  *   <li>It lacks {@code \C}.
  *   <li>It rejects the repetition of a literal opening brace.
  * </ul>
@@ -33,10 +36,22 @@ final class PatternTranslator {
   private static final java.util.regex.Pattern CASED_CLASS =
       java.util.regex.Pattern.compile("(\\\\[pP]\\{\\^?L)[lu]|(\\\\\\\\)");
 
+  /** Captures a Unicode class, or an escaped backslash. */
+  private static final java.util.regex.Pattern UNICODE_CLASS =
+      java.util.regex.Pattern.compile("(\\\\[pP](?:\\{[^}]*+\\}|.))|\\\\\\\\");
+
+  /**
+   * For each byte whose category Unicode 6.1 changed, a code point that already had the new
+   * category ({@code Po} or {@code Lo}) and has the same script.
+   */
+  private static final Map<Integer, Integer> CODE_POINTS_BY_RECATEGORIZED_BYTE =
+      Map.of(0xa7, 0xbf, 0xb6, 0xbf, 0xaa, 0x1bb, 0xba, 0x1bb);
+
   private record Atom(String text, boolean ignoresCase) {}
 
   private final boolean hasAlternation;
   private final Map<Atom, String> translationsByAtom = new HashMap<>();
+  private final Map<String, String> updatesByUnicodeClass = new HashMap<>();
 
   /** The value of {@code ignoresCase} before each open group. */
   private final Deque<Boolean> outerCaseFlags = new ArrayDeque<>();
@@ -67,8 +82,14 @@ final class PatternTranslator {
       case "\\C" -> "(?s:.)";
       case "{" -> "\\{";
       case "|", "*", "+", "?" -> token;
-      default -> token.startsWith("{") ? token : translateAtom(token);
+      default -> token.startsWith("{") ? token : translateAtom(escapeLastColon(token));
     };
+  }
+
+  private static String escapeLastColon(String token) {
+    return token.length() > "[:]".length() && token.endsWith("[:]")
+        ? token.substring(0, token.length() - ":]".length()) + "\\:]"
+        : token;
   }
 
   private void updateCaseFlag(String token) {
@@ -98,7 +119,7 @@ final class PatternTranslator {
 
   /** {@code text} matches one byte, or is an assertion. */
   private String translateAtom(String text) {
-    return ignoresCase || hasAlternation
+    return ignoresCase || hasAlternation || text.contains("\\p") || text.contains("\\P")
         ? translationsByAtom.computeIfAbsent(new Atom(text, ignoresCase), this::rewriteAtom)
         : text;
   }
@@ -114,9 +135,14 @@ final class PatternTranslator {
         foldedText.equals(atom.text())
             ? matchedBytes
             : findMatchingBytes(Pattern.compile(foldedText, Pattern.CASE_INSENSITIVE));
+    String updatedText = updateUnicodeClasses(atom.text());
+    BitSet highBytes =
+        updatedText.equals(atom.text())
+            ? caseSensitiveBytes
+            : findMatchingBytes(Pattern.compile(updatedText));
     var expectedBytes = new BitSet();
     for (int value = 0; value < BYTE_END; value++) {
-      expectedBytes.set(value, (value < ASCII_END ? asciiBytes : caseSensitiveBytes).get(value));
+      expectedBytes.set(value, (value < ASCII_END ? asciiBytes : highBytes).get(value));
     }
     boolean isUpperCaseLetter =
         expectedBytes.cardinality() == 1 && Character.isUpperCase(expectedBytes.nextSetBit(0));
@@ -137,6 +163,34 @@ final class PatternTranslator {
     return CASED_CLASS.matcher(text).replaceAll("$1$2");
   }
 
+  /** Replaces each Unicode class that is outdated for a byte with a list of its bytes. */
+  private String updateUnicodeClasses(String text) {
+    return UNICODE_CLASS
+        .matcher(text)
+        .replaceAll(
+            match -> {
+              String escape = match.group();
+              String replacement =
+                  match.group(1) == null
+                      ? escape
+                      : updatesByUnicodeClass.computeIfAbsent(
+                          escape, PatternTranslator::updateUnicodeClass);
+              boolean needsBrackets = !text.startsWith("[") && !replacement.equals(escape);
+              return Matcher.quoteReplacement(
+                  needsBrackets ? "[" + replacement + "]" : replacement);
+            });
+  }
+
+  private static String updateUnicodeClass(String escape) {
+    Pattern unicodeClass = Pattern.compile(escape);
+    BitSet outdatedBytes = findMatchingBytes(unicodeClass);
+    var bytes = (BitSet) outdatedBytes.clone();
+    CODE_POINTS_BY_RECATEGORIZED_BYTE.forEach(
+        (value, codePoint) ->
+            bytes.set(value, unicodeClass.matches(Character.toString(codePoint))));
+    return bytes.equals(outdatedBytes) ? escape : formatRanges(bytes);
+  }
+
   private static BitSet findMatchingBytes(Pattern atom) {
     var bytes = new BitSet();
     for (int value = 0; value < BYTE_END; value++) {
@@ -146,12 +200,16 @@ final class PatternTranslator {
   }
 
   private static String formatClass(BitSet bytes) {
-    var output = new StringBuilder("[").append(PRIVATE_USE_CHARACTER);
+    return "[" + PRIVATE_USE_CHARACTER + formatRanges(bytes) + "]";
+  }
+
+  private static String formatRanges(BitSet bytes) {
+    var output = new StringBuilder();
     for (int start = bytes.nextSetBit(0); start >= 0; ) {
       int end = bytes.nextClearBit(start);
       output.append("\\x%02x-\\x%02x".formatted(start, end - 1));
       start = bytes.nextSetBit(end);
     }
-    return output.append(']').toString();
+    return output.toString();
   }
 }

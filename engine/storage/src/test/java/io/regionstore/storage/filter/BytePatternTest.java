@@ -65,6 +65,21 @@ class BytePatternTest {
           (?i)[^\\p{Lu}1] a false
           (?i)[\\\\p{Lu}] U true
           \\P{Ll}|x A true
+          \\p{Ll} ª false
+          \\p{Lo} º true
+          \\pL ª true
+          \\P{Ll} º true
+          \\pP § true
+          \\p{^So} ¶ true
+          [\\p{Ll}ª] ª true
+          [^\\pP-] ¶ false
+          [\\pP-] - true
+          [\\\\pP] § false
+          (?i)[^\\p{Ll}] ª true
+          (?i)\\P{Ll} a false
+          [^[:] a true
+          [^[:] : false
+          [[:] [ true
           {+ {{ true
           \\C|E é true
           """)
