@@ -126,9 +126,17 @@ final class LogReplay {
     var decoder =
         new SegmentDecoder(
             segment.firstLsn(),
-            (lsn, bytes, offset, length) -> {
-              if (lsn > fromLsn && lsn < endLsn) {
-                consumer.accept(lsn, bytes, offset, length);
+            new EntryConsumer() {
+              @Override
+              public void accept(long lsn, byte[] bytes, int offset, int length) {
+                if (lsn > fromLsn && lsn < endLsn) {
+                  consumer.accept(lsn, bytes, offset, length);
+                }
+              }
+
+              @Override
+              public void reserveMemory(int sizeBytes) {
+                consumer.reserveMemory(sizeBytes);
               }
             });
     for (long offset = 0; offset < segment.sizeBytes(); offset += CHUNK_BYTES) {

@@ -72,5 +72,11 @@ public interface LogService {
     default CompletableFuture<Void> awaitCapacity() {
       return Futures.completedVoid();
     }
+
+    /**
+     * Called before the replay allocates {@code sizeBytes} for a batch, a dictionary or an entry,
+     * even one that it then skips. The replay fails if this throws.
+     */
+    default void reserveMemory(int sizeBytes) {}
   }
 }

@@ -52,6 +52,7 @@ final class SegmentDecoder {
     if (!partialBatch.hasRemaining()) {
       BatchHeader header = BatchHeader.decode(partialBatch.array(), 0);
       if (header.getBatchBytes() > partialBatch.capacity()) {
+        consumer.reserveMemory(header.getBatchBytes());
         partialBatch = ByteBuffer.allocate(header.getBatchBytes()).put(partialBatch.flip());
       } else {
         decodeBatch(header, partialBatch.array(), 0);
@@ -72,7 +73,7 @@ final class SegmentDecoder {
     }
     ByteBuffer payload = ByteBuffer.wrap(bytes, payloadOffset, header.payloadBytes());
     if (header.codec() != Codec.NONE) {
-      payload = compressor.decompressPayload(header.codec(), payload);
+      payload = compressor.decompressPayload(header.codec(), reserveDecodedSize(payload));
     }
     while (payload.hasRemaining()) {
       decodeRecord(payload);
@@ -90,13 +91,26 @@ final class SegmentDecoder {
     int offset = payload.position();
     payload.position(offset + length);
     switch (tag) {
-      case BatchHeader.FRAGMENT_TAG -> assembler.addFragment(payload.slice(offset, length));
+      case BatchHeader.FRAGMENT_TAG ->
+          assembler.addFragment(reserveDecodedSize(payload.slice(offset, length)));
       case BatchHeader.DELTA_TAG -> {
-        byte[] entry = assembler.takeDictionary().decodeDelta(payload.slice(offset, length));
+        ByteBuffer delta = reserveDecodedSize(payload.slice(offset, length));
+        byte[] entry = assembler.takeDictionary().decodeDelta(delta);
         consumer.accept(nextLsn++, entry, 0, entry.length);
       }
       default -> consumer.accept(nextLsn++, payload.array(), offset, length);
     }
+  }
+
+  /**
+   * Reserves the size with which a compressed payload, a fragment or a delta starts, and returns
+   * {@code encoded}. Its own decoder rejects an invalid size.
+   */
+  private ByteBuffer reserveDecodedSize(ByteBuffer encoded) {
+    if (encoded.remaining() >= Integer.BYTES) {
+      consumer.reserveMemory(encoded.getInt(encoded.position()));
+    }
+    return encoded;
   }
 
   private int readInt(ByteBuffer payload) {

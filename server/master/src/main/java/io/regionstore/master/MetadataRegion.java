@@ -30,6 +30,7 @@ import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.WriteRequest;
+import io.regionstore.region.ProcessBudgets;
 import io.regionstore.region.RegionHost;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.runtime.ErrorCode;
@@ -102,7 +103,14 @@ final class MetadataRegion implements MetadataStorage {
     this.log = log;
     this.rootStore = rootStore;
     host =
-        new RegionHost(adjustSettings(term), log, logService, fileService, rootStore, new View());
+        new RegionHost(
+            adjustSettings(term),
+            new ProcessBudgets(),
+            log,
+            logService,
+            fileService,
+            rootStore,
+            new View());
     term.addCleanup(host::close);
   }
 

@@ -27,6 +27,7 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.region.ProcessBudgets;
 import io.regionstore.region.RegionHost;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
@@ -86,6 +87,7 @@ public final class RegionServer implements Service {
   }
 
   private final ProcessContext process;
+  private final ProcessBudgets processBudgets;
   private final FileServiceClient fileService;
   private final LogService logService;
   private final MasterConnection master;
@@ -107,7 +109,13 @@ public final class RegionServer implements Service {
   private volatile boolean hasServedLoad;
   private volatile BooleanSupplier hasValidCertificate = () -> true;
 
+  /** Creates the only shard of {@code process}. */
   public RegionServer(ProcessContext process) {
+    this(process, new ProcessBudgets());
+  }
+
+  RegionServer(ProcessContext process, ProcessBudgets processBudgets) {
+    this.processBudgets = processBudgets;
     this.process = process;
     addressText = process.address().toString();
     startNanos = getNowNanos();
@@ -304,7 +312,7 @@ public final class RegionServer implements Service {
     membership =
         new Joined(
             log,
-            new RegionHost(process, log, logService, fileService, master, cluster),
+            new RegionHost(process, processBudgets, log, logService, fileService, master, cluster),
             barrierProbe);
     Futures.logFailure(
         log.awaitFenced()

@@ -1,6 +1,7 @@
 package io.regionstore.regionserver;
 
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.region.ProcessBudgets;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The region server role: one {@link RegionServer} per event loop. The shards share no mutable
- * state, and pass each other only tasks. Unless they state otherwise, the methods of this class run
- * on the loop of shard 0. See journal/shards.md.
+ * state but the {@link ProcessBudgets}, and pass each other only tasks. Unless they state
+ * otherwise, the methods of this class run on the loop of shard 0. See journal/shards.md.
  */
 public final class ShardedRegionServer implements Service {
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
@@ -37,9 +38,9 @@ public final class ShardedRegionServer implements Service {
     volatile Status publishedStatus =
         new Status(Optional.of("it is starting"), Set.of(), /* hasUnreachableRegions= */ false);
 
-    Shard(ProcessContext context) {
+    Shard(ProcessContext context, ProcessBudgets processBudgets) {
       loop = context.environment().getEventLoop();
-      server = new RegionServer(context);
+      server = new RegionServer(context, processBudgets);
     }
 
     Status getStatus() {
@@ -57,6 +58,7 @@ public final class ShardedRegionServer implements Service {
   /** Takes one context per shard, in index order. Each has the settings of the whole process. */
   public ShardedRegionServer(List<ProcessContext> contexts) {
     var routers = new ArrayList<ShardRouter>();
+    var processBudgets = new ProcessBudgets();
     for (ProcessContext context : contexts) {
       int shardIndex = context.address().shardIndex();
       routers.add(
@@ -68,7 +70,8 @@ public final class ShardedRegionServer implements Service {
           new Shard(
               context
                   .withSettings(ShardSettings.divideSettings(context.settings(), contexts.size()))
-                  .withTransport(contexts.size() == 1 ? context.transport() : routers.getLast())));
+                  .withTransport(contexts.size() == 1 ? context.transport() : routers.getLast()),
+              processBudgets));
     }
   }
 

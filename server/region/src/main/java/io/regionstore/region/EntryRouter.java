@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -18,12 +19,20 @@ final class EntryRouter implements LogService.EntryConsumer {
 
   private final Map<Long, RangeIndex<Target>> rangesByTableId;
   private final Supplier<CompletableFuture<Void>> backpressure;
+  private final IntConsumer memoryReserver;
   private final RowEntryCursor rows = new RowEntryCursor();
   private final Map<Long, Long> maxTimestampsByTableId = new HashMap<>();
   private long entryBytes;
 
-  /** {@code backpressure} implements {@link #awaitCapacity}. */
-  EntryRouter(List<Target> targets, Supplier<CompletableFuture<Void>> backpressure) {
+  /**
+   * {@code backpressure} implements {@link #awaitCapacity}, and {@code memoryReserver} {@link
+   * #reserveMemory}.
+   */
+  EntryRouter(
+      List<Target> targets,
+      Supplier<CompletableFuture<Void>> backpressure,
+      IntConsumer memoryReserver) {
+    this.memoryReserver = memoryReserver;
     this.backpressure = backpressure;
     rangesByTableId =
         targets.stream()
@@ -45,6 +54,11 @@ final class EntryRouter implements LogService.EntryConsumer {
   @Override
   public CompletableFuture<Void> awaitCapacity() {
     return backpressure.get();
+  }
+
+  @Override
+  public void reserveMemory(int sizeBytes) {
+    memoryReserver.accept(sizeBytes);
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 record HostContext(
     Environment environment,
     Settings settings,
+    ProcessBudgets processBudgets,
     WriteAheadLog log,
     StorageEngine engine,
     ClusterView cluster,

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Rebuilds the unflushed rows of regions from their earlier owners' logs. Entries are selected by
@@ -62,15 +63,18 @@ final class LogReplayer {
   private CompletableFuture<Void> recoverRegions(
       List<Region> regions, List<Long> logIds, CompletableFuture<?> claims) {
     var hasSpillFailed = new AtomicBoolean();
+    LargeEntryReservation largeEntries = budget.createLargeEntryReservation();
     return Futures.retry(
         host.environment(),
         failure -> {
-          LOGGER.warn(
-              "Cannot replay logIds={} for {} regions, such as {}: {}",
-              logIds,
-              regions.size(),
-              regions.getFirst(),
-              Futures.unwrap(failure).toString());
+          LOGGER
+              .atLevel(largeEntries.isRefused() ? Level.INFO : Level.WARN)
+              .log(
+                  "Cannot replay logIds={} for {} regions, such as {}: {}",
+                  logIds,
+                  regions.size(),
+                  regions.getFirst(),
+                  Futures.unwrap(failure).toString());
           return host.isRunning();
         },
         () ->
@@ -78,6 +82,7 @@ final class LogReplayer {
                 regions.stream().filter(LogReplayer::needsReplay).toList(),
                 logIds,
                 claims,
+                largeEntries,
                 hasSpillFailed));
   }
 
@@ -85,18 +90,22 @@ final class LogReplayer {
       List<Region> regions,
       List<Long> logIds,
       CompletableFuture<?> claims,
+      LargeEntryReservation largeEntries,
       AtomicBoolean hasSpillFailed) {
     if (regions.isEmpty()) {
       return Futures.completedVoid();
     }
     var spilledFiles = new SpilledFiles(host, flusher, jobCommitter, regions);
     var recovery =
-        new Recovery(host, logService, budget, spilledFiles, regions, hasSpillFailed.get());
-    return CompletableFuture.allOf(budget.runReplay(() -> recovery.replayLogs(logIds)), claims)
+        new Recovery(
+            host, logService, budget, largeEntries, spilledFiles, regions, hasSpillFailed.get());
+    return CompletableFuture.allOf(
+            budget.runReplay(largeEntries, () -> recovery.replayLogs(logIds)), claims)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                hasSpillFailed.compareAndSet(false, spilledFiles.hasSpilled());
+                hasSpillFailed.compareAndSet(
+                    false, spilledFiles.hasSpilled() && !largeEntries.isRefused());
                 recovery.discardRows();
               }
             })

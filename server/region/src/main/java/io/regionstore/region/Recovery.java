@@ -31,6 +31,7 @@ final class Recovery {
   private final HostContext host;
   private final LogService logService;
   private final ReplayBudget budget;
+  private final LargeEntryReservation largeEntries;
   private final SpilledFiles spilledFiles;
   private final boolean defersSpill;
   private final ReplayMemory memory = new ReplayMemory();
@@ -42,6 +43,7 @@ final class Recovery {
       HostContext host,
       LogService logService,
       ReplayBudget budget,
+      LargeEntryReservation largeEntries,
       SpilledFiles spilledFiles,
       List<Region> regions,
       boolean defersSpill) {
@@ -49,6 +51,7 @@ final class Recovery {
     this.host = host;
     this.logService = logService;
     this.budget = budget;
+    this.largeEntries = largeEntries;
     this.spilledFiles = spilledFiles;
     regions.stream()
         .collect(Collectors.groupingBy(Region::getTableId))
@@ -57,6 +60,9 @@ final class Recovery {
 
   /** Replays {@code logIds}, which the regions' redo points name in this order. */
   CompletableFuture<Void> replayLogs(List<Long> logIds) {
+    if (!host.isRunning()) {
+      return failAsFenced();
+    }
     CompletableFuture<Void> replay = replayLogsFrom(logIds, 0);
     // After a failure too, the insertions end before the memtables are released.
     return Futures.awaitEnd(replay)
@@ -119,7 +125,7 @@ final class Recovery {
     List<EntryRouter.Target> targets =
         buffersByRegion.keySet().stream().map(region -> createTarget(region, redoIndex)).toList();
     long fromLsn = targets.stream().mapToLong(EntryRouter.Target::fromLsn).min().orElseThrow();
-    var router = new EntryRouter(targets, this::awaitCapacity);
+    var router = new EntryRouter(targets, this::awaitCapacity, largeEntries::reserveEntry);
     long startNanos = host.environment().getEventLoop().getMonotonicNanos();
     return logService
         .replayLog(logId, fromLsn, router)
@@ -165,11 +171,15 @@ final class Recovery {
 
   private CompletableFuture<Void> spillMemtables() {
     if (!host.isRunning()) {
-      return Futures.fail(ErrorCode.FENCED, "serverId=" + host.getServerId() + " has stopped");
+      return failAsFenced();
     }
     LOGGER.info("Spilling {} bytes of replayed rows to files", memory.getMemtableBytes());
     return spilledFiles
         .writeMemtables(region -> getBuffer(region).getMemtable())
         .thenRun(() -> buffers.forEach(RecoveryBuffer::clearMemtable));
+  }
+
+  private CompletableFuture<Void> failAsFenced() {
+    return Futures.fail(ErrorCode.FENCED, "serverId=" + host.getServerId() + " has stopped");
   }
 }

@@ -81,6 +81,7 @@ public final class RegionHost {
 
   public RegionHost(
       ProcessContext process,
+      ProcessBudgets processBudgets,
       WriteAheadLog log,
       LogService logService,
       FileService fileService,
@@ -97,6 +98,7 @@ public final class RegionHost {
         new HostContext(
             process.environment(),
             process.settings(),
+            processBudgets,
             log,
             engine,
             cluster,

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.MemoryBudget;
 import io.regionstore.storage.StorageEngine;
@@ -8,8 +9,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
- * Keeps the replays of one host within {@link RegionSettings#MEMTABLE_MEMORY}. None waits for
- * memory that another holds: it spills its own rows to files instead. See
+ * Keeps the replays of one host within {@link RegionSettings#MEMTABLE_MEMORY}. None that has
+ * started waits for memory that another holds: it spills its own rows to files instead. See
  * journal/bounded-replay.md. Any thread may call the predicates.
  */
 final class ReplayBudget {
@@ -18,9 +19,14 @@ final class ReplayBudget {
 
   private static final int MAX_CONCURRENT_REPLAYS = 4;
 
+  /** The buffers of all shards of a process. Up to four shards never wait for each other's. */
+  static final long PROCESS_BUFFER_BYTES = 4 * MAX_CONCURRENT_REPLAYS * BUFFER_BYTES_PER_REPLAY;
+
   private final MemoryBudget bufferBudget =
       new MemoryBudget(MAX_CONCURRENT_REPLAYS * BUFFER_BYTES_PER_REPLAY);
   private final AtomicInteger runningCount = new AtomicInteger();
+  private final ProcessBudgets processBudgets;
+  private final EventLoop loop;
   private final StorageEngine engine;
   private final long maxMemtableBytes;
   private final long maxPendingBytes;
@@ -38,6 +44,8 @@ final class ReplayBudget {
   private final long maxDeferredBytes;
 
   ReplayBudget(HostContext host) {
+    processBudgets = host.processBudgets();
+    loop = host.environment().getEventLoop();
     engine = host.engine();
     maxMemtableBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
     maxPendingBytes = Math.min(maxMemtableBytes / 64, BUFFER_BYTES_PER_REPLAY / 4);
@@ -45,11 +53,25 @@ final class ReplayBudget {
     maxDeferredBytes = maxMemtableBytes + reservedBytes;
   }
 
-  /** Starts {@code replay} once fewer than the maximum are running. */
-  CompletableFuture<Void> runReplay(Supplier<CompletableFuture<Void>> replay) {
-    return bufferBudget.runTask(
+  LargeEntryReservation createLargeEntryReservation() {
+    return new LargeEntryReservation(processBudgets.largeReplayEntries, loop);
+  }
+
+  /**
+   * Starts {@code replay} once it has {@code largeEntries}, the buffers of this host, and those of
+   * the process. Every replay acquires them in this order and before it starts, so none deadlocks.
+   */
+  CompletableFuture<Void> runReplay(
+      LargeEntryReservation largeEntries, Supplier<CompletableFuture<Void>> replay) {
+    return largeEntries.runAttempt(
+        () -> bufferBudget.runTask(BUFFER_BYTES_PER_REPLAY, () -> runWithProcessBuffers(replay)));
+  }
+
+  private CompletableFuture<Void> runWithProcessBuffers(Supplier<CompletableFuture<Void>> replay) {
+    return processBudgets.replayBuffers.runTask(
+        loop,
         BUFFER_BYTES_PER_REPLAY,
-        () -> {
+        _ -> {
           runningCount.incrementAndGet();
           return Futures.invoke(replay).whenComplete((_, _) -> runningCount.decrementAndGet());
         });

@@ -56,7 +56,7 @@ final class ReplayWarmup {
                 index ->
                     createTarget(index, new RecoveryBuffer(engine, SCHEMA, memory, Runnable::run)))
             .toList();
-    var router = new EntryRouter(targets, Futures::completedVoid);
+    var router = new EntryRouter(targets, Futures::completedVoid, _ -> {});
     for (int lsn = 1; lsn <= ENTRIES_PER_ROUND; lsn++) {
       LogEntry.begin(entry, TABLE_ID);
       for (int row = 0; row < ROWS_PER_ENTRY; row++) {
