@@ -24,7 +24,8 @@ A displaced record must not block changes forever. It ends in these cases:
 
 **Cost.** With TLS, the replacement of a lost machine at another address needs one declaration per process before the next change of rights. Three fields in `/nodes`, and one in each identity.
 
-**Limit.** Two gateways with the same name, loopback address and host name count as one if the first is already unresponsive when the second starts. That equals a restart in a new network namespace.
+**Limit.** Two gateways with the same name, loopback address and host name count as one if the first is already unresponsive when the second starts. That equals a reboot, or a restart in a new network namespace.
+`waitsForLoopbackAddressOfAnotherMachineWithEqualHostName` is its expected failure.
 
 **Tests.** `NodePolicyEnforcersTest`. `waitsForUnconfirmedProcessWithNameOfAnother` was an expected failure. On real processes, the tester's script passes.
 So do paused duplicates of a master and a region server, moves of a region server and a file server, and a copy beside its original.

@@ -3,6 +3,7 @@ package io.regionstore.monitoring.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.NodeIdentity;
@@ -13,6 +14,7 @@ import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -173,6 +175,23 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
 
     assertThat(original.listRecords()).hasSize(2);
     assertThat(copy.listRecords()).extracting(NodeRecord::getIdentity).containsExactly(identity);
+  }
+
+  /** The second machine's registration equals that of the first after a reboot. */
+  @Test
+  @Tag("expected-failure")
+  void waitsForLoopbackAddressOfAnotherMachineWithEqualHostName() {
+    NodeIdentity.Builder identity =
+        createIdentity("gateway-1", "gateway-1").toBuilder().setLoopbackHostName("a");
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+    registerProcess("first-machine", identity.setLoopbackScope("1 net").build());
+    registerProcess("second-machine", identity.setLoopbackScope("2 net").build());
+
+    String failureMessage = catchThrowable(() -> awaitVersion(1)).getMessage();
+
+    assertThat(failureMessage).contains("[gateway-1");
+    assertThatThrownBy(() -> assertThat(failureMessage).contains("gateway-1@"))
+        .isInstanceOf(AssertionError.class);
   }
 
   private static NodeIdentity createIdentity(String serverName, String nodeName) {
