@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's {@link RegionStore}. */
@@ -107,6 +109,7 @@ final class LsmRegionStore implements RegionStore {
       boolean setsCell,
       TableSchema schema,
       ClusterTimes times,
+      AssignedTimestamps assignedTimestamps,
       ReadContext context) {
     // A duplicate changes nothing, and must succeed as its original did.
     if (entry.getMutationsLength() == 0
@@ -115,7 +118,17 @@ final class LsmRegionStore implements RegionStore {
       return null;
     }
     return rowSizeLimit.limitRowSize(
-        entry, setsCell, sources, schema, times, (RequestContext) context);
+        entry, setsCell, sources, schema, times, assignedTimestamps, (RequestContext) context);
+  }
+
+  @Override
+  public long computeMaxTimestampMicros() {
+    return LongStream.concat(
+            sources.memtables().stream().mapToLong(ArenaMemtable::getMaxTimestampMicros),
+            listFiles().stream()
+                .flatMap(file -> file.getFamilyTimeRangesList().stream())
+                .mapToLong(FamilyTimeRange::getMaxTimestampMicros))
+        .reduce(0, Math::max);
   }
 
   @Override

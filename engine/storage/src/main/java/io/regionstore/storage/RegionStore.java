@@ -50,7 +50,11 @@ public interface RegionStore {
       boolean setsCell,
       TableSchema schema,
       ClusterTimes times,
+      AssignedTimestamps assignedTimestamps,
       ReadContext context);
+
+  /** Returns an upper bound on the timestamps of the stored cells. It does no I/O. */
+  long computeMaxTimestampMicros();
 
   /**
    * Returns the selected packed cells of a row. The result is empty if there are none. The

@@ -55,7 +55,12 @@ public final class TestRegion {
     ByteWriter wholeRow =
         store.mayExceedRowLimit(entry.getLength())
             ? store.limitRowSize(
-                entry, setsCell(entry), fixture.schema, fixture.getTimes(), context)
+                entry,
+                setsCell(entry),
+                fixture.schema,
+                fixture.getTimes(),
+                AssignedTimestamps.NONE,
+                context)
             : null;
     return wholeRow == null
         ? entry

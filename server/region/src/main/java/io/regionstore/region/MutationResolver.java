@@ -74,6 +74,7 @@ final class MutationResolver {
     Set<ColumnSelector> partlyDeletedColumns = null;
     int mutationCount = 0;
     boolean setsCell = false;
+    TimestampTracker timestampTracker = region.getTimestampTracker();
     while (mutations.advance()) {
       mutationCount++;
       validateMutation(schema);
@@ -82,8 +83,11 @@ final class MutationResolver {
           && mutations.getTimestampMicros() == PackedMutations.SERVER_TIMESTAMP) {
         if (assignedTimestampMicros == PackedMutations.SERVER_TIMESTAMP) {
           assignedTimestampMicros = host.timestamps().assignTimestampMicros(schema);
+          timestampTracker.recordAssignedTimestamp(assignedTimestampMicros, getMonotonicMicros());
         }
         mutations.setTimestampMicros(assignedTimestampMicros);
+      } else if (mutations.getType() == MutationType.SET_CELL) {
+        timestampTracker.recordExplicitTimestamp(mutations.getTimestampMicros());
       } else if (canUncoverOldVersions(schema)) {
         partlyDeletedColumns =
             Objects.requireNonNullElseGet(
@@ -126,7 +130,14 @@ final class MutationResolver {
       ByteWriter wholeRow =
           region
               .getStore()
-              .limitRowSize(copy, setsCell, selectRewriteSchema(schema, times), times, context);
+              .limitRowSize(
+                  copy,
+                  setsCell,
+                  selectRewriteSchema(schema, times),
+                  times,
+                  timestampTracker.computeAssignedTimestamps(
+                      times.nowMicros(), getMonotonicMicros()),
+                  context);
       if (wholeRow != null) {
         replaceMutations(output, wholeRow);
       }
@@ -136,6 +147,10 @@ final class MutationResolver {
   /** Returns whether the last entry was large, or needed a read of its row. */
   boolean wasEntryCostly() {
     return wasEntryCostly;
+  }
+
+  private long getMonotonicMicros() {
+    return host.environment().getEventLoop().getMonotonicNanos() / 1_000;
   }
 
   private static boolean isDuplicate(RowEntryCursor entry, Region region, ReadContext context) {

@@ -63,6 +63,9 @@ final class Region {
   /** Created on demand after each change of the record or the memtables. */
   private @Nullable RegionStore store;
 
+  /** Created before the first write, when the replay is complete. Daughters share it. */
+  private @Nullable TimestampTracker timestampTracker;
+
   private long skippedRowCountOffset;
 
   private Job lastFlush = Job.createEnded();
@@ -106,6 +109,7 @@ final class Region {
     }
     daughter.activeFirstLsn = activeFirstLsn;
     daughter.activeRowBytes = engine.estimateRowBytes(activeMemtable, daughter.range);
+    daughter.timestampTracker = timestampTracker;
     daughter.lastFlush = lastFlush;
     daughter.lastCompaction = lastCompaction;
     daughter.markOnline();
@@ -207,6 +211,13 @@ final class Region {
               range, getMemtables(), record.getFilesList(), record.getRangeTombstonesList());
     }
     return store;
+  }
+
+  TimestampTracker getTimestampTracker() {
+    if (timestampTracker == null) {
+      timestampTracker = new TimestampTracker(getStore().computeMaxTimestampMicros());
+    }
+    return timestampTracker;
   }
 
   /** Returns whether the region serves, and may start a transition. */

@@ -3,12 +3,16 @@ package io.regionstore.storage.row;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.AssignedTimestamps;
 import io.regionstore.storage.RegionStore;
 import io.regionstore.storage.StorageSettings;
 import io.regionstore.storage.read.LargeRowPacer;
@@ -52,6 +56,7 @@ public final class RowSizeLimit {
       SourceSet sources,
       TableSchema schema,
       ClusterTimes times,
+      AssignedTimestamps assignedTimestamps,
       RequestContext context) {
     var mutations = new Slice();
     mutations.set(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
@@ -65,6 +70,9 @@ public final class RowSizeLimit {
     Retention.checkNoPendingRelaxation(schema);
     ByteWriter replacement =
         mergeRow(row, sources, CellFilter.forRewrite(schema, times.erasureMicros()), context);
+    if (replacement != null && isExceededBy(replacement.getLength())) {
+      replacement = removeExpiredCells(replacement, schema, assignedTimestamps);
+    }
     if (replacement != null && !isExceededBy(replacement.getLength())) {
       return storedBytes - replacement.getLength() >= slackBytes ? replacement : null;
     }
@@ -86,6 +94,41 @@ public final class RowSizeLimit {
                 replacement.getLength(),
                 StorageSettings.MAX_ROW_SIZE.key(),
                 maxRowBytes));
+  }
+
+  /** Returns {@code wholeRow} without its expired cells that have {@code assignedTimestamps}. */
+  private static ByteWriter removeExpiredCells(
+      ByteWriter wholeRow, TableSchema schema, AssignedTimestamps assignedTimestamps) {
+    if (!Retention.hasAgeLimit(schema)) {
+      return wholeRow;
+    }
+    var retention = new Retention(schema, assignedTimestamps.timeMicros());
+    var output = new ByteWriter(wholeRow.getLength());
+    RetentionVersions.rewriteDeltas(
+        Slice.wrap(wholeRow),
+        output,
+        delta -> {
+          var cell = new MutationCursor();
+          var previous = new MutationCursor();
+          delta.resetCursor(cell);
+          delta.resetCursor(previous);
+          cell.advance();
+          PackedMutations.writeDeleteRow(output);
+          int newerVersionCount = 0;
+          while (cell.advance() && previous.advance()) {
+            boolean isSameColumn =
+                previous.getType() == MutationType.SET_CELL
+                    && Column.compareColumns(previous, cell) == 0;
+            newerVersionCount = isSameColumn ? newerVersionCount + 1 : 0;
+            RetentionRule rule = retention.findRule(cell.getFamilyId());
+            if (rule == null
+                || cell.getTimestampMicros() <= assignedTimestamps.maxOtherTimestampMicros()
+                || !retention.isExpired(rule, newerVersionCount, cell.getTimestampMicros())) {
+              output.writeBytes(delta.getArray(), cell.getOffset(), cell.getLength());
+            }
+          }
+        });
+    return output;
   }
 
   private static int measureLiveBytes(

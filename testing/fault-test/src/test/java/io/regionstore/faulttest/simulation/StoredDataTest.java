@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,12 +93,8 @@ class StoredDataTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void excludesExpiredCellsFromRowSizeAfterUpgradeWithoutStoredTime() throws IOException {
-    CompletableFuture<Void> put = putAfterExpiry("/stored-data/format-1.zip");
-
-    assertThat(put).isCompletedExceptionally();
-    assertThat(put.exceptionNow()).hasMessageContaining("recent step of cluster time");
+    assertThat(putAfterExpiry("/stored-data/format-1.zip")).isCompleted();
   }
 
   /** Returns the outcome of a put that exceeds the row size limit only with expired cells. */
