@@ -260,7 +260,8 @@ final class MutationResolver {
   /**
    * Returns the mutations of {@link #copy}, with those of {@code columns} replaced by the whole new
    * content of these columns. That is needed even if they store no version beyond the limit: a
-   * memtable drops those without a log entry, so a replay can restore them.
+   * memtable drops those without a log entry, so a replay can restore them. See {@link
+   * VersionCutoffs} for the exception.
    */
   private ByteWriter rewriteColumns(
       Set<ColumnSelector> columns, Region region, TableSchema schema, ReadContext context) {
@@ -282,6 +283,13 @@ final class MutationResolver {
       if (!isReplaced) {
         rewritten.writeBytes(copy.getArray(), mutations.getOffset(), mutations.getLength());
       }
+    }
+    ByteWriter withCutoffs =
+        new VersionCutoffs(region.getStore(), key, selection, erasureMicros, context)
+            .createCutoffDeletes(schema, columnMutations.toByteArray());
+    if (withCutoffs != null) {
+      withCutoffs.writeBytes(copy.getArray(), copy.getMutationsOffset(), copy.getMutationsLength());
+      return withCutoffs;
     }
     if (region
         .getStore()

@@ -168,7 +168,7 @@ final class RowUpdates {
     }
   }
 
-  private static ColumnSelector selectColumn(int familyId, ByteString qualifier) {
+  static ColumnSelector selectColumn(int familyId, ByteString qualifier) {
     return ColumnSelector.newBuilder().setFamilyId(familyId).setQualifier(qualifier).build();
   }
 
@@ -181,7 +181,7 @@ final class RowUpdates {
     return false;
   }
 
-  private static MutationCursor openCells(byte[] packedCells) {
+  static MutationCursor openCells(byte[] packedCells) {
     var cells = new MutationCursor();
     cells.reset(packedCells, 0, packedCells.length);
     return cells;

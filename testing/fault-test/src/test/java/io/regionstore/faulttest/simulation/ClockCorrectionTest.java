@@ -125,17 +125,43 @@ class ClockCorrectionTest {
     stepClocks(CLOCK_ERROR);
     script.await(deleteEarliestTimestamp());
     setRetention(Retention.keepVersions(3));
-    assertRefused(deleteEarliestTimestamp());
+    script.await(deleteEarliestTimestamp());
+    compactTable();
     stepClocks(Duration.ZERO);
 
     assertThat(script.get("row")).contains("value");
   }
 
   @Test
-  void rejectsDeleteThatWouldRevealHiddenVersionAfterCorrection() {
+  void deleteRevealsNoHiddenVersionAfterCorrection() {
     script.put("row", "hidden");
     stepClocks(CLOCK_ERROR);
     setRetention(Retention.keepVersions(1));
+
+    script.await(deleteVersion(assignTimestamp(script.table)));
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
+  void rejectsDeleteOfVersionThatSameRequestPutsAboveHiddenVersion() {
+    long timestampMicros = assignTimestamp(script.table) + 1;
+    stepClocks(CLOCK_ERROR);
+    setRetention(Retention.keepVersions(1));
+
+    assertRefused(
+        script.table.mutate(
+            RowMutation.create("row")
+                .setCell(FAMILY, "q", timestampMicros, "newer")
+                .deleteColumn(FAMILY, QUALIFIER, timestampMicros, timestampMicros + 1)));
+  }
+
+  @Test
+  void rejectsDeleteThatWouldRevealHiddenVersionOnlyAtSomeAges() {
+    script.put("row", "hidden");
+    stepClocks(CLOCK_ERROR);
+    setRetention(NEWEST_OR_RECENT);
 
     assertRefused(deleteVersion(assignTimestamp(script.table)));
   }
@@ -895,7 +921,11 @@ class ClockCorrectionTest {
     stepClocks(Duration.ZERO);
 
     assertThat(script.await(script.table.get("row")).orElseThrow().getCells().size()).isEqualTo(1);
-    assertRefused(write);
+    if (rewritesRow) {
+      assertRefused(write);
+    } else {
+      assertThat(write).isCompleted();
+    }
   }
 
   /** No clock of a virtual machine advances during its pause, so the master observes a jump. */
@@ -947,7 +977,6 @@ class ClockCorrectionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void deletesVersionAtOnceAfterDowntimeAndRuleChange() {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "expired");
@@ -955,28 +984,55 @@ class ClockCorrectionTest {
     setRetention(Retention.keepVersions(3));
     script.put("row", "live");
 
-    CompletableFuture<Void> delete = deleteVersion(assignTimestamp(script.table));
+    script.await(deleteVersion(assignTimestamp(script.table)));
 
-    assertThatThrownBy(() -> script.await(delete))
-        .hasStackTraceContaining("recent step of cluster time");
     compactTable();
-    assertThat(script.readVersions("row")).containsExactly("value", "live");
+    assertThat(script.readVersions("row")).containsExactly("live");
+  }
+
+  /** The older version is within the limit only if the downtime has expired the first one. */
+  @Test
+  @Tag("expected-failure")
+  void deletesVersionAtOnceAfterPutBelowCellThatExpiredDuringDowntime() {
+    setRetention(SHORT_AGE_LIMIT);
+    long timestampMicros = assignTimestamp(script.table);
+    restartCluster(Duration.ofDays(1));
+    setRetention(Retention.keepVersions(1));
+    script.await(
+        script.table.mutate(
+            RowMutation.create("row").setCell(FAMILY, "q", timestampMicros - 1, "older")));
+
+    assertRefused(deleteVersion(timestampMicros));
+
+    assertThat(script.readVersions("row")).containsExactly("older");
+  }
+
+  @Test
+  void timeRangeDeleteLongAfterRuleChangeDuringErrorSinceRestartKeepsCell() {
+    deleteVersionLongAfterRuleChangesDuringError(Retention.keepVersions(3));
+
+    assertThat(script.scanValues(TABLE)).containsExactly("hidden");
   }
 
   @Test
   @Tag("expected-failure")
-  void timeRangeDeleteLongAfterRuleChangeDuringErrorSinceRestartKeepsCell() {
+  void timeRangeDeleteLongAfterTwoRuleChangesDuringErrorSinceRestartKeepsCell() {
+    deleteVersionLongAfterRuleChangesDuringError(
+        Retention.keepVersions(2), Retention.keepVersions(3));
+
+    assertExpectedFailure(script.scanValues(TABLE), List.of("hidden"));
+  }
+
+  private void deleteVersionLongAfterRuleChangesDuringError(Retention... rules) {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "hidden");
     restartOneMinuteAhead();
-    setRetention(Retention.keepVersions(3));
+    List.of(rules).forEach(this::setRetention);
     script.simulation.runFor(Duration.ofSeconds(90));
 
     script.await(deleteVersion(assignTimestamp(script.table)));
     compactTable();
     stepClocks(Duration.ZERO);
-
-    assertExpectedFailure(script.scanValues(TABLE), List.of("hidden"));
   }
 
   @Test
