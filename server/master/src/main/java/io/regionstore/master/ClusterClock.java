@@ -160,7 +160,7 @@ final class ClusterClock {
   /** See {@link RetirementTimes#importSchema}. */
   TableSchema importSchema(TableSchema schema) {
     return createRetirementTimes(estimateTimeMicros(), /* stepMicros= */ 0, /* suspendMicros= */ 0)
-        .importSchema(schema);
+        .importSchema(schema, RetirementTimes.listSchemas(store.getState()));
   }
 
   /**

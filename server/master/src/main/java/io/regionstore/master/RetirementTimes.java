@@ -3,8 +3,11 @@ package io.regionstore.master;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.storage.row.Retention;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Revises the provisional times at which retention rules were retired, in tables and snapshots. A
@@ -30,6 +33,24 @@ record RetirementTimes(
     boolean includesDowntime,
     boolean hasForwardJump,
     long stepDelayMicros) {
+  /** Returns the record of a change that replaces {@code formerRules} at {@code times}. */
+  static RetiredRules retireRules(TableSchema formerRules, ClusterTimes times) {
+    RetiredRules.Builder retired =
+        RetiredRules.newBuilder().setRules(formerRules).setRetiredAtMicros(times.nowMicros());
+    if (times.erasureMicros() < times.nowMicros() && Retention.hasAgeLimit(formerRules)) {
+      retired.setMinRetiredAtMicros(times.erasureMicros());
+      retired.getOriginBuilder().setTimeMicros(times.nowMicros());
+    }
+    return retired.build();
+  }
+
+  static List<TableSchema> listSchemas(MetadataState state) {
+    return Stream.concat(
+            state.getTables().stream().map(TableRecord::getSchema),
+            state.getSnapshots().getRecords().stream().map(SnapshotRecord::getSchema))
+        .toList();
+  }
+
   void reviseSchemas(MetadataState state, MetadataEdit edit) {
     for (TableRecord table : state.getTables()) {
       reviseSchema(table.getSchema())
@@ -47,28 +68,61 @@ record RetirementTimes(
   /** Returns {@code schema} for a backup, which no later correction reaches. */
   static TableSchema exportSchema(TableSchema schema, ClockSteps storedSteps) {
     long jumpMicros = new PendingClockSteps(storedSteps).computeUnexplainedJumpMicros();
-    return mapProvisionalRules(
-        schema,
-        rules ->
-            clearRevisionState(rules)
-                .setRetiredAtMicros(excludeJumps(rules, getTimeByClocksMicros(rules), jumpMicros))
-                .build());
-  }
-
-  /** Returns the schema of a backup, whose times contain none of the pending jumps. */
-  TableSchema importSchema(TableSchema schema) {
-    return mapProvisionalRules(
+    return mapRevisableRules(
         schema,
         rules -> {
-          RetiredRules.Builder imported = clearRevisionState(rules).setLaterJumpMicros(jumpMicros);
-          // A retirement that follows its restore is wrong. The restore's time follows the jumps.
-          if (isLater(rules.getRetiredAtMicros() + jumpMicros, times.nowMicros())) {
-            imported
-                .setLaterJumpMicros(times.nowMicros() - rules.getRetiredAtMicros())
-                .setJumpBeforeRestoreMicros(jumpMicros);
+          RetiredRules.Builder exported =
+              clearRevisionState(rules)
+                  .setRetiredAtMicros(computeExportTimeMicros(rules, jumpMicros));
+          if (rules.hasMinRetiredAtMicros() && rules.hasOrigin()) {
+            exported.setOrigin(rules.getOrigin());
           }
-          return reviseTime(imported.build());
+          return exported.build();
         });
+  }
+
+  private static long computeExportTimeMicros(RetiredRules rules, long jumpMicros) {
+    return rules.hasMinRetiredAtMicros()
+        ? excludeJumps(rules, getTimeByClocksMicros(rules), jumpMicros)
+        : rules.getRetiredAtMicros();
+  }
+
+  /**
+   * Returns the schema of a backup, whose times contain none of the pending jumps.
+   *
+   * @param clusterSchemas those of this cluster, which may have followed the steps since the backup
+   */
+  TableSchema importSchema(TableSchema schema, List<TableSchema> clusterSchemas) {
+    return mapRevisableRules(
+        schema,
+        rules ->
+            rules.hasMinRetiredAtMicros()
+                ? importRules(rules, clusterSchemas)
+                : clearRevisionState(rules).build());
+  }
+
+  private RetiredRules importRules(RetiredRules rules, List<TableSchema> clusterSchemas) {
+    RetiredRules.Builder imported = clearRevisionState(rules).setLaterJumpMicros(jumpMicros);
+    RetirementOrigins.findSameRetirement(rules, clusterSchemas)
+        .ifPresent(
+            source -> {
+              if (source.hasMinRetiredAtMicros() || RetirementOrigins.isAhead(source.getOrigin())) {
+                imported.setOrigin(source.getOrigin().toBuilder().setIsRestored(true));
+              }
+              if (RetirementOrigins.wasBehindAtBackup(rules.getOrigin(), source.getOrigin())) {
+                imported.setRetiredAtMicros(
+                    Math.max(
+                        rules.getRetiredAtMicros(), computeExportTimeMicros(source, jumpMicros)));
+              }
+            });
+    // A retirement that follows its restore is wrong. The restore's time follows the jumps.
+    if (isLater(imported.getRetiredAtMicros() + jumpMicros, times.nowMicros())) {
+      imported
+          .setLaterJumpMicros(times.nowMicros() - imported.getRetiredAtMicros())
+          .setJumpBeforeRestoreMicros(
+              RetirementOrigins.isAhead(imported.getOrigin()) ? 0 : jumpMicros);
+    }
+    return reviseTime(imported.build());
   }
 
   /** Returns {@code rules} without the fields that a revision adds. */
@@ -78,28 +132,42 @@ record RetirementTimes(
         .clearLaterDowntimeMicros()
         .clearLaterJumpMicros()
         .clearJumpBeforeRestoreMicros()
-        .clearIsFinalForWrites();
+        .clearIsFinalForWrites()
+        .clearOrigin();
   }
 
   /** Returns the next version of {@code schema}, if one of its times changes. */
   Optional<TableSchema> reviseSchema(TableSchema schema) {
-    return Optional.of(mapProvisionalRules(schema, this::reviseTime))
+    return Optional.of(mapRevisableRules(schema, this::reviseRules))
         .filter(revised -> !revised.equals(schema))
         .map(revised -> revised.toBuilder().setVersion(schema.getVersion() + 1).build());
   }
 
-  private static TableSchema mapProvisionalRules(
+  private static boolean isRevisable(RetiredRules rules) {
+    return rules.hasMinRetiredAtMicros() || rules.hasOrigin();
+  }
+
+  private static TableSchema mapRevisableRules(
       TableSchema schema, UnaryOperator<RetiredRules> mapper) {
-    if (schema.getRetiredRulesList().stream().noneMatch(RetiredRules::hasMinRetiredAtMicros)) {
+    if (schema.getRetiredRulesList().stream().noneMatch(RetirementTimes::isRevisable)) {
       return schema;
     }
     return schema.toBuilder()
         .clearRetiredRules()
         .addAllRetiredRules(
             schema.getRetiredRulesList().stream()
-                .map(rules -> rules.hasMinRetiredAtMicros() ? mapper.apply(rules) : rules)
+                .map(rules -> isRevisable(rules) ? mapper.apply(rules) : rules)
                 .toList())
         .build();
+  }
+
+  private RetiredRules reviseRules(RetiredRules rules) {
+    RetiredRules.Builder revised = rules.toBuilder();
+    if (rules.hasOrigin()) {
+      revised.setOrigin(
+          RetirementOrigins.addSteps(rules, stepMicros, suspendMicros, includesDowntime));
+    }
+    return rules.hasMinRetiredAtMicros() ? reviseTime(revised.build()) : revised.build();
   }
 
   private RetiredRules reviseTime(RetiredRules rules) {
@@ -120,10 +188,26 @@ record RetirementTimes(
     if (!mayContainJump(maxMicros, timeByClocksMicros)) {
       laterDowntimeMicros += suspendMicros + (includesDowntime ? Math.max(0, stepMicros) : 0);
     }
+    boolean followsRestore = timeMicros < maxMicros;
+    // The bound rises again if the clocks are behind now.
+    long boundMicros =
+        rules.getOrigin().getIsRestored()
+            ? Math.max(minMicros, RetirementOrigins.computeUpperBoundMicros(rules.getOrigin()))
+            : maxMicros;
+    boolean awaitsCorrection =
+        boundMicros < timeMicros && isLater(times.latestMicros(), times.nowMicros());
+    timeMicros = Math.min(timeMicros, boundMicros);
     RetiredRules.Builder revised = clearRevisionState(rules);
+    if (rules.hasOrigin()) {
+      revised.setOrigin(rules.getOrigin());
+    }
     if (maxMicros == minMicros
-        || Math.clamp(timeByClocksMicros, minMicros, maxMicros)
-            <= times.erasureMicros() - stepDelayMicros) {
+        || (!awaitsCorrection
+            && Math.clamp(timeByClocksMicros, minMicros, maxMicros)
+                <= times.erasureMicros() - stepDelayMicros)) {
+      if (!rules.getOrigin().getHasStepBack()) {
+        revised.clearOrigin();
+      }
       return revised
           .setRetiredAtMicros(
               Math.min(timeMicros, excludeJumps(rules, timeByClocksMicros, jumpMicros)))
@@ -134,7 +218,6 @@ record RetirementTimes(
       revised.setMaxRetiredAtMicros(maxMicros);
     }
     if (rules.hasJumpBeforeRestoreMicros()) {
-      boolean followsRestore = timeMicros < maxMicros;
       revised.setJumpBeforeRestoreMicros(
           followsRestore ? 0 : Math.min(rules.getJumpBeforeRestoreMicros(), jumpMicros));
       laterDowntimeMicros = followsRestore ? 0 : laterDowntimeMicros;

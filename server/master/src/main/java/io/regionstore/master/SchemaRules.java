@@ -11,12 +11,10 @@ import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.RetentionRule;
-import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.TableSchemaOrBuilder;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.row.Retention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -104,15 +102,9 @@ final class SchemaRules {
     if (changedFamilies.isEmpty()) {
       return;
     }
-    ClusterTimes times = clock.get();
-    RetiredRules.Builder retired =
-        RetiredRules.newBuilder()
-            .setRules(TableSchema.newBuilder().addAllFamilies(changedFamilies))
-            .setRetiredAtMicros(times.nowMicros());
-    if (times.erasureMicros() < times.nowMicros() && Retention.hasAgeLimit(retired.getRules())) {
-      retired.setMinRetiredAtMicros(times.erasureMicros());
-    }
-    next.addRetiredRules(retired);
+    next.addRetiredRules(
+        RetirementTimes.retireRules(
+            TableSchema.newBuilder().addAllFamilies(changedFamilies).build(), clock.get()));
     checkRetiredRulesSize(next);
   }
 

@@ -3,6 +3,8 @@ package io.regionstore.master;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import java.util.ArrayList;
@@ -17,6 +19,11 @@ class ClockHistoryTest {
   private static final long DELAY_MICROS = 24 * 60 * MINUTE_MICROS;
   private static final int HISTORY_COUNT = 2_000;
   private static final int EVENT_COUNT = 12;
+  private static final TableSchema AGE_LIMIT =
+      TableSchema.newBuilder()
+          .addFamilies(
+              FamilySchema.newBuilder().setRetention(RetentionRule.newBuilder().setMaxAgeMicros(1)))
+          .build();
 
   /** One cluster, and the true time, which it cannot observe. */
   private static final class History {
@@ -72,13 +79,26 @@ class ClockHistoryTest {
     }
 
     void retireRule() {
-      ClusterTimes times = computeTimes();
-      RetiredRules.Builder rules = RetiredRules.newBuilder().setRetiredAtMicros(times.nowMicros());
-      if (times.erasureMicros() < times.nowMicros()) {
-        rules.setMinRetiredAtMicros(times.erasureMicros());
-      }
+      RetiredRules rules = RetirementTimes.retireRules(AGE_LIMIT, computeTimes());
       schema = schema.toBuilder().addRetiredRules(rules).build();
       trueRetirementTimesMicros.add(trueMicros);
+    }
+
+    TableSchema createBackup() {
+      return RetirementTimes.exportSchema(schema, steps.toMessage());
+    }
+
+    /** Replaces the table, which still exists at the start of the restore. */
+    void restoreBackup(TableSchema backup) {
+      schema =
+          createRetirementTimes(0, 0, /* includesDowntime= */ false)
+              .importSchema(backup, List.of(schema));
+    }
+
+    void runDowntimes() {
+      for (int count = random.nextInt(3); count > 0; count--) {
+        restartWithError(errorMicros);
+      }
     }
 
     /** Runs events that leave the clock error unchanged. */
@@ -114,17 +134,22 @@ class ClockHistoryTest {
 
     private void reviseSchema(long stepMicros, long suspendMicros, boolean includesDowntime) {
       schema =
-          new RetirementTimes(
-                  computeTimes(),
-                  stepMicros,
-                  suspendMicros,
-                  steps.computeUnexplainedJumpMicros(),
-                  includesDowntime,
-                  steps.hasForwardJump(),
-                  DELAY_MICROS)
+          createRetirementTimes(stepMicros, suspendMicros, includesDowntime)
               .reviseSchema(schema)
               .orElse(schema);
       assertThat(computeTimes().erasureMicros()).isLessThanOrEqualTo(trueMicros);
+    }
+
+    private RetirementTimes createRetirementTimes(
+        long stepMicros, long suspendMicros, boolean includesDowntime) {
+      return new RetirementTimes(
+          computeTimes(),
+          stepMicros,
+          suspendMicros,
+          steps.computeUnexplainedJumpMicros(),
+          includesDowntime,
+          steps.hasForwardJump(),
+          DELAY_MICROS);
     }
   }
 
@@ -222,6 +247,67 @@ class ClockHistoryTest {
           }
           history.runOrdinaryEvents(/* includesDowntimes= */ true);
           assertThat(history.finalizeRetirementErrors()).allMatch(error -> error <= 0);
+        });
+  }
+
+  @Test
+  void restoreFollowsCorrectionThatExceedsEachLaterDowntime() {
+    runHistories(
+        history -> {
+          history.restartWithError(60 * MINUTE_MICROS + history.chooseDurationMicros());
+          history.retireRule();
+          history.runDowntimes();
+          TableSchema backup = history.createBackup();
+          history.setError(0);
+          history.advanceTime(history.random.nextLong(DELAY_MICROS / 12, 3 * DELAY_MICROS));
+          history.runDowntimes();
+          history.restoreBackup(backup);
+          history.runDowntimes();
+          assertThat(history.finalizeRetirementErrors()).containsExactly(0L);
+        });
+  }
+
+  @Test
+  void restoreFollowsCorrectionOfClocksThatWereBehindAtBackup() {
+    runHistories(
+        history -> {
+          history.restartWithError(0);
+          history.retireRule();
+          history.setError(-history.chooseErrorMicros());
+          TableSchema backup = history.createBackup();
+          history.setError(0);
+          history.advanceTime(history.random.nextLong(3 * DELAY_MICROS));
+          history.runDowntimes();
+          history.restoreBackup(backup);
+          assertThat(history.finalizeRetirementErrors()).containsExactly(0L);
+        });
+  }
+
+  /** The source's time can become final during the error, and is then too early. */
+  @Test
+  void clocksThatFallBehindAfterBackupChangeNoRestoredTime() {
+    runHistories(
+        history -> {
+          history.restartWithError(0);
+          history.retireRule();
+          TableSchema backup = history.createBackup();
+          history.advanceTime(DELAY_MICROS + history.random.nextLong(-60, 60) * MINUTE_MICROS);
+          history.setError(-history.chooseDurationMicros());
+          history.advanceTime(history.chooseDurationMicros());
+          boolean isRestoredDuringError = history.random.nextBoolean();
+          if (isRestoredDuringError) {
+            history.restoreBackup(backup);
+            history.advanceTime(DELAY_MICROS / 2);
+          }
+          if (history.random.nextBoolean()) {
+            history.restartWithError(0);
+          } else {
+            history.setError(0);
+          }
+          if (!isRestoredDuringError) {
+            history.restoreBackup(backup);
+          }
+          assertThat(history.finalizeRetirementErrors()).containsExactly(0L);
         });
   }
 

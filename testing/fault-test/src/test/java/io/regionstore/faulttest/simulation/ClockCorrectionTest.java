@@ -729,9 +729,10 @@ class ClockCorrectionTest {
     assertThat(restoreAfterCorrection(directory)).hasSize(1);
   }
 
-  @Test
-  void restoreKeepsCellIfRuleChangeIsStillInFuture(@TempDir Path directory) {
-    createBackupWithFutureRuleChange(directory);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreKeepsCellIfRuleChangeIsStillInFuture(boolean purgesTable, @TempDir Path directory) {
+    createBackupWithFutureRuleChange(directory, purgesTable);
     script.simulation.runFor(Duration.ofMinutes(7));
 
     assertThat(restoreAndScan(directory)).containsExactly("value");
@@ -748,15 +749,37 @@ class ClockCorrectionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void backupWhileClocksAreBehindReturnsNoExpiredCell(@TempDir Path directory) {
+    relaxRuleBeforeClocksFallBehind();
+
+    assertThat(restoreAfterCorrection(directory)).isEmpty();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void backupOfPurgedTableWhileClocksAreBehindReturnsNoExpiredCell(@TempDir Path directory) {
+    relaxRuleBeforeClocksFallBehind();
+
+    assertExpectedFailure(restoreAfterPurgeAndCorrection(directory), List.of());
+  }
+
+  @Test
+  void restoreKeepsCellIfLaterJumpExceedsCorrectionBeforeBackup(@TempDir Path directory) {
+    relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
+    stepClocks(Duration.ZERO);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+
+    stepClocks(Duration.ofHours(8));
+
+    assertThat(restoreAndScan(directory)).hasSize(1);
+  }
+
+  private void relaxRuleBeforeClocksFallBehind() {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "expired");
     restartCluster(Duration.ZERO);
     setRetention(Retention.KEEP_ALL);
     stepClocks(Duration.ofHours(-1));
-
-    assertExpectedFailure(restoreAfterCorrection(directory), List.of());
   }
 
   @Test
@@ -805,9 +828,11 @@ class ClockCorrectionTest {
     assertThat(restoreAndScan(secondDirectory)).isEmpty();
   }
 
-  @Test
-  void restoreDuringJumpKeepsCellIfRuleChangeIsInFutureWithoutJump(@TempDir Path directory) {
-    createBackupWithFutureRuleChange(directory);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreDuringJumpKeepsCellIfRuleChangeIsInFutureWithoutJump(
+      boolean purgesTable, @TempDir Path directory) {
+    createBackupWithFutureRuleChange(directory, purgesTable);
     script.simulation.runFor(Duration.ofSeconds(550));
     stepClocks(Duration.ofMinutes(10));
     assertThat(restoreAndScan(directory)).isEmpty();
@@ -819,9 +844,11 @@ class ClockCorrectionTest {
     assertThat(script.scanValues("restored")).containsExactly("value");
   }
 
-  @Test
-  void jumpAfterRestoreKeepsCellIfCorrectedDuringLongerDowntime(@TempDir Path directory) {
-    createBackupWithFutureRuleChange(directory);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jumpAfterRestoreKeepsCellIfCorrectedDuringLongerDowntime(
+      boolean purgesTable, @TempDir Path directory) {
+    createBackupWithFutureRuleChange(directory, purgesTable);
     script.simulation.runFor(Duration.ofSeconds(550));
     assertThat(restoreAndScan(directory)).containsExactly("value");
 
@@ -833,9 +860,22 @@ class ClockCorrectionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void restoreDuringJumpKeepsCellIfCorrectedDuringLongerDowntime(@TempDir Path directory) {
-    createBackupWithFutureRuleChange(directory);
+    createBackupWithFutureRuleChange(directory, /* purgesTable= */ false);
+    script.simulation.runFor(Duration.ofSeconds(550));
+    stepClocks(Duration.ofSeconds(55));
+    assertThat(restoreAndScan(directory)).isEmpty();
+
+    restartCluster(Duration.ZERO);
+
+    assertThat(script.scanValues("restored")).containsExactly("value");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void restoreOfPurgedTableDuringJumpKeepsCellIfCorrectedDuringLongerDowntime(
+      @TempDir Path directory) {
+    createBackupWithFutureRuleChange(directory, /* purgesTable= */ true);
     script.simulation.runFor(Duration.ofSeconds(550));
     stepClocks(Duration.ofSeconds(55));
     assertThat(restoreAndScan(directory)).isEmpty();
@@ -939,11 +979,19 @@ class ClockCorrectionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void restoreKeepsCellThatRuleChangeDuringErrorSinceRestartExpired(@TempDir Path directory) {
     relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
 
-    assertExpectedFailure(restoreAfterCorrection(directory).size(), 1);
+    assertThat(restoreAfterCorrection(directory)).hasSize(1);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void restoreOfPurgedTableKeepsCellThatRuleChangeDuringErrorSinceRestartExpired(
+      @TempDir Path directory) {
+    relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
+
+    assertExpectedFailure(restoreAfterPurgeAndCorrection(directory).size(), 1);
   }
 
   @Test
@@ -1119,6 +1167,14 @@ class ClockCorrectionTest {
     return restoreAndScan(directory);
   }
 
+  /** As in another cluster, no table or snapshot has followed the correction. */
+  private List<String> restoreAfterPurgeAndCorrection(Path directory) {
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
+    stepClocks(Duration.ZERO);
+    return restoreAndScan(directory);
+  }
+
   private List<String> restoreAndScan(Path directory) {
     script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
     return script.scanValues("restored");
@@ -1134,12 +1190,16 @@ class ClockCorrectionTest {
   }
 
   /** Returns about 590 s before the backup's wrong time of the rule change. */
-  private void createBackupWithFutureRuleChange(Path directory) {
+  private void createBackupWithFutureRuleChange(Path directory, boolean purgesTable) {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "value");
-    restartCluster(Duration.ofMinutes(10));
+    script.cluster.getNodes().forEach(Node::losePower);
+    startCluster(Duration.ofMinutes(10));
     setRetention(Retention.KEEP_ALL);
     script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    if (purgesTable) {
+      script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
+    }
     stepClocks(Duration.ZERO);
   }
 
