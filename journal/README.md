@@ -198,6 +198,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [One oversized administrative request killed both masters](oversized-request-kills-masters.md)
 - [A pattern with alternation selected the wrong rows](pattern-alternation-selects-wrong-rows.md)
 - [A server that reached only some file servers kept regions that it could not read](server-keeps-regions-that-it-cannot-read.md)
+- [After a downtime and a rule change, a time-range delete is rejected or erases hidden cells](provisional-rule-change-rejects-delete.md)
 - [A put after the commit of a relaxed rule is subject to the old one](put-during-relaxation-is-expired.md)
 - [A range compaction keeps a deleted value](range-compaction-keeps-deleted-value.md)
 - [A range delete of one large row starts no compaction](range-delete-of-a-large-row-is-not-compacted.md)

@@ -27,10 +27,9 @@ An independent model tester then showed four defects on real processes. The firs
 | With correct clocks, a crash after a time-range delete returned overwritten versions, which displaced later puts | While a rule change was provisional, a delete that uncovered no stored version was logged without a rewrite of its column. But a memtable drops versions without a log entry, and a replay drops others | That omission is reverted. `replayRevealsNoOverwrittenVersionWhileRuleChangeIsProvisional` |
 | A restore returned expired cells, after the correction of the target's clocks | The pending jump was added to the backup's time, which was then in the future and fell to its minimum | The jump is added only if the change can precede it. `restoreAfterForwardJumpReturnsNoExpiredCell`. A failover or backup still returned them, until [a later fix](restore-misdates-rule-change.md) |
 | After a suspend and a relaxed rule, a master restart or a backup returned expired cells | A suspend stops the monotonic clock, so it is a jump | [Fixed](suspend-returns-expired-cells.md) if the kernel measures the suspend |
-| A backup while the clocks were behind returned expired cells | It stored the lowered time | Open. A restore during that error is [fixed](restore-misdates-rule-change.md). Excluding a step back of over twice the provisional interval was tried and reverted: another independent model tester showed that it lost live cells if the step corrected an error since the first start |
+| A backup while the clocks were behind returned expired cells | It stored the lowered time | [Fixed](restore-misdates-rule-change.md#corrections-since-the-backup) if the cluster has the source table. A restore during that error is [fixed](restore-misdates-rule-change.md). Excluding a step back of over twice the provisional interval was tried and reverted: another independent model tester showed that it lost live cells if the step corrected an error since the first start |
 
-The revert reopens two defects, which have expected failures. After a downtime and a rule change, a time-range delete can be rejected for the downtime's length. During an error since the restart, a later one can erase hidden cells, as in the second row below.
-Omitting the rewrite only for columns below their version limit might fix both. It was not tried.
+The revert reopened two defects: a time-range delete was rejected after a downtime and a rule change, and a later one erased hidden cells. [Version cutoffs](provisional-rule-change-rejects-delete.md) fix most cases of both.
 
 A model's reading of the code found two more. Their tests failed before the fixes.
 
@@ -57,17 +56,19 @@ In each row, every clock, disk and message is the same in both histories up to t
 | The clocks start ahead, a rule is relaxed, and much later a hidden counter is incremented | A downtime, in which the counter expired | The first must continue the counter, and the second must restart it. A rejection would have to last 24 hours after every such plain restart |
 | The clocks start ahead, and a counter gets a correct explicit timestamp | A downtime, and a counter with an old timestamp | The same. A rejection would hit every counter and lock at its expiry, after every restart |
 | The clocks start ahead, a rule is relaxed, and they are corrected during a longer downtime | Two downtimes | The cells must be visible in the first, and hidden in the second. Reads must be served |
-| The same, with a backup before the correction, and a restore after the change's wrong time | A downtime and a backup | The same. The backup may be all that remains of its cluster |
+| The same, with a backup before the correction, and a restore after the change's wrong time | A downtime and a backup | The same. The backup may be all that remains of its cluster. Otherwise [the source table can decide](restore-misdates-rule-change.md#corrections-since-the-backup) |
 | The clocks were behind at a start or for over 24 hours, are corrected, and fall behind again | A jump forward, and its correction | The first needs the later timestamp. In the second, that would move the timestamps of every table with an age limit, and a rejection would stop those tables for 24 hours with correct clocks |
-| After a downtime, a rule is relaxed. The clocks fall behind, and a backup is taken | The clocks were ahead since the first start, and further ahead after the restart. A rule is relaxed, they are corrected, and a backup is taken | The cells must be hidden in the first, and visible in the second. A rejection would leave a cluster with correct clocks without backups for 24 hours. They are kept |
-| The clocks start ahead, a rule changes, and a time range is deleted from a column with a hidden cell | A downtime, in which that cell expired | The rewritten column must have the cell in the first, and lack it in the second. The delete is rejected |
+| After a downtime, a rule is relaxed. The clocks fall behind, and a backup is taken | The clocks were ahead since the first start, and further ahead after the restart. A rule is relaxed, they are corrected, and a backup is taken | The cells must be hidden in the first, and visible in the second. A rejection would leave a cluster with correct clocks without backups for 24 hours. They are kept, unless the source table has seen the clocks return |
+| The clocks start ahead, the rule becomes one version, an older version is put below a hidden cell, and that cell is deleted | A downtime, in which that cell expired | The older version must be gone in the first, and visible in the second. The delete is rejected |
 | Clocks that started behind are corrected, or the master's virtual machine resumes from a pause that stopped all its clocks. A rule is relaxed, and the master restarts or a backup is taken | A jump forward, which the downtime has corrected or which is corrected after the backup | The cells must be hidden in the first, and visible in the second. They are kept |
 
 The first five, and the delete, equal a history without any clock error. Their downtimes include a reboot, so no uptime measures them.
-The delete could be served by a stored format that keeps a delete unresolved, which was not built. The sixth is a choice: a rule could keep those cells, at the stated cost for the commonest error.
+That delete could be served by a stored format that keeps a delete unresolved, which was not built. The sixth is a choice: a rule could keep those cells, at the stated cost for the commonest error.
 By the code, the last row also applies if the clocks fall behind after a rule change, and a downtime starts or ends that error.
 So it does to an error since a later restart that is at most twice the downtime before the change. A jump forward that repeats a corrected
 error looks like a correction, so the fourth row applies to it too.
+
+After a pause of a virtual machine, a process that outlives the master's restart could testify that no correction fell into it. That covers neither a full restart nor a backup, and was not built.
 
 The same argument keeps [some rejections](../docs/architecture.md#steps-of-cluster-time) after a plain downtime. An increment of a counter that expired in it equals one during an error since the restart,
 and only a rejection is right in both. It ends when the counter has expired in both.
