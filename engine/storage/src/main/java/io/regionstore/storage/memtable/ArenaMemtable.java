@@ -75,7 +75,6 @@ public final class ArenaMemtable implements Memtable {
   private final Canonicalizer canonicalizer = new Canonicalizer();
   private final Slice entryKey = new Slice();
   private final Slice entryValue = new Slice();
-  private final MutationCursor entryMutation = new MutationCursor();
 
   public ArenaMemtable(ChunkPool pool) {
     arena = new Arena(pool);
@@ -200,6 +199,7 @@ public final class ArenaMemtable implements Memtable {
   }
 
   private void updateMaxTimestamp(RowEntryCursor entry) {
+    var entryMutation = new MutationCursor();
     entryMutation.reset(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
     while (entryMutation.advance()) {
       if (entryMutation.getType() == MutationType.SET_CELL) {

@@ -631,6 +631,21 @@ class ClockCorrectionTest {
     compactTable();
     stepClocks(Duration.ZERO);
 
+    assertLostResponseGivesUnknownOutcome();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void retriesIncrementWithLostResponseWhileClocksAreBehind() {
+    script.await(incrementCounter("row"));
+    script.simulation.runFor(Duration.ofMinutes(20));
+    compactTable();
+    stepClocks(Duration.ofHours(-1));
+
+    assertLostResponseGivesUnknownOutcome();
+  }
+
+  private void assertLostResponseGivesUnknownOutcome() {
     String outcome =
         script.await(
             incrementWithLostResponse()

@@ -98,7 +98,7 @@ class ProvisionalDeleteTest {
     script.await(
         script.table.mutate(
             RowMutation.create("row" + row)
-                .setCell(FAMILY, "q", getTimestampMicros(version), "" + version)));
+                .setCell(FAMILY, "q", getTimestampMicros(version), String.valueOf(version))));
     expectedRows.get(row).add(version);
   }
 

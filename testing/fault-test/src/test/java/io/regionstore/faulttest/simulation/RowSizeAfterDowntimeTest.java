@@ -23,7 +23,7 @@ class RowSizeAfterDowntimeTest {
   private static final Duration STEP = Duration.ofMinutes(5);
   private static final String LARGE_VALUE = "v".repeat(600_000);
 
-  private enum Transition {
+  enum Transition {
     NONE,
     FLUSH,
     SPLIT,
