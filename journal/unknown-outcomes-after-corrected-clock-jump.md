@@ -18,6 +18,9 @@ A retry of that one operation gets an unknown outcome, and the deadline for eras
 The symptom remains in a region that did discard an id from the future. That takes an earlier release, an error of over 24 hours, or range deletes beyond the 16 KiB of ids that a region keeps.
 No operation is lost or repeated in these cases.
 
+Clocks that fall behind have the same effect, because new ids then precede the discarded ones. An independent model tester saw it once, 2 s after a correction, when the client had probably not yet learnt the time.
+`retriesIncrementWithLostResponseWhileClocksAreBehind` shows it, and is expected to fail. Dating ids by the stable time might prevent it, and was not tried.
+
 A rule could prevent most of it, and was not built: a region would store the intervals of its discarded ids, and not only their end, through every split, merge and move.
 Lowering that end after a correction was rejected, because a delayed copy of a request could then be applied twice.
 
