@@ -79,7 +79,9 @@ final class LogFixture {
     }
   }
 
-  /** Fences and replays the log, checks each entry's bytes, and returns the LSNs. */
+  /**
+   * Fences and replays the log, checks each entry's bytes and reservation, and returns the LSNs.
+   */
   List<Long> recoverLsns(long fromLsn) {
     await(recoveryService.fenceLog(LOG_ID));
     List<Long> lsns = new ArrayList<>();
@@ -87,11 +89,23 @@ final class LogFixture {
         recoveryService.replayLog(
             LOG_ID,
             fromLsn,
-            (lsn, bytes, offset, length) -> {
-              ByteString expectedEntry = appendedEntries.get((int) lsn - 1);
-              ByteString entry = UnsafeByteOperations.unsafeWrap(bytes, offset, length);
-              assertThat(entry.equals(expectedEntry)).as("bytes of lsn=%d", lsn).isTrue();
-              lsns.add(lsn);
+            new LogService.EntryConsumer() {
+              /** A batch within one chunk of the replay needs no buffer of its own. */
+              private int reservedBytes = 1 << 20;
+
+              @Override
+              public void reserveMemory(int sizeBytes) {
+                reservedBytes = Math.max(reservedBytes, sizeBytes);
+              }
+
+              @Override
+              public void accept(long lsn, byte[] bytes, int offset, int length) {
+                ByteString expectedEntry = appendedEntries.get((int) lsn - 1);
+                ByteString entry = UnsafeByteOperations.unsafeWrap(bytes, offset, length);
+                assertThat(entry.equals(expectedEntry)).as("bytes of lsn=%d", lsn).isTrue();
+                assertThat(length).as("length of lsn=%d", lsn).isLessThanOrEqualTo(reservedBytes);
+                lsns.add(lsn);
+              }
             }));
     return lsns;
   }
