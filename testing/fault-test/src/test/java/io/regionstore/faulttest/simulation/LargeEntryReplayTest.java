@@ -2,11 +2,14 @@ package io.regionstore.faulttest.simulation;
 
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Cell;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
+import io.regionstore.client.TableDefinition;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
@@ -37,29 +40,38 @@ class LargeEntryReplayTest {
               "region.automatic-compaction", "false",
               "log.segment-size", "256MiB",
               "storage.max-file-size", "1GiB"));
+  private final AsyncTable table = script.createClient().getAsyncTable("large");
   private final Node survivor;
 
   /** Writes one row per shard, and replaces all servers with one small server. */
   LargeEntryReplayTest() {
-    IntStream.range(1, SHARD_COUNT).forEach(index -> script.splitAt("row" + index));
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    survivor = servers.getFirst();
+    survivor.getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(3));
+    script.await(
+        script.admin.createTable(
+            TableDefinition.create("large").withFamily(FAMILY),
+            IntStream.range(1, SHARD_COUNT)
+                .mapToObj(index -> ("row" + index).getBytes(UTF_8))
+                .toList()));
     for (int index = 0; index < SHARD_COUNT; index++) {
       script.await(
-          script.table.mutate(
+          table.mutate(
               RowMutation.create("row" + index)
                   .setCell(FAMILY, "a", createValue(index))
                   .setCell(FAMILY, "b", createValue(index))));
     }
-    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
-    servers.forEach(server -> server.getProcess().kill());
-    survivor = servers.getFirst();
     survivor.overrideSetting(RegionSettings.MEMTABLE_MEMORY, "32MiB");
     survivor.start();
+    script.simulation.runFor(Duration.ofSeconds(3));
+    servers.stream().skip(1).forEach(server -> server.getProcess().kill());
   }
 
   @Test
   void holdsAtMostTwoLargeRowsAtOnce() {
     var peakBytes = new AtomicLong();
-    CompletableFuture<?> count = script.table.countRows(Scan.ALL);
+    CompletableFuture<?> count = table.countRows(Scan.ALL);
 
     script.simulation.runUntil(
         () -> {
@@ -82,7 +94,7 @@ class LargeEntryReplayTest {
             .simulation
             .getNetwork()
             .dropMessages(message -> message.method().name().matches("Read.*Range"));
-    script.simulation.runFor(TIMEOUT);
+    script.simulation.runFor(Duration.ofSeconds(20));
     lostReads.remove();
 
     assertRowsRecovered();
@@ -94,7 +106,7 @@ class LargeEntryReplayTest {
     runUntilRowReplayed();
 
     survivor.getProcess().pause();
-    script.simulation.runFor(TIMEOUT);
+    script.simulation.runFor(Duration.ofSeconds(20));
     survivor.getProcess().resume();
 
     assertRowsRecovered();
@@ -107,7 +119,7 @@ class LargeEntryReplayTest {
   private void assertRowsRecovered() {
     for (int index = 0; index < SHARD_COUNT; index++) {
       byte[] expectedValue = createValue(index);
-      List<Cell> cells = script.await(script.table.get("row" + index)).orElseThrow().getCells();
+      List<Cell> cells = script.await(table.get("row" + index)).orElseThrow().getCells();
       assertThat(cells.stream().map(cell -> Arrays.equals(cell.value(), expectedValue)))
           .containsExactly(true, true);
     }
