@@ -197,6 +197,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A split stalls for over 2 s although every role has its quorum](overlapping-faults-prolong-failure-detection.md)
 - [One oversized administrative request killed both masters](oversized-request-kills-masters.md)
 - [A pattern with alternation selected the wrong rows](pattern-alternation-selects-wrong-rows.md)
+- [The replay of large log entries exhausted the heap](replay-of-large-entries.md)
 - [A server that reached only some file servers kept regions that it could not read](server-keeps-regions-that-it-cannot-read.md)
 - [After a downtime and a rule change, a time-range delete is rejected or erases hidden cells](provisional-rule-change-rejects-delete.md)
 - [A put after the commit of a relaxed rule is subject to the old one](put-during-relaxation-is-expired.md)
