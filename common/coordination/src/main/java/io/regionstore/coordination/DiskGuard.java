@@ -133,7 +133,9 @@ final class DiskGuard {
 
   Optional<String> findUnreadyReason() {
     Optional<String> fault =
-        monitor.findStallReason().or(() -> peers.findConflict().filter(_ -> isAwaitingPeers));
+        monitor
+            .findStallReason()
+            .or(() -> peers.findConflict().filter(_ -> isAwaitingPeers || !zooKeeper.isServing()));
     if (fault.isPresent()) {
       return fault;
     }
@@ -326,11 +328,12 @@ final class DiskGuard {
 
   /**
    * The log of a member that is declared lost may have diverged, and a member of an old release
-   * would admit old servers. Thread-safe.
+   * would admit old servers. A peer with a conflict would reject every connection. Thread-safe.
    */
   private boolean isExcluded(int memberIndex) {
     return pin.isExcluded(memberIndex)
         || diskEpochs.listLostPeers().contains(memberIndex)
+        || (ensemble.listPeerIndexes().contains(memberIndex) && peers.hasConflict(memberIndex))
         || peers.hasOldRelease(memberIndex);
   }
 

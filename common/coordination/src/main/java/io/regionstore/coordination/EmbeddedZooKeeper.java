@@ -322,7 +322,7 @@ final class EmbeddedZooKeeper {
   private void configurePeer(GuardedPeer newPeer) throws IOException {
     var serversById = new HashMap<Long, QuorumServer>();
     for (int index = 0; index < ensemble.getMemberCount(); index++) {
-      long serverId = index + 1L;
+      long serverId = ensemble.getServerId(index);
       serversById.put(
           serverId,
           new QuorumServer(
@@ -330,7 +330,7 @@ final class EmbeddedZooKeeper {
               resolveAddress(ensemble.getQuorumAddress(index)),
               resolveAddress(ensemble.getElectionAddress(index))));
     }
-    newPeer.setMyid(ensemble.ownIndex() + 1L);
+    newPeer.setMyid(ensemble.getServerId(ensemble.ownIndex()));
     newPeer.setQuorumVerifier(new QuorumMaj(serversById), /* writeToDisk= */ false);
     newPeer.initConfigInZKDatabase();
     newPeer.setElectionType(FAST_LEADER_ELECTION);

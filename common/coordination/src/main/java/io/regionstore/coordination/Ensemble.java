@@ -3,10 +3,12 @@ package io.regionstore.coordination;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /** The coordinators' client addresses, and the index of this process among them. */
 record Ensemble(List<Address> members, int ownIndex) {
@@ -47,6 +49,26 @@ record Ensemble(List<Address> members, int ownIndex) {
     return IntStream.range(0, members.size()).filter(index -> index != ownIndex).boxed().toList();
   }
 
+  /**
+   * Returns the id by which ZooKeeper counts the member's votes and acknowledgements. It includes
+   * the address, so that a replaced process cannot act as its successor. Elections prefer higher
+   * ids, and session ids start with the lowest byte, so the index is at both ends.
+   */
+  long getServerId(int index) {
+    var checksum = new CRC32C();
+    checksum.update(members.get(index).toString().getBytes(StandardCharsets.UTF_8));
+    long number = index + 1L;
+    return (number << (Integer.SIZE + Byte.SIZE)) | (checksum.getValue() << Byte.SIZE) | number;
+  }
+
+  /** Returns the index of the member with {@code serverId}, or -1. */
+  int findMemberIndex(long serverId) {
+    return IntStream.range(0, members.size())
+        .filter(index -> getServerId(index) == serverId)
+        .findFirst()
+        .orElse(-1);
+  }
+
   Address getQuorumAddress(int index) {
     return getAddress(index, QUORUM_PORT_OFFSET);
   }
@@ -66,7 +88,8 @@ record Ensemble(List<Address> members, int ownIndex) {
   /**
    * Returns whether the peer's list equals this one, apart from the address of one third member,
    * which is being replaced. Its old and its new process can never both pass {@link
-   * RestartEvidence}, because each needs responses from a majority that lists its address.
+   * RestartEvidence}, because each needs responses from a majority that lists its address. An old
+   * process that never stopped has another {@link #getServerId}.
    */
   boolean isCompatible(List<Address> peerMembers, int peerIndex) {
     if (peerMembers.size() != members.size()) {

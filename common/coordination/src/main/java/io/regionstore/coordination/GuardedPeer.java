@@ -25,6 +25,7 @@ final class GuardedPeer extends QuorumPeer {
   private static final long REJECTION_PAUSE_MILLIS = 20;
 
   private final DurableZooKeeperFiles files;
+  private final Ensemble ensemble;
   private final VerifiedDatabase database;
   private final IntPredicate isApprovedLeader;
   private final IntPredicate isExcluded;
@@ -46,6 +47,7 @@ final class GuardedPeer extends QuorumPeer {
       IntPredicate isExcluded)
       throws SaslException {
     this.files = files;
+    this.ensemble = ensemble;
     this.isApprovedLeader = isApprovedLeader.and(isExcluded.negate());
     this.isExcluded = isExcluded;
     database =
@@ -90,7 +92,7 @@ final class GuardedPeer extends QuorumPeer {
   /** Returns the index of the member that this one votes for, or -1. */
   int getLeaderIndex() {
     Vote vote = getCurrentVote();
-    return vote == null ? -1 : (int) vote.getId() - 1;
+    return vote == null ? -1 : ensemble.findMemberIndex(vote.getId());
   }
 
   /** Returns the highest epoch that this member has accepted, or -1. */
@@ -165,7 +167,7 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   private boolean isExcludedServer(long serverId) {
-    return isExcluded.test((int) serverId - 1);
+    return isExcluded.test(ensemble.findMemberIndex(serverId));
   }
 
   /** The zxid with which an epoch begins is in no log, so the epoch alone represents it. */
@@ -181,8 +183,15 @@ final class GuardedPeer extends QuorumPeer {
       @Override
       public long getEpochToPropose(long serverId, long lastAcceptedEpoch)
           throws InterruptedException, IOException {
+        int index = ensemble.findMemberIndex(serverId);
+        if (index < 0) {
+          // ZooKeeper would let it follow without a vote, and serve clients.
+          throw new IOException(
+              "serverId=%d is of no address in coordinators=%s"
+                  .formatted(serverId, ensemble.formatMembers()));
+        }
         if (isExcludedServer(serverId)) {
-          throw new IOException("coordinator " + serverId + " is excluded from the quorum");
+          throw new IOException("coordinator " + (index + 1) + " is excluded from the quorum");
         }
         return super.getEpochToPropose(serverId, lastAcceptedEpoch);
       }
@@ -242,7 +251,7 @@ final class GuardedPeer extends QuorumPeer {
       public @Nullable Vote lookForLeader() throws InterruptedException {
         Vote vote = election.lookForLeader();
         isFailover = false;
-        if (vote != null && !isApprovedLeader.test((int) vote.getId() - 1)) {
+        if (vote != null && !isApprovedLeader.test(ensemble.findMemberIndex(vote.getId()))) {
           setPeerState(ServerState.LOOKING);
           Thread.sleep(REJECTION_PAUSE_MILLIS);
         }

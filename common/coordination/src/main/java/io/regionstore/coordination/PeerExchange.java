@@ -44,7 +44,7 @@ final class PeerExchange {
     @Nullable MemberStatus status;
 
     /** Why the last call failed, or null if it succeeded or none has ended. */
-    @Nullable Throwable failure;
+    volatile @Nullable Throwable failure;
 
     /** Whether the peer's last response, of any kind, came from release 0.2.0 or earlier. */
     volatile boolean hasOldRelease;
@@ -129,7 +129,7 @@ final class PeerExchange {
     return peers.stream().anyMatch(peer -> peer.index == memberIndex && peer.hasOldRelease);
   }
 
-  /** Returns whether the peer runs, and it and this member reject each other. */
+  /** Returns whether the peer runs, and it and this member reject each other. Thread-safe. */
   boolean hasConflict(int peerIndex) {
     Throwable failure = getPeer(peerIndex).failure;
     return failure != null && StoreException.getCode(failure) == ErrorCode.INVALID_ARGUMENT;

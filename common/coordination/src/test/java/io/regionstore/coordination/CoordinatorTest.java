@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -119,16 +120,7 @@ class CoordinatorTest extends EnsembleFixture {
     formEnsemble();
     createRecord("/record");
     ensemble.stopMembers(2);
-    declareLost("member-2");
-    ensemble.wipeDisk(2);
-    ensemble.assignNewAddress(2);
-    for (int index : List.of(0, 1)) {
-      ensemble.stopMembers(index);
-      ensemble.startMembers(index);
-      ensemble.waitUntilAllServe();
-    }
-    ensemble.startMembers(2);
-    ensemble.waitUntilAllServe();
+    moveMemberTwo();
     ensemble.stopMembers(0);
     assertThat(ensemble.hasRecord(2, "/record")).isTrue();
   }
@@ -153,6 +145,39 @@ class CoordinatorTest extends EnsembleFixture {
     assertThat(ensemble.readDiskEpochs(2).getKnownDiskEpochs(2)).isEqualTo(lostDiskEpoch);
     ensemble.waitUntilUnready(2, "the members disagree");
     ensemble.waitUntilAwaiting(2);
+  }
+
+  /** The old process runs without its guard, as it does when its network returns. */
+  @Test
+  void admitsNoReplacedProcessAfterMove() throws IOException {
+    // With a timeout there is no pin, which would exclude the index of both processes.
+    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
+    formEnsemble();
+    ensemble.stopMembers(2);
+    ensemble.saveDisk(2);
+    Address oldAddress = ensemble.getAddresses().get(2);
+    moveMemberTwo();
+    ensemble.stopMembers(2);
+    ensemble.waitUntilAllServe();
+
+    ensemble.restoreDisk(2);
+    ensemble.assignAddress(2, oldAddress);
+
+    ensemble.runUnguardedMember(2, () -> assertNotServingFor(Duration.ofSeconds(5), 2));
+    createRecord("/record");
+  }
+
+  private void moveMemberTwo() throws IOException {
+    declareLost("member-2");
+    ensemble.wipeDisk(2);
+    ensemble.assignNewAddress(2);
+    for (int index : List.of(0, 1)) {
+      ensemble.stopMembers(index);
+      ensemble.startMembers(index);
+      ensemble.waitUntilAllServe();
+    }
+    ensemble.startMembers(2);
+    ensemble.waitUntilAllServe();
   }
 
   @Test
