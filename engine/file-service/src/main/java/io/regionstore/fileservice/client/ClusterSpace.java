@@ -34,6 +34,11 @@ final class ClusterSpace {
     return estimatedBytes;
   }
 
+  /** A flush releases its memtables, so the next estimate must include its file. */
+  void invalidateEstimate() {
+    expiryNanos = loop.getMonotonicNanos();
+  }
+
   private long estimateCapacityBytes() {
     Map<String, List<RemoteServer>> serversByHost =
         directory.getServers().stream()

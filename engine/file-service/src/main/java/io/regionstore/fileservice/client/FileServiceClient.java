@@ -429,6 +429,7 @@ public final class FileServiceClient implements FileService {
           @Override
           public void onClosed(long durableLength) {
             openWriters.remove(fileId);
+            space.invalidateEstimate();
             finalLengthsByFileId.put(fileId, durableLength);
             if (finalLengthsByFileId.size() > MAX_CLOSED_WRITER_COUNT) {
               finalLengthsByFileId.pollFirstEntry();
