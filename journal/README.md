@@ -223,6 +223,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A counter that was written during a clock jump is not erased](result-from-clock-jump-is-not-erased.md)
 - [After many retention changes, one scan gets servers declared dead](retention-changes-make-a-scan-stall-servers.md)
 - [A retried `createSnapshot` recreated a snapshot that was dropped during the call](retried-snapshot-returns-after-drop.md)
+- [A replaced coordinator returned and voted beside its replacement](replaced-coordinator-votes-beside-its-replacement.md)
 - [An old coordinator that returns during its move stops the quorum](returning-coordinator-stops-its-move.md)
 - [A verified backup cannot be restored, because the master has grown its schema](revised-rule-history-blocks-restore.md)
 - [A revoked client kept its access through a paused or cut-off process](revoked-client-keeps-access.md)
@@ -239,6 +240,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A restarted server confirms a flush that it never made, and a snapshot lacks its rows](snapshot-misses-rows-of-restarted-server.md)
 - [A coordinator never purged the snapshots that had filled its disk](snapshots-keep-coordinator-disk-full.md)
 - [After a restart with 40,000 regions, splitting ranges served late](splits-settle-late-after-restart.md)
+- [A stale space estimate admitted rows that no replay could spill](stale-space-estimate-admits-too-many-rows.md)
 - [A standby is ready while no master is active](standby-is-ready-without-active-master.md)
 - [One start without the data device emptied the journal into the mount point](start-without-data-device-empties-journal.md)
 - [The only loaded server kept its regions while it paused repeatedly](repeatedly-paused-server-keeps-busy-region.md)
