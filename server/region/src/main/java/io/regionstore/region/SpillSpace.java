@@ -15,11 +15,14 @@ record SpillSpace(FileService fileService, ClusterView cluster) {
     return fileService.getSpillCapacityBytes() / getServerCount();
   }
 
-  /** Returns the last reported memtable size, plus an equal part of the space that none uses. */
+  /**
+   * Returns the last reported memtable size, plus an equal part of the space that none uses. A
+   * deficit counts in full, because this host's own flushes since that report may have caused it.
+   */
   long getMaxMemtableBytes() {
     MemtableUsage usage = cluster.getMemtableUsage();
-    return usage.getOwnBytes()
-        + (fileService.getSpillCapacityBytes() - usage.getTotalBytes()) / getServerCount();
+    long unusedBytes = fileService.getSpillCapacityBytes() - usage.getTotalBytes();
+    return usage.getOwnBytes() + Math.min(unusedBytes, unusedBytes / getServerCount());
   }
 
   /** Returns whether files of {@code byteCount} fit as spills, but not as other store files. */
