@@ -90,7 +90,7 @@ final class LogFixture {
             LOG_ID,
             fromLsn,
             new LogService.EntryConsumer() {
-              /** A batch within one chunk of the replay needs no buffer of its own. */
+              // A batch within one chunk of the replay needs no buffer of its own.
               private int reservedBytes = 1 << 20;
 
               @Override
