@@ -44,7 +44,7 @@ A first attempt also gave the metadata region blocks of one byte, and 8 of 1,697
 
 A later model reproduced the `GarbageInspector` failure in 1 of 200 runs with `storage.block-size=1B`, and it was the inspector's own. Its scan of the metadata took 8 s, and the idle metadata region flushed every 5 s.
 It compared a file listing from before the scan with the root record from after it: each "missing" file existed, and each "unreferenced" one had been deleted. It now lists the files after the scan,
-and that run and 96 new ones pass. The timeouts did not recur.
+and that run and 218 new ones pass, 122 of them also with scan pages of one byte. The timeouts did not recur.
 
 ## Found by reading
 
