@@ -52,6 +52,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -70,6 +71,7 @@ public final class LsmStorageEngine implements StorageEngine {
   private final MergeJob.Resources jobResources;
   private final CompactionPacer compactionPacer;
   private final ReadBudget readBudget;
+  private final LargeRowMemory largeRows;
   private final BlockLoader loader;
   private final DeduplicationRecordSplitter deduplicationRecordSplitter;
   private final RowReader rowReader;
@@ -81,13 +83,23 @@ public final class LsmStorageEngine implements StorageEngine {
   /** File bytes per memtable row byte in each table's last flush, by table id. */
   private final Map<Long, Double> storedBytesRatios = new HashMap<>();
 
-  /** Creates an engine for regions without a limit on their files. */
+  /** Creates an engine that shares no memory, for regions without a limit on their files. */
   public LsmStorageEngine(Environment environment, FileAccess fileAccess, Settings settings) {
-    this(environment, fileAccess, settings, /* maxFileCount= */ Integer.MAX_VALUE);
+    this(
+        environment,
+        fileAccess,
+        settings,
+        /* maxFileCount= */ Integer.MAX_VALUE,
+        new LargeRowMemory());
   }
 
   public LsmStorageEngine(
-      Environment environment, FileAccess fileAccess, Settings settings, int maxFileCount) {
+      Environment environment,
+      FileAccess fileAccess,
+      Settings settings,
+      int maxFileCount,
+      LargeRowMemory largeRows) {
+    this.largeRows = largeRows;
     fileSizePolicy = new FileSizePolicy(settings.get(StorageSettings.MAX_FILE_SIZE), maxFileCount);
     long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
 
@@ -104,6 +116,7 @@ public final class LsmStorageEngine implements StorageEngine {
             environment,
             fileAccess,
             cache,
+            largeRows.getJobBudget(),
             (int) blockBytes,
             settings.get(StorageSettings.MAX_FILE_SIZE),
             compactionPacer.getThrottle(),
@@ -157,6 +170,12 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public ReadContext createReadContext() {
     return loader.createContext();
+  }
+
+  @Override
+  public RowReservation createRowReservation(IntSupplier requestBytes) {
+    return new RowReservation(
+        largeRows.getRequestBudget(), jobResources.environment().getEventLoop(), requestBytes);
   }
 
   @Override

@@ -48,6 +48,15 @@ public interface ReadContext {
   /** Precedes indivisible work on a large row. It may throw {@link WouldBlockException}. */
   void announceLongStep();
 
+  /** Subjects the request to the process's budget for large rows. By default it is exempt. */
+  void setRowReservation(RowReservation reservation);
+
+  /** Precedes the load or copy of {@code rowBytes}. It may throw {@link WouldBlockException}. */
+  void reserveRowMemory(long rowBytes);
+
+  /** Precedes a wait for another request, which may need the reserved memory. */
+  void releaseRowMemory();
+
   /**
    * Returns whether the request should complete the rows that are blocked before it attempts
    * further ones. A request of several rows checks this after each {@link WouldBlockException}.

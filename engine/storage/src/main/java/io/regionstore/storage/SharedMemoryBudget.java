@@ -39,6 +39,11 @@ public final class SharedMemoryBudget {
         (_, _) -> releaseAndAdmit(reservation).forEach(next -> next.admission.complete(null)));
   }
 
+  /** Returns the total of the tasks that have not been admitted, each up to the capacity. */
+  public synchronized long getWaitingBytes() {
+    return waiters.stream().mapToLong(waiter -> waiter.sizeBytes).sum();
+  }
+
   private synchronized boolean admitOrEnqueue(Reservation reservation) {
     if (reservation.sizeBytes == 0 || (waiters.isEmpty() && tryAddBytes(reservation.sizeBytes))) {
       return true;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 public interface StorageEngine {
   Memtable createMemtable();
 
-  /** Returns the memory of all memtables that are still referenced. */
+  /** Returns the memory of all memtables that are still referenced. Thread-safe. */
   long getMemtableBytes();
 
   /** Returns an upper estimate of the size of all memtables as files. */
@@ -42,6 +43,9 @@ public interface StorageEngine {
   void releaseCache();
 
   ReadContext createReadContext();
+
+  /** Returns an empty reservation for a request whose encoded size is {@code requestBytes}. */
+  RowReservation createRowReservation(IntSupplier requestBytes);
 
   /** Loads a few blocks of {@code file} into the cache, so that its first read waits less. */
   CompletableFuture<?> prefetchFile(FileReference file);

@@ -24,6 +24,8 @@ public final class EngineFixture {
   /** The regions whose references a compaction is told about. */
   List<TestRegion> hostedRegions = List.of();
 
+  final LargeRowMemory largeRows = new LargeRowMemory();
+
   public StorageEngine engine;
   public TableSchema schema;
   public long nowMicros = START_MICROS;
@@ -47,7 +49,9 @@ public final class EngineFixture {
 
   /** Replaces the engine with one that has nothing cached. */
   public void restartEngine() {
-    engine = new LsmStorageEngine(environment, fileAccess, settings);
+    engine =
+        new LsmStorageEngine(
+            environment, fileAccess, settings, /* maxFileCount= */ Integer.MAX_VALUE, largeRows);
   }
 
   /** Replaces a family's rule, as the master does. */

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,23 @@ class LargeRowTest {
     assertThat(region.readRow("row"))
         .extracting(Cell::qualifier)
         .containsExactly("q1", "q2", "q3", "q4");
+  }
+
+  @Test
+  void flushesOnlySmallRowsWhileAnotherShardHoldsTheJobBudget() {
+    var release = new CompletableFuture<Void>();
+    var _ = fixture.largeRows.getJobBudget().runTask(Runnable::run, Long.MAX_VALUE, _ -> release);
+    writeValue("small", "q");
+    region.flushMemtables();
+    region.writeRow("large", createCell("q0"), createCell("q1"));
+
+    var flush =
+        fixture.startFlush(List.of(new FlushInput(fixture.schema, KeyRange.ALL, region.memtables)));
+    fixture.runForOneSecond();
+    assertThat(flush).isNotDone();
+    release.complete(null);
+
+    assertThat(fixture.await(flush).getFirst().files()).hasSize(1);
   }
 
   @Test

@@ -11,6 +11,7 @@ enum OverloadCause {
   PENDING_WRITES("too many writes are waiting for blocks or for the log"),
   PENDING_READS("too many reads are waiting for the log"),
   BLOCKED_REQUESTS("too many requests are waiting for blocks of store files"),
+  LARGE_ROWS("too many requests are waiting for the memory for large rows"),
   LOG_DELAY("the log is too slow for the request's timeout"),
   LOG_BACKLOG("the file servers are not keeping up with the log"),
   DISK_FULL("the file servers' disks are full; see file-server.reserved-space"),

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.storage.LargeRowMemory;
 import io.regionstore.storage.SharedMemoryBudget;
 
 /** The memory budgets that all shards of one process share, across their incarnations. */
@@ -8,4 +9,5 @@ public final class ProcessBudgets {
       new SharedMemoryBudget(ReplayBudget.PROCESS_BUFFER_BYTES);
   final SharedMemoryBudget largeReplayEntries =
       new SharedMemoryBudget(LargeEntryReservation.PROCESS_CAPACITY_BYTES);
+  final LargeRowMemory largeRows = new LargeRowMemory();
 }

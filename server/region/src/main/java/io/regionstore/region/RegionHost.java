@@ -93,7 +93,8 @@ public final class RegionHost {
             process.environment(),
             fileAccess,
             process.settings(),
-            process.settings().get(RegionSettings.MAX_FILE_COUNT));
+            process.settings().get(RegionSettings.MAX_FILE_COUNT),
+            processBudgets.largeRows);
     host =
         new HostContext(
             process.environment(),

@@ -7,6 +7,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.RowReservation;
 import io.regionstore.storage.StorageEngine;
 import io.regionstore.storage.WouldBlockException;
 import java.util.SplittableRandom;
@@ -75,7 +76,10 @@ final class RequestRunner {
     var execution = new ScheduledExecution<>(trace, isBulk, sizeBytes, createRejection, step);
     scheduler.startRequest(execution);
     return execution.result.whenComplete(
-        (response, failure) -> statistics.finishTrace(trace, response, failure));
+        (response, failure) -> {
+          execution.rowReservation.releaseBytes();
+          statistics.finishTrace(trace, response, failure);
+        });
   }
 
   /** Runs a request of this process itself, ahead of all queued ones. */
@@ -132,6 +136,7 @@ final class RequestRunner {
 
     void runStep() {
       try {
+        prepareContext(context);
         CompletableFuture<T> response = step.runStep(context);
         if (response == null) {
           endStep(Phase.QUEUE);
@@ -157,6 +162,9 @@ final class RequestRunner {
     void releaseBlocks() {
       context.releaseBlocks();
     }
+
+    /** Called before each step. */
+    void prepareContext(ReadContext stepContext) {}
 
     /** Called when a step has run, with what the request waits for next. */
     void endStep(Phase nextPhase) {}
@@ -184,6 +192,7 @@ final class RequestRunner {
     private final boolean isBulk;
     private final IntSupplier sizeBytes;
     private final Function<Rejection, T> createRejection;
+    private final RowReservation rowReservation;
     private boolean wasBlocked;
 
     ScheduledExecution(
@@ -197,6 +206,7 @@ final class RequestRunner {
       this.isBulk = isBulk;
       this.sizeBytes = sizeBytes;
       this.createRejection = createRejection;
+      rowReservation = engine.createRowReservation(sizeBytes);
     }
 
     @Override
@@ -237,6 +247,11 @@ final class RequestRunner {
     }
 
     @Override
+    void prepareContext(ReadContext stepContext) {
+      stepContext.setRowReservation(rowReservation);
+    }
+
+    @Override
     void endStep(Phase nextPhase) {
       statistics.endStep(trace, nextPhase);
     }
@@ -255,6 +270,11 @@ final class RequestRunner {
     /** Blocked requests are in no queue of the scheduler, so they have a limit of the same size. */
     @Override
     void resumeAfter(CompletableFuture<Void> readiness) {
+      if (rowReservation.isDenied()) {
+        resumeAfterRowReservation();
+        return;
+      }
+
       if (!wasBlocked
           && blockedBytes >= scheduler.getMaxQueuedBytes()
           && !step.hasPartialEffect()) {
@@ -266,6 +286,16 @@ final class RequestRunner {
       long requestBytes = RequestScheduler.OVERHEAD_BYTES_PER_STEP + getSizeBytes();
       blockedBytes += requestBytes;
       super.resumeAfter(readiness.whenComplete((_, _) -> blockedBytes -= requestBytes));
+    }
+
+    /** The holders of the budget may wait for this request's blocks, so it abandons its loads. */
+    private void resumeAfterRowReservation() {
+      if (rowReservation.isQueueFull() && !step.hasPartialEffect()) {
+        reject(OverloadCause.LARGE_ROWS);
+      } else {
+        releaseBlocks();
+        super.resumeAfter(rowReservation.awaitDeniedBytes());
+      }
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.LargeRowMemory;
 import io.regionstore.storage.ReadContext;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,14 +18,14 @@ import java.util.concurrent.CompletableFuture;
 final class RowApplier {
   private static final int RETAINED_BUFFER_BYTES = 4 << 20;
 
-  /** A buffer of up to this size is kept while large entries continue to use it. */
+  /** For all shards. A buffer of up to this size is kept while large entries continue to use it. */
   private static final int MAX_REUSED_BUFFER_BYTES = 20 << 20;
 
   private static final Duration BUFFER_IDLE_TIMEOUT = Duration.ofSeconds(2);
 
   private final HostContext host;
-  private final MutationResolver resolver;
-  private final RowEntryCursor resolvedEntry = new RowEntryCursor();
+  private MutationResolver resolver;
+  private RowEntryCursor resolvedEntry = new RowEntryCursor();
   private ByteWriter logEntry = new ByteWriter(0);
   private long lastLargeEntryNanos;
   private long batchTableId;
@@ -48,7 +49,9 @@ final class RowApplier {
     int entryOffset = logEntry.getLength();
     boolean isApplied = false;
     try {
+      admitEntry(entry.getLength(), context);
       resolver.writeResolvedEntry(entry, region, schema, context, logEntry);
+      admitEntry(logEntry.getLength() - entryOffset, context); // It may now hold the whole row.
       resolvedEntry.reset(logEntry.getArray(), entryOffset, logEntry.getLength() - entryOffset);
       isApplied =
           resolvedEntry.advance()
@@ -64,6 +67,19 @@ final class RowApplier {
         logEntry.truncate(entryOffset);
       }
     }
+  }
+
+  /**
+   * Applies the limits of the process to a large row entry. Throws {@link WouldBlockException} or
+   * {@code UNAVAILABLE} beyond them.
+   */
+  void admitEntry(int entryBytes, ReadContext context) {
+    if (entryBytes > LargeRowMemory.MAX_SMALL_ROW_BYTES
+        && host.processBudgets().largeRows.hasMemtableExcess(host.engine())) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, OverloadCause.MEMTABLE_MEMORY.getMessage());
+    }
+
+    context.reserveRowMemory(entryBytes);
   }
 
   boolean wasEntryCostly() {
@@ -90,9 +106,12 @@ final class RowApplier {
     if (logEntry.getLength() > RETAINED_BUFFER_BYTES) {
       lastLargeEntryNanos = nowNanos;
     }
-    if (logEntry.getArray().length > MAX_REUSED_BUFFER_BYTES
+    if (logEntry.getArray().length > host.getShardLimitBytes(MAX_REUSED_BUFFER_BYTES)
         || nowNanos - lastLargeEntryNanos > BUFFER_IDLE_TIMEOUT.toNanos()) {
       logEntry = new ByteWriter(0);
+      // Their cursors would keep the buffer reachable.
+      resolver = new MutationResolver(host);
+      resolvedEntry = new RowEntryCursor();
     }
   }
 

@@ -54,6 +54,7 @@ final class RowLock {
     }
     if (regionLocks != null && !acquisition.isDone()) {
       context.releaseBlocks(); // The holder may need their memory.
+      context.releaseRowMemory();
       throw new WouldBlockException(acquisition.thenRunAsync(() -> {}, loop));
     }
     return true;

@@ -59,6 +59,15 @@ final class UpdateHandler {
   }
 
   CompletableFuture<UpdateResponse> update(UpdateRequest request) {
+    return admission.runWithinPayloadBudget(
+        request.getSerializedSize(), this::createRejection, () -> startUpdate(request));
+  }
+
+  private UpdateResponse createRejection(Rejection rejection) {
+    return createResponse().setRejection(rejection).build();
+  }
+
+  private CompletableFuture<UpdateResponse> startUpdate(UpdateRequest request) {
     RequestTrace trace =
         host.statistics()
             .startTrace(SlowRequest.Kind.UPDATE, request.getTableId(), request.getKey());
@@ -74,7 +83,7 @@ final class UpdateHandler {
             trace,
             request.getSerializedSize() >= DataMethods.LARGE_WRITE_BYTES,
             request::getSerializedSize,
-            rejection -> createResponse().setRejection(rejection).build(),
+            this::createRejection,
             context -> {
               CompletableFuture<UpdateResponse> response =
                   attemptUpdate(request, key, lock, context);
@@ -169,8 +178,9 @@ final class UpdateHandler {
                 host.cluster().getStepHistory(),
                 context),
             () -> host.timestamps().assignTimestampMicros(schema));
-    var encoded =
-        new ByteWriter(key.length + effect.result().length + effect.mutations().length + 32);
+    int entryBytes = key.length + effect.result().length + effect.mutations().length + 32;
+    applier.admitEntry(entryBytes, context);
+    var encoded = new ByteWriter(entryBytes);
     RowEntryCursor.writeEntry(
         encoded,
         key,

@@ -3,6 +3,9 @@ package io.regionstore.region;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a region can take a write now, so that memory and replay time stay bounded. */
@@ -19,6 +22,9 @@ final class WriteAdmission {
   /** Above the share at which flushes run at full speed. */
   private static final double YIELDING_LIMIT_SHARE = 0.85;
 
+  /** A larger request counts against the budget of the process. */
+  static final int MAX_SMALL_PAYLOAD_BYTES = 8 << 20;
+
   private final HostContext host;
   private final SpillSpace spillSpace;
   private final long maxPendingLogBytes;
@@ -33,6 +39,32 @@ final class WriteAdmission {
     maxMemtableBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
     maxLogBytes = LOG_LIMIT_FACTOR * host.settings().get(RegionSettings.LOG_MAX_SIZE);
     maxFileCount = host.settings().get(RegionSettings.MAX_FILE_COUNT);
+    host.processBudgets()
+        .largeRows
+        .addEngine(host.engine(), maxMemtableBytes, host.log().awaitFenced());
+  }
+
+  /** Starts a write or update of {@code payloadBytes}, or rejects it if they are not free. */
+  <T> CompletableFuture<T> runWithinPayloadBudget(
+      int payloadBytes,
+      Function<Rejection, T> createRejection,
+      Supplier<CompletableFuture<T>> request) {
+    if (payloadBytes <= MAX_SMALL_PAYLOAD_BYTES) {
+      return request.get();
+    }
+
+    return host.processBudgets()
+        .largeRows
+        .getPayloadBudget()
+        .runTask(
+            host.environment().getEventLoop(),
+            0,
+            reservation ->
+                reservation.tryGrowTo(payloadBytes)
+                    ? request.get()
+                    : CompletableFuture.completedFuture(
+                        createRejection.apply(
+                            Rejections.createOverloaded(OverloadCause.PENDING_WRITES))));
   }
 
   /**

@@ -17,6 +17,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.Memtable;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.WouldBlockException;
+import io.regionstore.storage.row.Bytes;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -82,14 +83,30 @@ final class WriteHandler {
     if (admission.isLogTooSlow(CurrentCaller.getCaller().timeoutNanos())) {
       return completedFuture(createRejection(Rejections.createOverloaded(OverloadCause.LOG_DELAY)));
     }
+    return admission.runWithinPayloadBudget(
+        request.length(), this::createRejection, () -> startWrite(request));
+  }
+
+  private CompletableFuture<WriteResponse> startWrite(WriteRequest request) {
     boolean needsSort = inspectEntries(request);
     RequestTrace trace = startTrace(request);
-    int length = request.length();
+    // A large request that waits for another shard must not cause the rejection of small ones.
+    int length = request.length() > WriteAdmission.MAX_SMALL_PAYLOAD_BYTES ? 0 : request.length();
     heldBytes += length;
     return (needsSort
             ? presorter.sortWrite(request).thenCompose(sorted -> scheduleWrite(sorted, trace))
             : stageAndScheduleWrite(request, trace))
-        .whenComplete((_, _) -> heldBytes -= length);
+        .whenComplete(
+            (_, _) -> {
+              heldBytes -= length;
+              clearCursors();
+            });
+  }
+
+  /** The cursors would keep the array of the last request reachable. */
+  private void clearCursors() {
+    entry.reset(Bytes.EMPTY, 0, 0);
+    lookahead.reset(Bytes.EMPTY, 0, 0);
   }
 
   /** Applies {@code request} without queueing or slicing it. */

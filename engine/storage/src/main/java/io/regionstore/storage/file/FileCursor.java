@@ -134,11 +134,9 @@ public final class FileCursor extends SourceCursor {
   public byte[] copyValue() {
     readValue();
     if (ExternalValue.isPointer(value)) {
-      return loader
-          .getExternalValues(List.of(ExternalValue.decodePointer(file.getFileId(), value)), context)
-          .getFirst()
-          .value()
-          .toByteArray();
+      ExternalValue pointer = ExternalValue.decodePointer(file.getFileId(), value);
+      context.reserveRowMemory(pointer.length());
+      return loader.getExternalValues(List.of(pointer), context).getFirst().value().toByteArray();
     }
     return value.toByteArray();
   }

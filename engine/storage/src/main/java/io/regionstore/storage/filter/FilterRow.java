@@ -130,6 +130,7 @@ public final class FilterRow {
     if (reservedBytes > ReadContext.LONG_STEP_BYTES) {
       context.announceLongStep();
     }
+    context.reserveRowMemory(reservedBytes);
     output.truncate(0);
     output.reserve(reservedBytes);
     for (Cell cell : cells) {

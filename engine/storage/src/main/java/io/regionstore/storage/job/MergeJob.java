@@ -9,6 +9,7 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.FileAccess;
+import io.regionstore.storage.SharedMemoryBudget;
 import io.regionstore.storage.cache.BlockCache;
 import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.file.FileBuffer;
@@ -56,6 +57,7 @@ public final class MergeJob {
       Environment environment,
       FileAccess fileAccess,
       BlockCache cache,
+      SharedMemoryBudget largeEntryBudget,
       int blockBytes,
       long maxFileBytes,
       Throttle throttle,
@@ -74,6 +76,7 @@ public final class MergeJob {
           environment,
           outputFileAccess,
           cache,
+          largeEntryBudget,
           outputBlockBytes,
           outputMaxFileBytes,
           outputThrottle,

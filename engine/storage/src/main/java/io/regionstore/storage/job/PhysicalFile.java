@@ -7,6 +7,7 @@ import io.regionstore.storage.FileAccess.FileOutput;
 import io.regionstore.storage.cache.BlockId;
 import io.regionstore.storage.file.FileBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +30,17 @@ final class PhysicalFile {
 
   /** Appends the buffer's pending bytes, if there are at least {@code minLength}. */
   CompletableFuture<Void> appendPendingBytes(int minLength) {
+    return appendPendingBytes(minLength, resources.throttle()::awaitPermit);
+  }
+
+  /** As {@link #appendPendingBytes(int)}, and the result also awaits a permit for the length. */
+  CompletableFuture<Void> appendPendingBytes(
+      int minLength, IntFunction<CompletableFuture<Void>> awaitPermit) {
     if (buffer.getPendingLength() < minLength) {
       return Futures.completedVoid();
     }
     if (output != null) {
-      return drainBufferTo(output);
+      return drainBufferTo(output, awaitPermit);
     }
     return resources
         .fileAccess()
@@ -41,7 +48,7 @@ final class PhysicalFile {
         .thenCompose(
             createdFile -> {
               output = createdFile;
-              return drainBufferTo(createdFile);
+              return drainBufferTo(createdFile, awaitPermit);
             });
   }
 
@@ -67,11 +74,12 @@ final class PhysicalFile {
     }
   }
 
-  private CompletableFuture<Void> drainBufferTo(FileOutput target) {
+  private CompletableFuture<Void> drainBufferTo(
+      FileOutput target, IntFunction<CompletableFuture<Void>> awaitPermit) {
     if (resources.cachesDataBlocks()) {
       buffer.cachePendingDataBlocks(resources.cache(), target.getFileId());
     }
-    CompletableFuture<Void> permit = resources.throttle().awaitPermit(buffer.getPendingLength());
+    CompletableFuture<Void> permit = awaitPermit.apply(buffer.getPendingLength());
     return CompletableFuture.allOf(permit, buffer.drainTo(target));
   }
 }

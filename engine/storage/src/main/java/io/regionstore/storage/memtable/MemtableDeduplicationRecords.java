@@ -8,6 +8,7 @@ import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.ValueSink;
+import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Slice;
@@ -78,6 +79,7 @@ public final class MemtableDeduplicationRecords {
     }
     entryResult.set(entry.getArray(), entry.getResultOffset(), entry.getResultLength());
     long result = arena.allocateSlice(RESULT_OFFSET, entryResult);
+    entryResult.set(Bytes.EMPTY, 0, 0); // It would keep the log entry reachable.
     arena.setLong(result, lsn);
     long record = arena.allocateSlice(KEY_OFFSET, entryKey);
     arena.setLong(record, result);
@@ -105,6 +107,7 @@ public final class MemtableDeduplicationRecords {
     context.observeLsn(arena.getLong(resultAddress));
     var result = new Slice();
     arena.readSlice(resultAddress + RESULT_OFFSET, result);
+    context.reserveRowMemory(result.getLength());
     return result.toByteArray();
   }
 

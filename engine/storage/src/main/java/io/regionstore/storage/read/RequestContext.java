@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.RowReservation;
 import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.cache.RequestBlocks;
@@ -26,6 +27,7 @@ public final class RequestContext implements ReadContext {
   private long costBytesSinceYieldCheck;
   private int pageRowCount;
   private @Nullable Runnable longStepListener;
+  private @Nullable RowReservation rowReservation;
   private boolean requiresCurrentRows;
   private int nextReadIndex;
   private @Nullable BackgroundResults backgroundResults;
@@ -93,6 +95,25 @@ public final class RequestContext implements ReadContext {
   public void announceLongStep() {
     if (longStepListener != null) {
       longStepListener.run();
+    }
+  }
+
+  @Override
+  public void setRowReservation(RowReservation reservation) {
+    rowReservation = reservation;
+  }
+
+  @Override
+  public void reserveRowMemory(long rowBytes) {
+    if (rowReservation != null) {
+      rowReservation.reserveBytes(rowBytes);
+    }
+  }
+
+  @Override
+  public void releaseRowMemory() {
+    if (rowReservation != null) {
+      rowReservation.releaseBytes();
     }
   }
 

@@ -95,10 +95,12 @@ public final class RowReader {
     if (!sources.bounds().contains(keySlice)) {
       return Bytes.EMPTY;
     }
-    loadRow(sources, key, filter, context);
-    byte[] row = selectCells(keySlice, filter, context).toByteArray();
-    releaseLargeRow();
-    return row;
+    try {
+      loadRow(sources, key, filter, context);
+      return selectCells(keySlice, filter, context).toByteArray();
+    } finally {
+      releaseLargeRow();
+    }
   }
 
   /**
@@ -134,6 +136,15 @@ public final class RowReader {
 
   public ScanResponse scanPage(
       SourceSet sources, ScanRequest request, CellFilter filter, RequestContext context) {
+    try {
+      return readPage(sources, request, filter, context);
+    } finally {
+      releaseLargeRow();
+    }
+  }
+
+  private ScanResponse readPage(
+      SourceSet sources, ScanRequest request, CellFilter filter, RequestContext context) {
     var requestBounds =
         new KeyBounds(request.getStartKey().toByteArray(), request.getEndKey().toByteArray());
     KeyBounds scanBounds = requestBounds.intersect(sources.bounds());
@@ -160,7 +171,6 @@ public final class RowReader {
     KeyBounds remainingBounds = requestBounds.resumeAt(resumeKey, isReverse);
     ScanResponse.Builder response = ScanResponse.newBuilder().setRows(page.toByteString());
     context.setPageRowCount(page.getRowCount());
-    releaseLargeRow();
     if (resumeKey.length > 0 && !remainingBounds.isEmpty()) {
       response.setResumeKey(
           ByteString.copyFrom(isReverse ? remainingBounds.end() : remainingBounds.start()));
@@ -306,8 +316,9 @@ public final class RowReader {
 
   /** Keeps no large row in memory between requests. */
   private void releaseLargeRow() {
-    if (merger.getInputBytes() > LARGE_ROW_BYTES) {
-      if (selectedBytes > MIN_PACED_BYTES) {
+    boolean hasLargeInput = merger.getInputBytes() > LARGE_ROW_BYTES;
+    if (hasLargeInput || selectedBytes > LARGE_ROW_BYTES) {
+      if (hasLargeInput && selectedBytes > MIN_PACED_BYTES) {
         pacer.startPause(selectedBytes);
       }
       selectedBytes = 0;

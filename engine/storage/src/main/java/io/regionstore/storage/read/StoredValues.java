@@ -143,6 +143,7 @@ public final class StoredValues implements ValueSink {
   /** Replaces the row in {@code merger} with this one, or throws {@link WouldBlockException}. */
   public void loadInto(DeltaMerger merger, BlockLoader loader, RequestContext context) {
     merger.clear();
+    context.reserveRowMemory(sizeBytes);
     emitValues(loader.getExternalValues(listExternalValues(), context), merger);
   }
 }
