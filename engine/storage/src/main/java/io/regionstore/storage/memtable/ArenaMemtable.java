@@ -8,11 +8,13 @@ import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.storage.LargeRowMemory;
 import io.regionstore.storage.Memtable;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.SourceQuery;
 import io.regionstore.storage.read.ValueSink;
+import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.Canonicalizer;
 import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.CellIndex;
@@ -102,6 +104,9 @@ public final class ArenaMemtable implements Memtable {
           Math.min(minRetentionVersion, RetentionVersions.getEarliest(entryValue));
       updateMaxTimestamp(entry);
       addDelta(entryKey, canonicalizer.canonicalize(entryValue), lsn, schema);
+      if (entry.getArray().length > LargeRowMemory.MAX_SMALL_ROW_BYTES) {
+        clearScratchState();
+      }
     }
     return true;
   }
@@ -206,6 +211,13 @@ public final class ArenaMemtable implements Memtable {
         maxTimestampMicros = Math.max(maxTimestampMicros, entryMutation.getTimestampMicros());
       }
     }
+  }
+
+  /** The scratch state would keep the array of the last entry reachable as long as the memtable. */
+  private void clearScratchState() {
+    entryKey.set(Bytes.EMPTY, 0, 0);
+    entryValue.set(Bytes.EMPTY, 0, 0);
+    canonicalizer.clearCursors();
   }
 
   private void addDelta(Slice key, Slice delta, long lsn, TableSchema schema) {

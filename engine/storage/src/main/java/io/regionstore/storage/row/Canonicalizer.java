@@ -44,6 +44,12 @@ public final class Canonicalizer {
     return Slice.wrap(output);
   }
 
+  /** Drops the references to the array of the last mutations. */
+  public void clearCursors() {
+    current.reset(Bytes.EMPTY, 0, 0);
+    previous.reset(Bytes.EMPTY, 0, 0);
+  }
+
   private Slice sortMutations(Slice mutations) {
     int endOffset = mutations.getOffset() + mutations.getLength();
     byte[] array = mutations.getArray();

@@ -18,6 +18,7 @@ import io.regionstore.storage.read.SourceQuery;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Slice;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -60,6 +61,23 @@ final class MemtableTest {
     assertThat(region.scanKeys(ScanRequest.newBuilder().setIsReverse(true)))
         .isEqualTo(List.copyOf(expectedKeys.reversed()));
     assertThat(expectedKeys).allMatch(key -> region.readRow(key).size() == 1);
+  }
+
+  @Test
+  void keepsNoReferenceToTheArrayOfALargeEntry() {
+    WeakReference<byte[]> array = addLargeEntry();
+
+    System.gc();
+
+    assertThat(array.refersTo(null)).isTrue();
+    assertThat(region.readRow("row")).hasSize(1);
+  }
+
+  private WeakReference<byte[]> addLargeEntry() {
+    var cell = new Cell(1, "q", 1, "x".repeat(2 * LARGE_VALUE_BYTES));
+    var entry = TestData.createEntry("row", 7, 1, "result", List.of(cell));
+    memtable.addRecoveredEntry(entry, fixture.schema);
+    return new WeakReference<>(entry.getArray());
   }
 
   @Test
