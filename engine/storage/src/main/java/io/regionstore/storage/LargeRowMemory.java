@@ -16,7 +16,9 @@ public final class LargeRowMemory {
   /** Work on a row takes several times the bytes that it reserves, for its copies. */
   private static final long ROW_BUDGET_BYTES = 32 << 20;
 
-  private static final long PAYLOAD_BUDGET_BYTES = 128 << 20;
+  /** The 128 MiB of writes that a server may have in progress, and one more of the largest size. */
+  private static final long PAYLOAD_BUDGET_BYTES = 192 << 20;
+
   private static final long MAX_MEMTABLE_EXCESS_BYTES = 32 << 20;
 
   private final SharedMemoryBudget requestBudget = new SharedMemoryBudget(ROW_BUDGET_BYTES);

@@ -57,6 +57,9 @@ final class WriteHandler {
   private final RowEntryCursor lookahead = new RowEntryCursor();
   private long heldBytes;
 
+  /** Excludes large requests, which may wait for other shards and have a budget of the process. */
+  private long heldSmallBytes;
+
   WriteHandler(
       HostContext host,
       RequestRouter router,
@@ -76,7 +79,7 @@ final class WriteHandler {
   /** Releases the entries of {@code request} once it has applied them. */
   CompletableFuture<WriteResponse> write(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
-    if (heldBytes > maxHeldBytes) {
+    if (heldSmallBytes > maxHeldBytes || heldBytes > MAX_HELD_BYTES) {
       return completedFuture(
           createRejection(Rejections.createOverloaded(OverloadCause.PENDING_WRITES)));
     }
@@ -90,8 +93,9 @@ final class WriteHandler {
   private CompletableFuture<WriteResponse> startWrite(WriteRequest request) {
     boolean needsSort = inspectEntries(request);
     RequestTrace trace = startTrace(request);
-    // A large request that waits for another shard must not cause the rejection of small ones.
-    int length = request.length() > WriteAdmission.MAX_SMALL_PAYLOAD_BYTES ? 0 : request.length();
+    int length = request.length();
+    int smallLength = length > WriteAdmission.MAX_SMALL_PAYLOAD_BYTES ? 0 : length;
+    heldSmallBytes += smallLength;
     heldBytes += length;
     return (needsSort
             ? presorter.sortWrite(request).thenCompose(sorted -> scheduleWrite(sorted, trace))
@@ -99,6 +103,7 @@ final class WriteHandler {
         .whenComplete(
             (_, _) -> {
               heldBytes -= length;
+              heldSmallBytes -= smallLength;
               clearCursors();
             });
   }
