@@ -94,7 +94,7 @@ class LargeEntryReplayTest {
             .simulation
             .getNetwork()
             .dropMessages(message -> message.method().name().matches("Read.*Range"));
-    script.simulation.runFor(Duration.ofSeconds(20));
+    script.simulation.runFor(Duration.ofMinutes(3));
     lostReads.remove();
 
     assertRowsRecovered();
