@@ -63,6 +63,16 @@ record DiskHistory(ServerRecord server) {
     return streamDisks().filter(condition).findFirst();
   }
 
+  /**
+   * Returns the disk of the last incarnation if {@code isPresent} holds only for earlier disks. A
+   * refused start does not change the result.
+   */
+  Optional<DiskRecord> findLastDiskIfEarlierHasReturned(Predicate<DiskRecord> isPresent) {
+    return streamDisks()
+        .findFirst()
+        .filter(lastDisk -> !isPresent.test(lastDisk) && findDisk(isPresent).isPresent());
+  }
+
   DiskRecord getPublishedDisk() {
     return DiskRecord.newBuilder()
         .setDiskId(server.getDiskId())

@@ -96,7 +96,8 @@ record JournalRedundancyCheck(ProcessContext context, Catalog catalog) {
         .exceptionally(_ -> false);
   }
 
-  private CompletableFuture<?> checkLength(ServerRecord server, long fileId, long minLength) {
+  /** Fails unless {@code server} responds and has {@code minLength} bytes of {@code fileId}. */
+  CompletableFuture<?> checkLength(ServerRecord server, long fileId, long minLength) {
     return minLength == 0
         ? Futures.completedVoid()
         : callServer(server, FileMethods.READ_SMALL, new RangeRequest(fileId, minLength - 1, 1));

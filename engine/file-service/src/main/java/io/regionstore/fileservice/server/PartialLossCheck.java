@@ -1,5 +1,7 @@
 package io.regionstore.fileservice.server;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
@@ -16,21 +18,26 @@ import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Decides whether a server may start although a part of its disk is missing, such as an unmounted
  * journal device. Such a start overwrites the identity of the intact part, and the disk counts as
- * lost. It is refused if an open log segment would then have two lost disks.
+ * lost. So does the last disk after a start on empty directories or on an earlier disk. The start
+ * is refused if a log segment would then have two lost disks.
  */
 final class PartialLossCheck {
   private static final int MAX_CONCURRENT_BUCKETS = 16;
 
   /** Why the disk does not count as current. */
   enum Cause {
+    /** Only open segments count. {@link JournalRedundancyCheck} covers the sealed ones. */
     MISSING_PART,
     /** They may be mount points, on which two servers would acknowledge appends. */
     EMPTY_DIRECTORIES,
-    /** Sealed segments count too, because the start discards commits that may be intact. */
+    /** The directories belong to a disk that another has replaced since. */
+    RETURNED_DISK,
+    /** The start discards commits that may be intact. */
     READ_ERRORS
   }
 
@@ -69,7 +76,28 @@ final class PartialLossCheck {
                     context.environment().getEventLoop(),
                     buckets,
                     MAX_CONCURRENT_BUCKETS,
-                    this::checkBucket));
+                    this::checkBucket))
+        .exceptionallyCompose(
+            failure ->
+                Futures.awaitEnd(restoreRecord(stored.value(), withoutDisk))
+                    .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+  }
+
+  /**
+   * A returned disk is no evidence that the last one is lost, so its refusal must not cause that of
+   * another server.
+   */
+  private CompletableFuture<Void> restoreRecord(ServerRecord original, ServerRecord withoutDisk) {
+    if (cause != Cause.RETURNED_DISK) {
+      return Futures.completedVoid();
+    }
+    return catalog
+        .readServer(context.name())
+        .thenCompose(
+            stored ->
+                stored.filter(it -> it.value().equals(withoutDisk)).isPresent()
+                    ? catalog.replaceServer(context.name(), stored, original)
+                    : Futures.completedVoid());
   }
 
   private CompletableFuture<Void> checkBucket(String bucket) {
@@ -81,23 +109,37 @@ final class PartialLossCheck {
                     context.environment().getEventLoop(),
                     SealedFileCache.splitIntoReads(fileIds),
                     1,
-                    batch -> catalog.readFiles(batch).thenCompose(this::checkFiles)));
+                    this::checkFiles));
   }
 
-  private CompletableFuture<Void> checkFiles(List<Optional<FileRecord>> files) {
+  private CompletableFuture<Void> checkFiles(List<Long> fileIds) {
+    return catalog
+        .readFiles(fileIds)
+        .thenCompose(
+            files ->
+                Futures.awaitAll(
+                    IntStream.range(0, fileIds.size())
+                        .mapToObj(
+                            index ->
+                                files
+                                    .get(index)
+                                    .filter(this::isAffectedSegment)
+                                    .map(file -> checkSegment(fileIds.get(index), file)))
+                        .flatMap(Optional::stream)
+                        .toList()));
+  }
+
+  private CompletableFuture<Void> checkSegment(long fileId, FileRecord file) {
     return Futures.awaitAll(
-        files.stream()
-            .flatMap(Optional::stream)
-            .filter(this::isAffectedSegment)
-            .flatMap(file -> file.getReplicasList().stream())
+        file.getReplicasList().stream()
             .filter(replica -> !isOwnReplica(replica))
-            .map(this::checkReplicaIsCurrent)
+            .map(replica -> checkReplica(fileId, file, replica))
             .toList());
   }
 
   private boolean isAffectedSegment(FileRecord file) {
     return file.getIsLogSegment()
-        && (!file.hasSealedLength() || (cause == Cause.READ_ERRORS && file.getSealedLength() > 0))
+        && (!file.hasSealedLength() || (cause != Cause.MISSING_PART && file.getSealedLength() > 0))
         && file.getReplicasList().stream()
             .anyMatch(it -> isOwnReplica(it) && FileRecords.isCreatedIn(it, lostIncarnations));
   }
@@ -106,35 +148,59 @@ final class PartialLossCheck {
     return replica.getServerName().equals(context.name());
   }
 
-  private CompletableFuture<Void> checkReplicaIsCurrent(ReplicaLocation replica) {
+  private CompletableFuture<Void> checkReplica(
+      long fileId, FileRecord file, ReplicaLocation replica) {
     return catalog
         .readServer(replica.getServerName())
+        .thenCompose(
+            stored ->
+                stored
+                    .map(Versioned::value)
+                    .filter(server -> !server.getIsDeclaredLost())
+                    .map(server -> hasReplica(server, fileId, file, replica))
+                    .orElseGet(() -> completedFuture(false)))
         .thenAccept(
-            server ->
+            hasReplica ->
                 StoreException.checkArgument(
-                    server.isPresent()
-                        && !server.get().value().getIsDeclaredLost()
-                        && FileRecords.isCreatedIn(
-                            replica,
-                            new DiskHistory(server.get().value())
-                                .getPublishedDisk()
-                                .getIncarnationsList()),
-                    describeRefusal(replica.getServerName())));
+                    hasReplica, describeRefusal(replica.getServerName(), file)));
   }
 
-  private String describeRefusal(String otherServerName) {
-    String remedy =
-        cause == Cause.EMPTY_DIRECTORIES
-            ? "run 'regionstore node declare-lost %s' before the start".formatted(context.name())
-            : "delete the files '%s' and '%s' to start with an old disk"
-                .formatted(IdentityFile.DATA_NAME, IdentityFile.JOURNAL_NAME);
-    return ("the data directory or the journal of %s is %s, and the disk of %s, which shares %s log segment with it, counts as lost too:"
+  /** Repair updates the location of a refilled replica only once all three servers respond. */
+  private CompletableFuture<Boolean> hasReplica(
+      ServerRecord server, long fileId, FileRecord file, ReplicaLocation replica) {
+    boolean isCurrent =
+        FileRecords.isCreatedIn(
+            replica, new DiskHistory(server).getPublishedDisk().getIncarnationsList());
+    if (isCurrent || !file.hasSealedLength() || cause == Cause.READ_ERRORS) {
+      return completedFuture(isCurrent);
+    }
+    return new JournalRedundancyCheck(context, catalog)
+        .checkLength(server, fileId, file.getSealedLength())
+        .handle((_, failure) -> failure == null);
+  }
+
+  private String describeRefusal(String otherServerName, FileRecord file) {
+    String otherLoss =
+        "the disk of %s, which shares %s log segment with it, counts as lost too"
+            .formatted(otherServerName, file.hasSealedLength() ? "a" : "an open");
+    String declaration =
+        "run 'regionstore node declare-lost %s' before the start".formatted(context.name());
+    if (cause == Cause.RETURNED_DISK) {
+      return ("the directories of %s are those of an earlier disk. The disk on which it last ran would count as lost, and %s:"
+              + " start it on the directories that it last ran on, which may be under a mount or on another machine."
+              + " Then change one server's disk at a time, each after 'regionstore check' reports under_replicated_files=0."
+              + " If the last disk is lost, %s")
+          .formatted(context.name(), otherLoss, declaration);
+    }
+    return ("the data directory or the journal of %s is %s, and %s:"
             + " mount or restore the directories. If they are lost, %s")
         .formatted(
             context.name(),
             cause == Cause.READ_ERRORS ? "unreadable" : "empty, old or damaged",
-            otherServerName,
-            cause == Cause.READ_ERRORS ? "a" : "an open",
-            remedy);
+            otherLoss,
+            cause == Cause.EMPTY_DIRECTORIES
+                ? declaration
+                : "delete the files '%s' and '%s' to start with an old disk"
+                    .formatted(IdentityFile.DATA_NAME, IdentityFile.JOURNAL_NAME));
   }
 }

@@ -242,12 +242,20 @@ final class Registration {
             || (journal.lacksCommits() && journal.recovered().hasUnreadablePages());
     boolean mayBeUnmounted =
         areDirectoriesUnused(journal.listing()) && !history.server().getIsDeclaredLost();
-    PartialLossCheck.Cause cause =
-        hasReadErrors
-            ? PartialLossCheck.Cause.READ_ERRORS
-            : mayBeUnmounted
-                ? PartialLossCheck.Cause.EMPTY_DIRECTORIES
-                : PartialLossCheck.Cause.MISSING_PART;
+    Optional<DiskRecord> supersededDisk =
+        history
+            .findLastDiskIfEarlierHasReturned(this::isEitherIdentityCurrent)
+            .filter(_ -> !history.server().getIsDeclaredLost());
+    PartialLossCheck.Cause cause;
+    if (hasReadErrors) {
+      cause = PartialLossCheck.Cause.READ_ERRORS;
+    } else if (mayBeUnmounted) {
+      cause = PartialLossCheck.Cause.EMPTY_DIRECTORIES;
+    } else if (supersededDisk.isPresent()) {
+      cause = PartialLossCheck.Cause.RETURNED_DISK;
+    } else {
+      cause = PartialLossCheck.Cause.MISSING_PART;
+    }
     // The two directories may be parts of different disks.
     List<IncarnationRange> lostIncarnations =
         history.listIncarnations(
@@ -255,8 +263,8 @@ final class Registration {
                 !currentDisk.equals(Optional.of(disk))
                     && (isIdentityUnreadable
                         || mayBeUnmounted
-                        || isCurrent(identity, disk)
-                        || isCurrent(journalIdentity, disk)));
+                        || supersededDisk.equals(Optional.of(disk))
+                        || isEitherIdentityCurrent(disk)));
     CompletableFuture<Optional<Versioned<ServerRecord>>> checked =
         lostIncarnations.isEmpty()
             ? completedFuture(stored)
@@ -372,6 +380,10 @@ final class Registration {
 
   private static DiskHistory getHistory(Optional<Versioned<ServerRecord>> stored) {
     return new DiskHistory(stored.map(Versioned::value).orElse(ServerRecord.getDefaultInstance()));
+  }
+
+  private boolean isEitherIdentityCurrent(DiskRecord disk) {
+    return isCurrent(identity, disk) || isCurrent(journalIdentity, disk);
   }
 
   private boolean areIdentitiesCurrent(DiskRecord disk) {
