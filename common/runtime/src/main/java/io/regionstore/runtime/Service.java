@@ -23,6 +23,11 @@ public interface Service {
     return List.of();
   }
 
+  /** Returns the responsive file servers whose earlier disks a recovery in this role needs. */
+  default Collection<String> getAwaitedDiskServerNames() {
+    return List.of();
+  }
+
   /** Returns whether the process uses TLS with a certificate outside its validity period. */
   default boolean hasInvalidCertificate() {
     return false;

@@ -91,6 +91,9 @@ public interface FileService {
   /** Returns the absent file servers that a seal in this process waits for, sorted by name. */
   Set<String> getAwaitedServerNames();
 
+  /** Returns the responsive file servers whose earlier disks this process waits for, sorted. */
+  Set<String> getAwaitedDiskServerNames();
+
   /** Selects how a file's replicas are written. */
   enum FileKind {
     /** Many small appends, each durable with the lowest latency. */

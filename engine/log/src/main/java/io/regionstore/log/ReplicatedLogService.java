@@ -9,6 +9,7 @@ import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileService.FileSummary;
+import io.regionstore.fileservice.UnknownLengthException;
 import io.regionstore.log.LogRecordStore.Deleted;
 import io.regionstore.log.LogRecordStore.Fenced;
 import io.regionstore.log.LogRecordStore.LogState;
@@ -224,10 +225,24 @@ public final class ReplicatedLogService implements LogService {
    */
   private CompletableFuture<Void> deleteFencedLog(long logId, LogRecord logRecord) {
     return fenceLog(logId)
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof UnknownLengthException
+                    ? fenceSegments(logRecord)
+                    : failedFuture(failure))
         .thenCompose(_ -> records.createTombstone(logId))
         .thenCompose(_ -> deleteFiles(logRecord.getSegmentIdsList()))
         .thenCompose(_ -> records.deleteRecord(logId))
         .thenRun(() -> fencedLogs.takeLog(logId));
+  }
+
+  /** A deletion needs no segment's length. */
+  private CompletableFuture<Void> fenceSegments(LogRecord logRecord) {
+    return Futures.awaitAll(
+        logRecord.getSegmentIdsList().stream()
+            .map(fileService::fenceAndSeal)
+            .map(UnknownLengthException::ignoreFailure)
+            .toList());
   }
 
   private CompletableFuture<Void> deleteFiles(List<Long> fileIds) {

@@ -148,6 +148,11 @@ final class InMemoryFiles {
     }
 
     @Override
+    public Set<String> getAwaitedDiskServerNames() {
+      return Set.of();
+    }
+
+    @Override
     public Set<String> getAwaitedServerNames() {
       return Set.of();
     }

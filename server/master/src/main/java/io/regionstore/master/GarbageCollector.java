@@ -1,6 +1,7 @@
 package io.regionstore.master;
 
 import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.UnknownLengthException;
 import io.regionstore.log.LogService;
 import io.regionstore.runtime.Failpoint;
 import java.time.Duration;
@@ -77,7 +78,8 @@ final class GarbageCollector {
     long logId = row.getGarbageLogId();
     return (row.hasGarbageFileId()
             ? fileService.deleteFile(row.getGarbageFileId())
-            : logService.fenceLog(logId).thenCompose(_ -> logService.deleteLog(logId)))
+            : UnknownLengthException.ignoreFailure(logService.fenceLog(logId))
+                .thenCompose(_ -> logService.deleteLog(logId)))
         .thenCompose(
             _ -> {
               term.reachFailpoint(Failpoint.GARBAGE_DELETED);

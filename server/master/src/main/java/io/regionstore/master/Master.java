@@ -157,6 +157,11 @@ public final class Master implements Service {
   }
 
   @Override
+  public Set<String> getAwaitedDiskServerNames() {
+    return election.getAwaitedDiskServerNames();
+  }
+
+  @Override
   public Set<String> getAwaitedNodeNames() {
     var names = new TreeSet<>(election.getAwaitedFileServerNames());
     ActiveMaster master = election.findActiveMaster();

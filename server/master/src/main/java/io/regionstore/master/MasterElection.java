@@ -3,6 +3,7 @@ package io.regionstore.master;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.master.FailoverProbes.LeaderReport;
 import io.regionstore.metadata.MasterRegistry;
@@ -173,11 +174,20 @@ final class MasterElection {
         : names;
   }
 
+  /** Returns the responsive file servers whose earlier disks the present term waits for. */
+  Set<String> getAwaitedDiskServerNames() {
+    return findFileService().map(FileService::getAwaitedDiskServerNames).orElse(Set.of());
+  }
+
   private Set<String> getAwaitedNamesOfTerm() {
+    return findFileService().map(FileService::getAwaitedServerNames).orElse(Set.of());
+  }
+
+  private Optional<FileService> findFileService() {
     return switch (role) {
-      case Activating activating -> activating.fileService().getAwaitedServerNames();
-      case Active(var master) -> master.fileService.getAwaitedServerNames();
-      case Standby _, Claiming _, Stopped _ -> Set.of();
+      case Activating activating -> Optional.of(activating.fileService());
+      case Active(var master) -> Optional.of(master.fileService);
+      case Standby _, Claiming _, Stopped _ -> Optional.empty();
     };
   }
 

@@ -43,6 +43,11 @@ public record CertificateCheckedService(Service delegate, Credential credential)
   }
 
   @Override
+  public Collection<String> getAwaitedDiskServerNames() {
+    return delegate.getAwaitedDiskServerNames();
+  }
+
+  @Override
   public boolean hasInvalidCertificate() {
     return credential.findValidityError().isPresent();
   }

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The absent file servers that the seals of one process, or the reads and first log of a master,
- * wait for. Owned by the event loop.
+ * The absent file servers, or earlier disks of responsive ones, that the seals of one process, or
+ * the reads and first log of a master, wait for. Owned by the event loop.
  */
 final class AwaitedServers {
   private static final Logger LOGGER = LoggerFactory.getLogger(AwaitedServers.class);
@@ -29,7 +29,8 @@ final class AwaitedServers {
   /** The key of the wait for a file that has no id yet. File ids are positive. */
   static final long NEW_FILE_ID = 0;
 
-  private record Wait(Set<String> serverNames, long startNanos, long lastAttemptNanos) {}
+  private record Wait(
+      Set<String> serverNames, boolean isForEarlierDisks, long startNanos, long lastAttemptNanos) {}
 
   /** When a seal first waited for a server whose last published disk epoch is {@code diskEpoch}. */
   private record Absence(long diskEpoch, long startNanos) {}
@@ -45,10 +46,19 @@ final class AwaitedServers {
 
   /** Records that an attempt to use {@code fileId} lacked the responses of {@code serverNames}. */
   void recordWait(long fileId, Set<String> serverNames) {
+    recordWait(fileId, serverNames, /* isForEarlierDisks= */ false);
+  }
+
+  /** Records that {@code serverNames} respond, but not on the disks that hold {@code fileId}. */
+  void recordWaitForEarlierDisks(long fileId, Set<String> serverNames) {
+    recordWait(fileId, serverNames, /* isForEarlierDisks= */ true);
+  }
+
+  private void recordWait(long fileId, Set<String> serverNames, boolean isForEarlierDisks) {
     long nowNanos = loop.getMonotonicNanos();
     Wait previous = waitsByFileId.get(fileId);
     long startNanos = previous == null ? nowNanos : previous.startNanos();
-    waitsByFileId.put(fileId, new Wait(serverNames, startNanos, nowNanos));
+    waitsByFileId.put(fileId, new Wait(serverNames, isForEarlierDisks, startNanos, nowNanos));
     if (nowNanos - startNanos < WARNING_DELAY.toNanos()) {
       return;
     }
@@ -56,6 +66,13 @@ final class AwaitedServers {
       Long lastWarningNanos = lastWarningNanosByServerName.get(name);
       if (lastWarningNanos == null || nowNanos - lastWarningNanos >= WARNING_INTERVAL.toNanos()) {
         lastWarningNanosByServerName.put(name, nowNanos);
+        if (isForEarlierDisks) {
+          LOGGER.warn(
+              "waiting for an earlier disk of file server {}, which holds fileId={}. Restart it on that disk",
+              name,
+              fileId);
+          continue;
+        }
         LOGGER.warn(
             "waiting for file server {}, which {}. Start it, or follow its /health/ready if it runs."
                 + " Only if its disk is lost, start it with an empty data"
@@ -102,12 +119,23 @@ final class AwaitedServers {
     waitsByFileId.remove(fileId);
   }
 
-  /** Returns the names of the awaited servers, sorted. */
+  /** Returns the names of the awaited absent servers, sorted. */
   Set<String> getServerNames() {
+    return collectServerNames(/* isForEarlierDisks= */ false);
+  }
+
+  /** Returns the names of the servers whose earlier disks are awaited, sorted. */
+  Set<String> getDiskServerNames() {
+    return collectServerNames(/* isForEarlierDisks= */ true);
+  }
+
+  private Set<String> collectServerNames(boolean isForEarlierDisks) {
     long nowNanos = loop.getMonotonicNanos();
     waitsByFileId.values().removeIf(it -> nowNanos - it.lastAttemptNanos() > WAIT_EXPIRY.toNanos());
     var names = new TreeSet<String>();
-    waitsByFileId.values().forEach(wait -> names.addAll(wait.serverNames()));
+    waitsByFileId.values().stream()
+        .filter(wait -> wait.isForEarlierDisks() == isForEarlierDisks)
+        .forEach(wait -> names.addAll(wait.serverNames()));
     return names;
   }
 }

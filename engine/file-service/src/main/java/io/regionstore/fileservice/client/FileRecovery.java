@@ -6,6 +6,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.UnknownLengthException;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.catalog.Versioned;
@@ -29,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -203,16 +205,31 @@ final class FileRecovery {
       if (length.isPresent()) {
         return length.getAsLong();
       }
-      awaitedServers.recordWait(fileId, decision.findAbsentServerNames());
+      recordWait(decision.findAbsentServerNames());
       List<String> unreliableNames =
           responses.stream()
               .filter(response -> !response.isIntact() || !response.isCurrent())
               .map(response -> response.location().getServerName())
               .toList();
-      throw new StoreException(
-          ErrorCode.UNAVAILABLE,
+      String message =
           "cannot seal fileId=%d: it needs the file servers %s; damaged, empty or old: %s; counted as lost: %s"
-              .formatted(fileId, failures, unreliableNames, lostServerNames));
+              .formatted(fileId, failures, unreliableNames, lostServerNames);
+      throw failures.isEmpty()
+          ? new UnknownLengthException(message)
+          : new StoreException(ErrorCode.UNAVAILABLE, message);
+    }
+
+    private void recordWait(Set<String> absentNames) {
+      if (absentNames.isEmpty()) {
+        awaitedServers.recordWaitForEarlierDisks(
+            fileId,
+            responses.stream()
+                .filter(response -> !response.isCurrent())
+                .map(response -> response.location().getServerName())
+                .collect(Collectors.toCollection(TreeSet::new)));
+      } else {
+        awaitedServers.recordWait(fileId, absentNames);
+      }
     }
 
     /** Returns the sealed record once two servers hold the first {@code length} bytes. */

@@ -19,6 +19,7 @@ import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.server.FinalLengthRecorder;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
+import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.Environment;
@@ -263,6 +264,13 @@ public final class FileServiceClient implements FileService {
   public Set<String> getAwaitedServerNames() {
     var names = new TreeSet<>(awaitedServers.getServerNames());
     names.addAll(metadataWaits.getServerNames());
+    return names;
+  }
+
+  @Override
+  public Set<String> getAwaitedDiskServerNames() {
+    var names = new TreeSet<>(awaitedServers.getDiskServerNames());
+    names.addAll(metadataWaits.getDiskServerNames());
     return names;
   }
 
@@ -551,9 +559,30 @@ public final class FileServiceClient implements FileService {
           if (failure == null) {
             metadataWaits.endWait(range.fileId());
           } else {
-            metadataWaits.recordWaitForAbsentServers(range.fileId(), directory.getServers(file));
+            recordFailedRead(range.fileId(), file);
           }
         });
+  }
+
+  private void recordFailedRead(long fileId, FileRecord file) {
+    List<RemoteServer> servers = directory.getServers(file);
+    Set<String> replacedDiskServerNames =
+        file.getReplicasList().stream()
+            .filter(
+                replica ->
+                    directory
+                        .getServer(replica.getServerName())
+                        .getStatus()
+                        .filter(status -> !FileRecords.isCurrent(replica, status))
+                        .isPresent())
+            .map(ReplicaLocation::getServerName)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (replacedDiskServerNames.size() >= FileRecords.WRITE_QUORUM
+        && servers.stream().allMatch(RemoteServer::isOperational)) {
+      metadataWaits.recordWaitForEarlierDisks(fileId, replacedDiskServerNames);
+    } else {
+      metadataWaits.recordWaitForAbsentServers(fileId, servers);
+    }
   }
 
   private CompletableFuture<byte[]> readInPieces(

@@ -76,7 +76,8 @@ final class HeartbeatSender {
             .setUnreadyReason(NodeWaits.findUnreadyReason(service).orElse(""))
             .setHasInvalidCertificate(service.hasInvalidCertificate())
             .setHasUnreachableRegions(service.hasUnreachableRegions())
-            .addAllAwaitedNodeNames(service.getAwaitedNodeNames());
+            .addAllAwaitedNodeNames(service.getAwaitedNodeNames())
+            .addAllAwaitedDiskServerNames(service.getAwaitedDiskServerNames());
     policyVersion.get().ifPresent(heartbeat::setPolicyVersion);
     if (!heartbeat.build().equals(lastHeartbeat)
         || loop.getMonotonicNanos() - lastSendNanos >= HEARTBEAT_INTERVAL.toNanos()) {

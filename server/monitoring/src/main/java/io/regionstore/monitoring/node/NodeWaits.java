@@ -23,7 +23,7 @@ public final class NodeWaits {
   public static Optional<String> findUnreadyReason(Service service) {
     Collection<String> awaitedNames = service.getAwaitedNodeNames();
     return awaitedNames.isEmpty()
-        ? service.findUnreadyReason()
+        ? service.findUnreadyReason().map(reason -> appendAwaitedDisks(reason, service))
         : Optional.of(
             awaitedNames.stream()
                 .map(name -> "it waits for %s. %s".formatted(name, describeRemedies(name)))
@@ -61,8 +61,29 @@ public final class NodeWaits {
     liveness.getAwaitedNodes().values().stream()
         .filter(node -> !liveness.isReady(node.getName()))
         .forEach(node -> descriptions.add(describeWait(node, liveness)));
+    List<String> diskServerNames =
+        liveness.heartbeatsByName().values().stream()
+            .flatMap(heartbeat -> heartbeat.getAwaitedDiskServerNamesList().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    if (!diskServerNames.isEmpty()) {
+      descriptions.add(describeAwaitedDisks(diskServerNames));
+    }
     descriptions.addAll(describeInvalidCertificates(liveness));
     return descriptions;
+  }
+
+  /** Such a wait never ends if the disks are lost, so it makes no active master unready. */
+  private static String appendAwaitedDisks(String reason, Service service) {
+    Collection<String> serverNames = service.getAwaitedDiskServerNames();
+    return serverNames.isEmpty() ? reason : reason + "; " + describeAwaitedDisks(serverNames);
+  }
+
+  private static String describeAwaitedDisks(Collection<String> serverNames) {
+    return ("the cluster waits for an earlier disk of the file servers %s, which run on other disks now."
+            + " Restart one of them on the directories that it ran on before. If those are all lost, restore a backup")
+        .formatted(serverNames);
   }
 
   private static String describeLostQuorum(Liveness liveness, List<NodeRecord> records) {

@@ -65,7 +65,7 @@ abstract class NodeClusterFixture {
 
   final Simulation simulation = new Simulation(1);
   final Map<String, SimulatedProcess> processesByName = new HashMap<>();
-  private final Map<String, SimulatedDisk> disksByName = new HashMap<>();
+  final Map<String, SimulatedDisk> disksByName = new HashMap<>();
   final Map<String, Master> mastersByName = new HashMap<>();
   final Map<String, ClusterHistory> historiesByName = new HashMap<>();
   final Map<String, Long> policyVersionsByName = new HashMap<>();
