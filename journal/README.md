@@ -153,6 +153,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [One coordinator on another cluster's directory stops the healthy ones for good](foreign-directory-stops-healthy-coordinators.md)
 - [A loaded server was evicted and fenced as stalled](loaded-server-is-fenced-as-stalled.md)
 - [The results of appends stayed on disk in an idle region](append-results-stay-on-disk.md)
+- [File servers returned from their mount points to old disks unchecked](file-servers-return-to-old-disks-unchecked.md)
 - [File servers mixed their disks with the mount points beneath them](file-servers-write-to-the-wrong-mount.md)
 - [One completely full file server kept every master from becoming active](full-file-server-cannot-be-fenced.md)
 - [With full file servers, reads, `check` and `table drop --purge` hung](full-file-servers-stop-reads-and-purge.md)
