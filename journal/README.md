@@ -177,6 +177,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A put whose key started with `-h` exited with 0 and wrote nothing](key-is-taken-for-help-option.md)
 - [A flush commit over 64 MiB ended the term of every master](large-commit-ends-master-terms.md)
 - [A legal large row cannot be read again, or updated](large-row-cannot-be-read-again.md)
+- [Large rows exhaust the heap of a region server with several shards](large-rows-on-many-shards.md)
 - [An Error from a failure listener hangs a bulk writer's close](listener-error-hangs-bulk-writer.md)
 - [With long keys, a compaction exhausts the heap of every region server](long-keys-exhaust-heap-in-compaction.md)
 - [A long error message turned NOT_FOUND or INVALID_ARGUMENT into INTERNAL](long-status-message-becomes-internal.md)
