@@ -27,8 +27,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Takes the processes from the registry, and their policy versions from their heartbeats. A process
- * without a heartbeat may be paused, so it counts until its port refuses connections or it is
- * declared lost. That also holds if another process has taken its name.
+ * without a heartbeat may be paused, so it counts until its port refuses connections, another
+ * process registers at its address, or it is declared lost. That also holds if another process has
+ * taken its name.
  */
 public final class NodePolicyEnforcers implements PolicyEnforcers {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -171,7 +172,7 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
           heartbeat.hasPolicyVersion() && heartbeat.getPolicyVersion() >= policyVersion);
     }
     // A record without an address is that of a process that has never registered.
-    if (record.getIsDeclaredLost() || node.getAddress().isEmpty()) {
+    if (record.getIsDeclaredLost() || record.getIsStopped() || node.getAddress().isEmpty()) {
       return completedFuture(true);
     }
     return liveness.isComplete() ? probeIsStopped(node) : completedFuture(false);

@@ -44,7 +44,15 @@ final class NodeRecordSet {
         findRecord(identity).toBuilder()
             .setIsPolicyEnforcer(true)
             .setDeploymentId(deploymentId)
-            .clearIsDeclaredLost());
+            .clearIsDeclaredLost()
+            .clearIsStopped());
+    // The process binds its port before it registers, so that port's earlier owners have exited.
+    displacedRecordsByIdentity.keySet().removeIf(other -> hasSamePort(other, identity));
+    currentRecordsByName.replaceAll(
+        (_, record) ->
+            !record.getIdentity().equals(identity) && hasSamePort(record.getIdentity(), identity)
+                ? record.toBuilder().setIsStopped(true).build()
+                : record);
     // The registry of a copy of the cluster names the original's processes.
     displacedRecordsByIdentity
         .values()
@@ -56,15 +64,27 @@ final class NodeRecordSet {
     }
   }
 
+  /** Whether a registration has ended the record of {@code identity}, or would have ended one. */
+  boolean isSuperseded(NodeIdentity identity) {
+    NodeRecord record = findRecord(identity);
+    return record.getIsStopped()
+        || (!record.hasIsPolicyEnforcer()
+            && listRecords().stream()
+                .filter(NodeRecord::getIsPolicyEnforcer)
+                .map(NodeRecord::getIdentity)
+                .anyMatch(other -> hasSamePort(identity, other) || isPredecessor(identity, other)));
+  }
+
   /** The current process of a name stays current while it runs, so that the records are stable. */
   void applyHeartbeats(Liveness liveness) {
     for (NodeHeartbeat heartbeat : liveness.heartbeatsByIdentity().values()) {
       NodeIdentity identity = heartbeat.getIdentity();
       NodeRecord.Builder record =
-          findRecord(identity).toBuilder().clearDownSinceMicros().clearIsDeclaredLost();
-      if (heartbeat.hasPolicyVersion()) {
-        record.setIsPolicyEnforcer(true);
-      }
+          findRecord(identity).toBuilder()
+              .clearDownSinceMicros()
+              .clearIsDeclaredLost()
+              .clearIsStopped();
+      record.setIsPolicyEnforcer(record.getIsPolicyEnforcer() || heartbeat.hasPolicyVersion());
       NodeRecord current = currentRecordsByName.get(identity.getName());
       if (current == null
           || current.getIdentity().equals(identity)
@@ -99,8 +119,7 @@ final class NodeRecordSet {
         currentRecordsByName.put(identity.getName(), record.clearIsDisplaced().build());
     if (previous != null
         && !previous.getIdentity().equals(identity)
-        && previous.getIsPolicyEnforcer()
-        && !previous.getIsDeclaredLost()) {
+        && mayEnforcePolicy(previous)) {
       putRecord(previous.toBuilder().setIsDisplaced(true).build());
     }
   }
@@ -111,6 +130,24 @@ final class NodeRecordSet {
     } else {
       currentRecordsByName.put(record.getIdentity().getName(), record);
     }
+  }
+
+  private static boolean mayEnforcePolicy(NodeRecord record) {
+    return (record.getIsPolicyEnforcer() || !record.hasIsPolicyEnforcer())
+        && !record.getIdentity().getAddress().isEmpty()
+        && !record.getIsDeclaredLost()
+        && !record.getIsStopped();
+  }
+
+  /**
+   * A loopback address in a record of 0.2.0 has no scope. If other machines may have that address
+   * too, only the name identifies the machine.
+   */
+  private static boolean hasSamePort(NodeIdentity other, NodeIdentity identity) {
+    return other.getAddress().equals(identity.getAddress())
+        && (other.getLoopbackScope().isEmpty()
+            ? identity.getLoopbackHostName().isEmpty() || other.getName().equals(identity.getName())
+            : other.getLoopbackScope().equals(identity.getLoopbackScope()));
   }
 
   /** Whether {@code other} had the port of {@code identity}, or ran before its machine's boot. */

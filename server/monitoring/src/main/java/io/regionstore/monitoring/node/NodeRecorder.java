@@ -27,6 +27,7 @@ final class NodeRecorder {
   private final NodeRegistry registry;
   private final Master master;
   private final NodeEventDetector eventDetector;
+  private final StaleHeartbeatFilter heartbeatFilter = new StaleHeartbeatFilter();
 
   NodeRecorder(
       ProcessContext context, NodeRegistry registry, Master master, ClusterHistory history) {
@@ -70,7 +71,9 @@ final class NodeRecorder {
         .thenApply(
             liveness ->
                 applyLiveness(
-                    addClockVoters(records), liveness, context.environment().getWallClockMicros()))
+                    addClockVoters(records),
+                    heartbeatFilter.filterHeartbeats(records, liveness),
+                    context.environment().getWallClockMicros()))
         .thenApply(
             newRecords -> {
               List<NodeRecord> currentRecords = NodeRecordSet.filterCurrentRecords(newRecords);

@@ -191,7 +191,7 @@ abstract class NodeClusterFixture {
   }
 
   /** Represents a role that cannot run in a simulation. */
-  private final class IdleService implements Service {
+  final class IdleService implements Service {
     @Override
     public Optional<String> findUnreadyReason() {
       return hasQuorum ? Optional.empty() : Optional.of("it is in no quorum");

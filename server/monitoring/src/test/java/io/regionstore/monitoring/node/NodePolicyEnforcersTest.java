@@ -1,5 +1,6 @@
 package io.regionstore.monitoring.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,10 +15,13 @@ import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodePolicyEnforcersTest extends NodeClusterFixture {
   @Test
@@ -177,6 +181,94 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
     assertThat(copy.listRecords()).extracting(NodeRecord::getIdentity).containsExactly(identity);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForProcessOfEarlierReleaseWhoseNameIsTaken(boolean isHeartbeatFirst) {
+    NodeIdentity oldIdentity = createIdentity("gateway-1", "old-gateway");
+    SimulatedProcess oldGateway = simulation.startProcess("old-gateway");
+    storeRecordOfEarlierRelease(oldIdentity);
+    if (isHeartbeatFirst) {
+      startNode("gateway-1");
+      runForSeconds(5);
+    }
+    registerProcess("registrar", createIdentity("gateway-1", "gateway-1"));
+    if (!isHeartbeatFirst) {
+      startNode("gateway-1");
+    }
+    processesByName.keySet().forEach(name -> policyVersionsByName.put(name, 1L));
+
+    assertThatThrownBy(() -> awaitVersion(1))
+        .hasMessageContaining("[gateway-1@" + oldIdentity.getAddress() + "]");
+
+    oldGateway.kill();
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "host"})
+  void ignoresLoopbackProcessOfEarlierReleaseAfterUpgradeAtItsAddress(String hostName) {
+    storeRecordOfEarlierRelease(createIdentity("gateway-1", "gateway-1"));
+
+    startLoopbackGateway("gateway-1", hostName, "1 net");
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, gateway-1", "5, gateway-1", "0, gateway-3", "5, gateway-3"})
+  void ignoresStoppedProcessesWhoseAddressesAreTaken(int downtimeSeconds, String secondName) {
+    startRegisteredGateway("gateway-1", "gateway-1");
+    startRegisteredGateway("gateway-2", "gateway-2");
+    runForSeconds(5);
+    killNode("gateway-1");
+    killNode("gateway-2");
+    runForSeconds(downtimeSeconds);
+
+    startRegisteredGateway("gateway-1", "gateway-2");
+    startRegisteredGateway("gateway-2", secondName);
+    runForSeconds(10);
+    processesByName.keySet().forEach(name -> policyVersionsByName.put(name, 1L));
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @Test
+  void waitsForProcessThatReturnsToItsAddress() {
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+    simulation.startProcess("gateway-1");
+    registerProcess("first", createIdentity("gateway-1", "gateway-1"));
+    registerProcess("second", createIdentity("gateway-2", "gateway-1"));
+    registerProcess("third", createIdentity("gateway-1", "gateway-1"));
+
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
+  }
+
+  @Test
+  void ignoresStaleHeartbeatOfRestartedLoopbackGateway() {
+    SimulatedProcess predecessor = startLoopbackGateway("predecessor", "host", "1 net");
+    runForSeconds(5);
+    processesByName.get("coordinator-1").pause();
+    runForSeconds(2);
+    predecessor.kill();
+    startLoopbackGateway("successor", "host", "1 other-net");
+    runForSeconds(5);
+    processesByName.get("coordinator-1").resume();
+    runForSeconds(10);
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @Test
+  void waitsForLoopbackGatewayThatRanAfterRegistrationOfItsDuplicate() {
+    SimulatedProcess first = startLoopbackGateway("first", "host", "1 net");
+    startLoopbackGateway("second", "host", "2 net");
+    runForSeconds(5);
+    first.pause();
+    runForSeconds(10);
+
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1@");
+  }
+
   /** The second machine's registration equals that of the first after a reboot. */
   @Test
   @Tag("expected-failure")
@@ -202,9 +294,50 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
         .build();
   }
 
+  private void storeRecordOfEarlierRelease(NodeIdentity identity) {
+    var registry =
+        new NodeRegistry(simulation.startProcess("old-master").getContext().coordinationStore());
+    NodeRecord record = NodeRecord.newBuilder().setIdentity(identity).build();
+    await(
+        registry.updateRecords(
+            records ->
+                completedFuture(Stream.concat(records.stream(), Stream.of(record)).toList())));
+  }
+
+  private void startRegisteredGateway(String nodeName, String serverName) {
+    startNode(nodeName, serverName);
+    registerIdentity(
+        processesByName.get(nodeName).getContext(), createIdentity(serverName, nodeName));
+  }
+
+  /** Starts a process with the name and address of gateway-1. All processes enforce version 1. */
+  private SimulatedProcess startLoopbackGateway(String processName, String hostName, String scope) {
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+    NodeIdentity identity =
+        createIdentity("gateway-1", "gateway-1").toBuilder()
+            .setLoopbackHostName(hostName)
+            .setLoopbackScope(scope)
+            .build();
+    SimulatedProcess process = simulation.startProcess(processName);
+    ProcessContext context = process.getContext();
+    registerIdentity(context, identity);
+    NodeServices.startHeartbeats(
+        context.environment().getEventLoop(),
+        context.transport(),
+        identity,
+        new IdleService(),
+        () -> OptionalLong.of(1),
+        List.of(Simulation.getDefaultAddress("master-1")));
+    return process;
+  }
+
+  private void registerIdentity(ProcessContext context, NodeIdentity identity) {
+    var enforcers = new NodePolicyEnforcers(context, identity);
+    await(Futures.retry(context.environment(), Futures::isTransient, enforcers::registerProcess));
+  }
+
   private void registerProcess(String processName, NodeIdentity identity) {
-    ProcessContext context = simulation.startProcess(processName).getContext();
-    await(new NodePolicyEnforcers(context, identity).registerProcess());
+    registerIdentity(simulation.startProcess(processName).getContext(), identity);
   }
 
   private void awaitVersion(long policyVersion) {
