@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * Takes the processes from the registry, and their policy versions from their heartbeats. A process
@@ -36,6 +37,8 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_CONCURRENT_PROBES = 256;
+  private static final Pattern LOOPBACK_ADDRESS =
+      Pattern.compile("(127\\.[0-9.]+|localhost|\\[?::1]?):[0-9]+");
 
   private final ProcessContext context;
   private final EventLoop loop;
@@ -178,9 +181,19 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
     return liveness.isComplete() ? probeIsStopped(node) : completedFuture(false);
   }
 
+  /**
+   * A loopback address in a record of 0.2.0 has no scope. It is on this machine only if this
+   * process has a loopback address too, which places the coordinators here.
+   */
+  private boolean canProbeAddress(NodeIdentity node) {
+    return node.getLoopbackScope().isEmpty()
+        ? !identity.getLoopbackScope().isEmpty()
+            || !LOOPBACK_ADDRESS.matcher(node.getAddress()).matches()
+        : node.getLoopbackScope().equals(identity.getLoopbackScope());
+  }
+
   private CompletableFuture<Boolean> probeIsStopped(NodeIdentity node) {
-    if (!node.getLoopbackScope().isEmpty()
-        && !node.getLoopbackScope().equals(identity.getLoopbackScope())) {
+    if (!canProbeAddress(node)) {
       return completedFuture(false);
     }
     Address address = Address.parse(node.getAddress());

@@ -10,11 +10,14 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRole;
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -229,6 +232,20 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
     runForSeconds(10);
     processesByName.keySet().forEach(name -> policyVersionsByName.put(name, 1L));
 
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1:7440", "localhost:7440", "[::1]:7440"})
+  void waitsForLoopbackGatewayOfEarlierReleaseOnUnknownMachine(String address) {
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+    storeRecordOfEarlierRelease(
+        createIdentity("gateway-1", "gateway-1").toBuilder().setAddress(address).build());
+    simulation.startProcess("closed-port", Address.parse(address), new Settings(Map.of())).kill();
+
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
+
+    await(admin.declareNodeLost("gateway-1"));
     assertThatNoException().isThrownBy(() -> awaitVersion(1));
   }
 
