@@ -64,15 +64,16 @@ final class NodeRecordSet {
     }
   }
 
-  /** Whether a registration has ended the record of {@code identity}, or would have ended one. */
-  boolean isSuperseded(NodeIdentity identity) {
-    NodeRecord record = findRecord(identity);
+  /** Whether a registration has ended the record of {@code node}, or would have ended one. */
+  boolean isSuperseded(NodeIdentity node) {
+    NodeRecord record = findRecord(node);
     return record.getIsStopped()
         || (!record.hasIsPolicyEnforcer()
             && listRecords().stream()
                 .filter(NodeRecord::getIsPolicyEnforcer)
                 .map(NodeRecord::getIdentity)
-                .anyMatch(other -> hasSamePort(identity, other) || isPredecessor(identity, other)));
+                .anyMatch(
+                    successor -> hasSamePort(node, successor) || isPredecessor(node, successor)));
   }
 
   /** The current process of a name stays current while it runs, so that the records are stable. */
