@@ -16,3 +16,6 @@ A coordinator also never retires data whose cluster id differs from that in `gen
 
 **Tests.** `LateMountTest.changesNoDiskThatIsMountedAfterTheStart` and `ForeignDirectoryTest.retiresNoDataOfAnotherCluster` failed without their checks. The tester's script now reads 1,000 of 1,000 rows.
 In its rolling variant, the restarted coordinators stay unready until the last one has restarted, and all rows are read then.
+
+**The file `policy`.** An independent model tester then found that, with TLS, a `grant` still replaced this file on the real disk. `PolicyCopies` wrote by path without the check, and now runs it around each write and before each read.
+Such a coordinator confirms no change of rights. `PolicyCopiesTest.writesOnlyToDirectoryOfItsStart` failed without the check.

@@ -7,9 +7,11 @@ import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.DirectoryIdentity;
 import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +39,11 @@ final class PolicyCopies {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   private final Environment environment;
+  private final Path dataDirectory;
   private final Path file;
+
+  // Guarded by this.
+  private @Nullable DirectoryIdentity directoryIdentity;
 
   // Confined to the event loop.
   private CompletableFuture<?> lastWrite = Futures.completedVoid();
@@ -45,7 +51,10 @@ final class PolicyCopies {
 
   PolicyCopies(Environment environment, Path dataDirectory) {
     this.environment = environment;
+    this.dataDirectory = dataDirectory;
     this.file = dataDirectory.resolve(FILE_NAME);
+    Futures.logFailure(
+        DiskTasks.runOnDisk(environment, this::checkDirectory), "identifying " + dataDirectory);
   }
 
   /**
@@ -77,7 +86,12 @@ final class PolicyCopies {
     if (lastWrite.isDone() && !current.equals(durablePolicy)) {
       lastWrite =
           DiskTasks.runOnDisk(
-                  environment, () -> DurableFiles.replaceFile(file, current.policy().toByteArray()))
+                  environment,
+                  () -> {
+                    checkDirectory();
+                    DurableFiles.replaceFile(file, current.policy().toByteArray());
+                    checkDirectory();
+                  })
               .thenRun(() -> durablePolicy = current);
       Futures.logFailure(lastWrite, "writing " + file);
     }
@@ -90,6 +104,19 @@ final class PolicyCopies {
 
   CompletableFuture<Policy> readCopy() {
     return DiskTasks.supplyOnDisk(
-        environment, () -> Policies.decodePolicy(Files.readAllBytes(file)));
+        environment,
+        () -> {
+          checkDirectory();
+          return Policies.decodePolicy(Files.readAllBytes(file));
+        });
+  }
+
+  /** Throws if a mount has replaced the directory that the first call found. Blocks. */
+  private synchronized void checkDirectory() throws IOException {
+    if (directoryIdentity == null) {
+      DurableFiles.createDirectories(dataDirectory);
+      directoryIdentity = DirectoryIdentity.readIdentity(dataDirectory);
+    }
+    directoryIdentity.checkDirectory("coordinator");
   }
 }
