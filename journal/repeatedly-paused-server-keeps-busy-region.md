@@ -21,3 +21,10 @@ Garbage collections and a lack of CPUs still count as load.
 
 `BalancerTest.fencesOnlyLoadedServerIfItsPausesAreExternal` and two cases of `ServerWeightTest.fallsForRepeatedlyPausedShardBesideIdleShards` failed without the fix.
 With the tester's script, the p90 returned to 2 ms or less within 10 s. The concurrent appends that had caused false deaths caused no death or demotion on two CPUs.
+
+## Pauses under 100 ms
+
+This case is open. An independent model tester paused the owner for 65 ms of every 90. No region moved in three runs, and the p90 rose from 3 ms to about 70 ms in two and to over 3 s in one.
+The meter sleeps 50 ms and ignores delays under 50 ms, so it sees none of those pauses. `ExternalPauseMeterTest.countsPausesOf65MillisInEvery90` is expected to fail.
+
+No fix was tried. A shorter sleep would still miss pauses under 50 ms. It would also count more of a loaded process's waits for a safepoint, which could get that process fenced.

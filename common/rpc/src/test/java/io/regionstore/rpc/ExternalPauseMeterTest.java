@@ -1,8 +1,10 @@
 package io.regionstore.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +26,25 @@ class ExternalPauseMeterTest {
     }
 
     assertThat(meter.getPauseNanos()).isEqualTo(2 * expectedPauseMillis * NANOS_PER_MILLI);
+  }
+
+  /** See journal/repeatedly-paused-server-keeps-busy-region.md. */
+  @Test
+  @Tag("expected-failure")
+  void countsPausesOf65MillisInEvery90() {
+    long pauseNanos = 65 * NANOS_PER_MILLI;
+    long periodNanos = 90 * NANOS_PER_MILLI;
+    long nowNanos = 0;
+    while (nowNanos < 100 * periodNanos) {
+      long phaseNanos = (nowNanos + INTERVAL_NANOS) % periodNanos;
+      long elapsedNanos = INTERVAL_NANOS + Math.max(0, pauseNanos - phaseNanos);
+      meter.recordSample(elapsedNanos, OptionalLong.of(0));
+      nowNanos += elapsedNanos;
+    }
+    double pauseShare = (double) meter.getPauseNanos() / nowNanos;
+
+    assertThatThrownBy(() -> assertThat(pauseShare).isGreaterThan(0.25))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
