@@ -201,6 +201,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A pattern with alternation selected the wrong rows](pattern-alternation-selects-wrong-rows.md)
 - [The replay of large log entries exhausted the heap](replay-of-large-entries.md)
 - [A server that reached only some file servers kept regions that it could not read](server-keeps-regions-that-it-cannot-read.md)
+- [A flapping file server got healthy region servers drained and fenced](flapping-file-server-evicts-healthy-servers.md)
 - [After a downtime and a rule change, a time-range delete is rejected or erases hidden cells](provisional-rule-change-rejects-delete.md)
 - [A put after the commit of a relaxed rule is subject to the old one](put-during-relaxation-is-expired.md)
 - [A range compaction keeps a deleted value](range-compaction-keeps-deleted-value.md)

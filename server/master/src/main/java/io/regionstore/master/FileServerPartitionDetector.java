@@ -72,8 +72,8 @@ final class FileServerPartitionDetector {
     // A starting server also reports 0. FailureDetector covers a log without any file server.
     List<ServerSession> partitionedServers =
         servers.stream()
-            .filter(it -> it.operationalFileServerCount > 0)
-            .filter(it -> it.operationalFileServerCount <= maxPartitionedCount)
+            .filter(it -> it.operationalFileServers.getLastCount() > 0)
+            .filter(it -> it.operationalFileServers.getLastCount() <= maxPartitionedCount)
             .toList();
     Duration fenceTimeout = PARTITION_TIMEOUT.plus(reportInterval);
     // Until all processes have noticed an outage of file servers, their counts differ.
@@ -92,20 +92,24 @@ final class FileServerPartitionDetector {
     return canFence ? serverIds : List.of();
   }
 
-  /** Returns the most file servers that half of the other processes reach, or 0. */
+  /**
+   * Returns the most file servers that half of the other processes reach without interruption, or
+   * 0. Their last counts differ at random while a file server flaps, since each probes at its own
+   * time.
+   */
   private static int computeCommonCount(
       List<ServerSession> servers,
       List<ServerSession> healthyServers,
       List<RemoteServer> knownFileServers) {
     return healthyServers.stream()
-        .map(server -> server.operationalFileServerCount)
+        .map(server -> server.operationalFileServers.getStableCount())
         .distinct()
         .sorted(Comparator.reverseOrder())
         .filter(
             count -> {
               List<ServerSession> targets =
                   healthyServers.stream()
-                      .filter(it -> it.operationalFileServerCount >= count)
+                      .filter(it -> it.operationalFileServers.getStableCount() >= count)
                       .toList();
               return !ConnectivityDetector.isMinority(targets, servers)
                   && InvalidCertificateDetector.canTakeOver(targets, knownFileServers);

@@ -564,7 +564,8 @@ final class ServerMonitor {
               response.getRegionsList(), (nowNanos - session.lastReportNanos) / 1e9);
       session.lastReportNanos = nowNanos;
       session.liveFileServerCount = response.getLiveFileServerCount();
-      session.operationalFileServerCount = response.getOperationalFileServerCount();
+      session.operationalFileServers.recordCount(
+          response.getOperationalFileServerCount(), nowNanos);
       session.splits = response.getSplitsList();
       session.requests = response.getRequests();
       session.latency.recordReport(session.requests);

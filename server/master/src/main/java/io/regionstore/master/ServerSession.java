@@ -19,6 +19,7 @@ final class ServerSession {
   final PendingFutures pendingCalls = new PendingFutures();
 
   final LatencyTracker latency = new LatencyTracker();
+  final FileServerCountTracker operationalFileServers = new FileServerCountTracker();
 
   /** A slow server keeps it in its next session. */
   ServerWeight weight = new ServerWeight();
@@ -35,7 +36,6 @@ final class ServerSession {
   boolean isDisconnected;
   boolean hasInvalidCertificate;
   int liveFileServerCount;
-  int operationalFileServerCount;
 
   /** From the last heartbeat response. */
   long memtableBytes;

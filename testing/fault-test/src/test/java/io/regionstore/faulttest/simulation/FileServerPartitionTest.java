@@ -2,6 +2,7 @@ package io.regionstore.faulttest.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
@@ -9,6 +10,7 @@ import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,6 +119,66 @@ class FileServerPartitionTest {
     }
 
     assertThat(script.findOwner("a")).isNotEqualTo(owner);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "1, 2"})
+  void keepsRegionsWhileFileServersFlap(int killedCount, int flappingCount) {
+    startCluster(/* fileServerCount= */ 8);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    // In one failure domain, they cannot hold two replicas of a log, which would stall it.
+    for (Node fileServer : fileServers.subList(0, flappingCount)) {
+      fileServer.overrideSetting(FileServiceSettings.FAILURE_DOMAIN, "rack-1");
+      restartNode(fileServer);
+    }
+    // Servers that start together also probe together.
+    List<Node> regionServers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    regionServers.forEach(this::restartNode);
+    for (Node server : regionServers) {
+      script.splitAt(server.getName());
+      script.moveRegion(server.getName(), server);
+    }
+    fileServers.subList(8 - killedCount, 8).forEach(it -> it.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(20));
+    List<Long> epochs = script.listRegions().stream().map(it -> it.epoch()).toList();
+
+    pauseRepeatedly(fileServers.subList(0, flappingCount), /* cycleCount= */ 300);
+
+    assertThat(script.listRegions()).map(it -> it.epoch()).isEqualTo(epochs);
+  }
+
+  @Test
+  void reassignsRegionsOfPartitionedServerWhileFileServerFlaps() {
+    startCluster(/* fileServerCount= */ 8);
+    Node owner = script.findOwner("a");
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    pauseRepeatedly(fileServers.subList(7, 8), /* cycleCount= */ 10);
+
+    for (Node fileServer : fileServers.subList(0, 3)) {
+      script.simulation.getNetwork().partition(owner.getAddress(), fileServer.getAddress());
+      pauseRepeatedly(fileServers.subList(7, 8), /* cycleCount= */ 4);
+    }
+    pauseRepeatedly(fileServers.subList(7, 8), /* cycleCount= */ 5);
+
+    assertThat(script.findOwner("a")).isNotEqualTo(owner);
+    assertThat(script.get("a")).contains("value");
+  }
+
+  private void restartNode(Node node) {
+    node.getProcess().kill();
+    node.start();
+    script.simulation.runFor(Duration.ofMillis(10_700));
+  }
+
+  /** Each pause exceeds the probe timeout, so a probe's result depends on its start time. */
+  private void pauseRepeatedly(List<Node> nodes, int cycleCount) {
+    var random = new Random(1);
+    for (int cycle = 0; cycle < cycleCount; cycle++) {
+      nodes.forEach(node -> node.getProcess().pause());
+      script.simulation.runFor(Duration.ofMillis(random.nextInt(1_600, 2_000)));
+      nodes.forEach(node -> node.getProcess().resume());
+      script.simulation.runFor(Duration.ofMillis(300));
+    }
   }
 
   private void partitionNodes(List<Node> nodes) {
