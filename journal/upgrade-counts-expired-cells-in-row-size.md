@@ -12,6 +12,9 @@ A stored cell does not show who chose its timestamp. So `TimestampTracker` keeps
 
 The cost is one more pass over each entry's mutations in the memtable. Throughput was not measured.
 
+The first version also read the monotonic clock a second time for each row. `HeavyWorkTest.servesSmallWritesBesideABackfill`, which charges time per clock read, then counted 3 small writes and requires over 8.
+A bisection first failed on stale generated sources, and the pause meter was wrongly suspected. The tracker now uses the reading from which the timestamp was assigned.
+
 ## What remains
 
 Other expired cells still count: those that precede a restart, move or merge, or an explicit timestamp or increment in their region.

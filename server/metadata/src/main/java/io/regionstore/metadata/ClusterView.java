@@ -23,6 +23,11 @@ public interface ClusterView {
 
   ClusterTimes getClusterTimes();
 
+  /** Returns cluster time minus the event loop's monotonic clock, without reading a clock. */
+  default long getTimeOffsetMicros() {
+    return 0;
+  }
+
   /** Returns the restriction in the master's last heartbeat. */
   default GrowthRestriction getGrowthRestriction() {
     return GrowthRestriction.NO_RESTRICTION;

@@ -40,6 +40,11 @@ final class ClockReplica {
     return offsetMicros == NO_OFFSET ? 0 : getMonotonicMicros() + offsetMicros;
   }
 
+  /** Returns the offset from the monotonic clock, or 0 until a heartbeat has carried a time. */
+  long getOffsetMicros() {
+    return offsetMicros == NO_OFFSET ? 0 : offsetMicros;
+  }
+
   /**
    * Returns how far an assigned timestamp can be behind. After a confirmed time, only a step back
    * raises it.

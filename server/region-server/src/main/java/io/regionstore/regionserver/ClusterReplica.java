@@ -163,6 +163,11 @@ final class ClusterReplica implements ClusterView {
   }
 
   @Override
+  public long getTimeOffsetMicros() {
+    return clock.getOffsetMicros();
+  }
+
+  @Override
   public GrowthRestriction getGrowthRestriction() {
     return growthRestriction;
   }

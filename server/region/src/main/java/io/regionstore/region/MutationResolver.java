@@ -83,7 +83,8 @@ final class MutationResolver {
           && mutations.getTimestampMicros() == PackedMutations.SERVER_TIMESTAMP) {
         if (assignedTimestampMicros == PackedMutations.SERVER_TIMESTAMP) {
           assignedTimestampMicros = host.timestamps().assignTimestampMicros(schema);
-          timestampTracker.recordAssignedTimestamp(assignedTimestampMicros, getMonotonicMicros());
+          timestampTracker.recordAssignedTimestamp(
+              assignedTimestampMicros, host.timestamps().getLastAssignmentMonotonicMicros());
         }
         mutations.setTimestampMicros(assignedTimestampMicros);
       } else if (mutations.getType() == MutationType.SET_CELL) {
@@ -136,7 +137,7 @@ final class MutationResolver {
                   selectRewriteSchema(schema, times),
                   times,
                   timestampTracker.computeAssignedTimestamps(
-                      times.nowMicros(), getMonotonicMicros()),
+                      times.nowMicros(), host.timestamps().getMonotonicMicros(times)),
                   context);
       if (wholeRow != null) {
         replaceMutations(output, wholeRow);
@@ -147,10 +148,6 @@ final class MutationResolver {
   /** Returns whether the last entry was large, or needed a read of its row. */
   boolean wasEntryCostly() {
     return wasEntryCostly;
-  }
-
-  private long getMonotonicMicros() {
-    return host.environment().getEventLoop().getMonotonicNanos() / 1_000;
   }
 
   private static boolean isDuplicate(RowEntryCursor entry, Region region, ReadContext context) {

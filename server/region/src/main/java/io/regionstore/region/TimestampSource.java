@@ -31,6 +31,7 @@ final class TimestampSource {
 
   private final ClusterView cluster;
   private final Map<Long, Sequence> sequencesByTableId = new HashMap<>();
+  private long lastAssignmentMonotonicMicros;
 
   TimestampSource(ClusterView cluster) {
     this.cluster = cluster;
@@ -58,6 +59,7 @@ final class TimestampSource {
     }
     // A pending step back would make the cell expire early once the clocks are corrected.
     ClusterTimes times = cluster.getClusterTimes();
+    lastAssignmentMonotonicMicros = getMonotonicMicros(times);
     long nowMicros =
         exceedsLagLimit(schema, times.latestMicros() - times.getLaterTimeMicros())
             ? times.latestMicros()
@@ -78,6 +80,18 @@ final class TimestampSource {
    */
   static long getExcessMicros(TableSchema schema, long timestampMicros) {
     return schema.getHasMillisecondTimestamps() ? timestampMicros % 1000 : 0;
+  }
+
+  /** Returns the monotonic clock at the last {@link #assignTimestampMicros}. */
+  long getLastAssignmentMonotonicMicros() {
+    return lastAssignmentMonotonicMicros;
+  }
+
+  /**
+   * Returns the monotonic clock reading behind {@code times}, which must be of the current task.
+   */
+  long getMonotonicMicros(ClusterTimes times) {
+    return times.nowMicros() - cluster.getTimeOffsetMicros();
   }
 
   long getLastTimestampMicros(long tableId) {
