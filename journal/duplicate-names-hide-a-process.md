@@ -27,6 +27,7 @@ A displaced record must not block changes forever. It ends in these cases:
 
 **Limit.** Two gateways with the same name, loopback address and host name count as one if the first is unresponsive when the second starts, or within about 3 s of that. That equals a reboot, or a restart in a new network namespace.
 `waitsForLoopbackAddressOfAnotherMachineWithEqualHostName` is its expected failure.
+Two gateways of 0.2.0 with the same name and loopback address have one record, whatever their host names. That matters only if an upgrade has left both running.
 
 **Tests.** `NodePolicyEnforcersTest`. `waitsForUnconfirmedProcessWithNameOfAnother` was an expected failure. On real processes, the tester's script passes.
 So do paused duplicates of a master and a region server, moves of a region server and a file server, and a copy beside its original.
