@@ -45,7 +45,7 @@ final class ClientContext {
     this.environment = environment;
     this.loop = environment.getEventLoop();
     this.random = environment.getRandom();
-    this.transport = new ClusterTransport(transport);
+    this.transport = new ClusterTransport(transport, options.seeds()::contains);
     this.options = options;
     this.timing = new RetryTiming(loop, random);
     this.operationIds = new OperationIdGenerator(loop, random);

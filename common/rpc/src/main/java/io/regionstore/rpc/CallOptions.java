@@ -15,6 +15,14 @@ import java.time.Duration;
 public record CallOptions(
     long clusterId, boolean hasStrictTimeout, Duration maxExtension, Duration transitAllowance) {
   public static final long NO_CLUSTER_ID = 0;
+
+  /** Marks a call for a cluster of release 0.2.0 or earlier. Later servers reject it. */
+  public static final long OLD_RELEASE_CLUSTER_ID = -1;
+
   public static final CallOptions DEFAULT =
       new CallOptions(NO_CLUSTER_ID, /* hasStrictTimeout= */ false, Duration.ZERO, Duration.ZERO);
+
+  boolean requiresClusterIdCheck() {
+    return clusterId != NO_CLUSTER_ID && clusterId != OLD_RELEASE_CLUSTER_ID;
+  }
 }

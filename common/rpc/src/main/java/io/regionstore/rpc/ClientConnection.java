@@ -378,13 +378,13 @@ final class ClientConnection extends Connection {
     List<PendingCall<?>> calls = removeAllCalls();
     close(reason);
     for (PendingCall<?> call : calls) {
-      boolean isUnsent = call.method().options().clusterId() != CallOptions.NO_CLUSTER_ID;
+      boolean isUnsent = call.method().options().requiresClusterIdCheck();
       failCall(call, isUnsent ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN, reason);
     }
   }
 
   private void writeOptions(CallOptions options) {
-    if (mayIgnoreClusterId && options.clusterId() != CallOptions.NO_CLUSTER_ID) {
+    if (mayIgnoreClusterId && options.requiresClusterIdCheck()) {
       deferCallsUntilReleaseIsKnown();
     }
     if (options.clusterId() != sentClusterId) {

@@ -5,6 +5,7 @@ import io.regionstore.runtime.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * A transport that belongs to one cluster. Once it has the cluster's id, it sends the id with every
@@ -12,10 +13,20 @@ import java.util.function.Function;
  */
 public final class ClusterTransport implements Transport {
   private final Transport delegate;
+  private final Predicate<Address> isConfigured;
   private long clusterId = CallOptions.NO_CLUSTER_ID;
 
   public ClusterTransport(Transport delegate) {
+    this(delegate, address -> true);
+  }
+
+  /**
+   * An address that fails {@code isConfigured} comes from a response. If no response had a cluster
+   * id, they are of an old release, so a later release at that address is another cluster.
+   */
+  public ClusterTransport(Transport delegate, Predicate<Address> isConfigured) {
     this.delegate = delegate;
+    this.isConfigured = isConfigured;
   }
 
   public long getClusterId() {
@@ -37,8 +48,15 @@ public final class ClusterTransport implements Transport {
   @Override
   public <Q, R> CompletableFuture<R> call(
       Address address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    long expectedId =
+        hasClusterId() || isConfigured.test(address)
+            ? clusterId
+            : CallOptions.OLD_RELEASE_CLUSTER_ID;
     return delegate.call(
-        address, hasClusterId() ? method.withClusterId(clusterId) : method, request, timeout);
+        address,
+        expectedId == CallOptions.NO_CLUSTER_ID ? method : method.withClusterId(expectedId),
+        request,
+        timeout);
   }
 
   @Override
@@ -57,6 +75,11 @@ public final class ClusterTransport implements Transport {
   }
 
   private static void checkClusterId(long expectedId, long actualId) {
+    if (expectedId == CallOptions.OLD_RELEASE_CLUSTER_ID) {
+      throw new RpcException(
+          ErrorCode.UNAVAILABLE,
+          "the server belongs to another cluster: it runs a release after 0.2.0, and no seed of the caller has responded as such a release");
+    }
     if (expectedId != actualId
         && expectedId != CallOptions.NO_CLUSTER_ID
         && actualId != CallOptions.NO_CLUSTER_ID) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A socket sends the bytes of release 0.2.0. */
 @Timeout(60)
@@ -97,6 +98,21 @@ class ServerProtocolTest {
           .hasMessageContaining("runs release 0.2.0 or earlier")
           .extracting(StoreException::getCode)
           .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsCallForOldReleaseToOldRelease(boolean hasStrictTimeout) throws IOException {
+    RpcMethod<String, String> method =
+        hasStrictTimeout ? defineMethod(1).withStrictTimeout() : defineMethod(1);
+    try (var listener = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<String> call =
+          sendCall(method.withClusterId(CallOptions.OLD_RELEASE_CLUSTER_ID), "request");
+      try (Socket socket = listener.accept()) {
+        assertThat(serveAsOldRelease(socket, 1)).containsExactly("request");
+        assertThat(call.join()).isEqualTo("request");
+      }
     }
   }
 
