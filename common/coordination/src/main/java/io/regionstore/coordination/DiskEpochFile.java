@@ -320,7 +320,9 @@ final class DiskEpochFile {
       return Futures.completedVoid();
     }
     DiskTasks.DiskTask write =
-        () -> DurableFiles.replaceFile(directory.resolve(FILE_NAME), encodeRecord(newRecord));
+        () ->
+            DurableFiles.replaceFile(
+                directory.resolve(FILE_NAME), encodeRecord(newRecord), monitor::checkDirectory);
     return DiskTasks.runOnDisk(
             environment, () -> monitor.runOperation(DiskHook.Operation.WRITE, write))
         .thenRun(() -> record = newRecord);

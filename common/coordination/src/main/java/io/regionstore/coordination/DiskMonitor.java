@@ -54,8 +54,8 @@ final class DiskMonitor {
     var checkCount = new AtomicLong();
     pendingCheckCounts.add(checkCount);
     try {
-      hook.interceptOperation(operation);
       checkDirectory();
+      hook.interceptOperation(operation);
       task.run();
       // After a mount during the task, the directory that this member started on may lack the
       // write.

@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.zookeeper.server.ZooKeeperThread;
 import org.junit.jupiter.api.Test;
 
 /** A rename of a running member's data directory has the effect of a mount, and needs no root. */
@@ -17,26 +19,58 @@ class LateMountTest extends EnsembleFixture {
 
   @Test
   void changesNoDiskThatIsMountedAfterTheStart() throws IOException {
-    formEnsemble();
-    createRecord("/record");
-    assertRecovered("/record");
-    ensemble.stopMembers(0, 1, 2);
-    Map<Path, ByteBuffer> expectedContents = readAllFiles();
-    for (int index = 0; index < 3; index++) {
-      Files.move(ensemble.getDirectory(index), getSiblingPath(index, "disk"));
-    }
-    formEnsemble();
+    Map<Path, ByteBuffer> expectedContents = restartOnMountPoints();
 
     for (int index = 0; index < 3; index++) {
       exchangeDirectory(index, "mount-point", "disk");
     }
 
+    assertDisksAreUnchanged(expectedContents);
+  }
+
+  /** The file {@code generations} is the only one that no thread of ZooKeeper writes. */
+  @Test
+  void changesNoDiskThatIsMountedBetweenCheckAndWrite() throws IOException {
+    Map<Path, ByteBuffer> expectedContents = restartOnMountPoints();
+
+    for (int index : List.of(0, 1, 2)) {
+      ensemble.setDiskHook(
+          index,
+          _ -> {
+            if (!(Thread.currentThread() instanceof ZooKeeperThread)) {
+              ensemble.setDiskHook(index, DiskHook.NONE);
+              exchangeDirectory(index, "mount-point", "disk");
+            }
+          });
+    }
+
+    assertDisksAreUnchanged(expectedContents, DiskEpochFile.FILE_NAME + ".tmp");
+  }
+
+  /** Returns the contents of the unmounted disks, which have the record {@code /record}. */
+  private Map<Path, ByteBuffer> restartOnMountPoints() throws IOException {
+    formEnsemble();
+    createRecord("/record");
+    assertRecovered("/record");
+    ensemble.stopMembers(0, 1, 2);
+    Map<Path, ByteBuffer> contentsByPath = readAllFiles();
+    for (int index = 0; index < 3; index++) {
+      Files.move(ensemble.getDirectory(index), getSiblingPath(index, "disk"));
+    }
+    formEnsemble();
+    return contentsByPath;
+  }
+
+  private void assertDisksAreUnchanged(
+      Map<Path, ByteBuffer> expectedContents, String... ignoredFileNames) throws IOException {
     for (int index = 0; index < 3; index++) {
       ensemble.waitUntilUnready(index, DIRECTORY_ERROR);
     }
     assertNotServing(0, 1, 2);
     ensemble.stopMembers(0, 1, 2);
-    assertThat(readAllFiles()).isEqualTo(expectedContents);
+    Map<Path, ByteBuffer> contentsByPath = readAllFiles();
+    contentsByPath.keySet().removeIf(path -> Stream.of(ignoredFileNames).anyMatch(path::endsWith));
+    assertThat(contentsByPath).isEqualTo(expectedContents);
     ensemble.replaceClient();
     ensemble.startMembers(0, 1, 2);
     assertRecovered("/record");

@@ -20,6 +20,11 @@ import java.util.Set;
 public final class DurableFiles {
   private static final String DEVICE_ATTRIBUTE = "unix:dev";
 
+  /** Throws if a path no longer names the directory that the caller expects. */
+  public interface DirectoryCheck {
+    void checkDirectory() throws IOException;
+  }
+
   private DurableFiles() {}
 
   /**
@@ -42,12 +47,24 @@ public final class DurableFiles {
   /** Replaces {@code file} atomically with a new file that has {@code attributes}. */
   public static void replaceFile(Path file, byte[] content, FileAttribute<?>... attributes)
       throws IOException {
+    replaceFile(file, content, () -> {}, attributes);
+  }
+
+  /**
+   * As {@link #replaceFile(Path, byte[], FileAttribute...)}, but keeps {@code file} of a directory
+   * that a mount puts at its path. {@code directoryCheck} detects a mount that precedes the
+   * temporary file, and after a later one the rename does not find that file.
+   */
+  public static void replaceFile(
+      Path file, byte[] content, DirectoryCheck directoryCheck, FileAttribute<?>... attributes)
+      throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(temporaryFile);
     try (var channel = FileChannel.open(temporaryFile, Set.of(CREATE_NEW, WRITE), attributes)) {
       Channels.newOutputStream(channel).write(content);
       channel.force(false);
     }
+    directoryCheck.checkDirectory();
     Files.move(temporaryFile, file, ATOMIC_MOVE);
     syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
   }

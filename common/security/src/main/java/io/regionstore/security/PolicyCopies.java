@@ -89,7 +89,8 @@ final class PolicyCopies {
                   environment,
                   () -> {
                     checkDirectory();
-                    DurableFiles.replaceFile(file, current.policy().toByteArray());
+                    DurableFiles.replaceFile(
+                        file, current.policy().toByteArray(), this::checkDirectory);
                     checkDirectory();
                   })
               .thenRun(() -> durablePolicy = current);
