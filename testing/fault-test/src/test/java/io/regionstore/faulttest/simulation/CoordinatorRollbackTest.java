@@ -3,6 +3,7 @@ package io.regionstore.faulttest.simulation;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Scan;
@@ -10,6 +11,7 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedCoordination;
@@ -23,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -217,6 +220,34 @@ class CoordinatorRollbackTest {
     var scan = script.table.scanToList(Scan.ALL).thenApply(List::size);
     script.simulation.runFor(OBSERVATION_PERIOD);
     assertThat(scan).isCompletedExceptionally();
+  }
+
+  /** See journal/older-coordinators-lose-later-rows.md. */
+  @Test
+  @Tag("expected-failure")
+  void detectsCopyAfterWhichAllServersOfItsSegmentsWereDown() {
+    script = createClusterWithFileServers(1, 30, "1MiB");
+    script.put("first", "value");
+    script.simulation.runFor(Duration.ofSeconds(3));
+    var oldRecords = script.simulation.getCoordination().takeSnapshot();
+    oldRecords.forEach(
+        (path, stored) -> {
+          if (path.startsWith(FILES_PATH)) {
+            FileRecord file = StoredMessages.parse(FileRecord.parser(), stored.value(), path);
+            FileRecords.getServerNames(file)
+                .forEach(name -> script.cluster.findNode(name).orElseThrow().getProcess().kill());
+          }
+        });
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.put("later", "value");
+
+    restartOnRecords(oldRecords);
+
+    var scan = script.table.scanToList(Scan.ALL).thenApply(List::size);
+    script.simulation.runFor(OBSERVATION_PERIOD);
+    assertThatThrownBy(() -> assertThat(scan).isCompletedExceptionally())
+        .isInstanceOf(AssertionError.class);
+    assertThat(scan).isCompletedWithValue(1);
   }
 
   /** All processes crash as soon as the flush is committed. */
