@@ -23,7 +23,10 @@ So it must reach that majority, where one serving member sufficed. `CoordinatorD
 **Remains.** A diverged tree can still reach a member in a snapshot if it diverges after that confirmation, or if the member has data but lags far behind.
 Such a member must be able to form a quorum with the leader alone. No known disk fault produces such a tree now, but 0.2.0 could.
 If a diverged member was the last leader under 0.2.0, the other members' logs have its digests, and their loads fail. All data then stays in place until one of them is declared lost.
-These cases were not run.
+
+Only the lagging member was run, with a record removed from the leader's memory. It missed 501 transactions and received the snapshot, the intact member retired its data, and the record was lost.
+Corrupt memory is outside the fault model, but 0.2.0's data is not, so it is a known issue: `CoordinatorDiskFaultTest#copiesNoDivergedTreeToLaggingMember`.
+The lagging member cannot tell this from a healthy leader beside a corrupt third member. A refusal would make that single disk fault need an operator.
 
 **Tests.** `VerifiedDatabaseTest#rejectsALogWithAGapBeforeANewEpoch`, `#rejectsAnOlderSnapshotThatTheLogCannotComplete` and `#logsNoProposalOfADivergedLeader`;
 `CoordinatorDiskFaultTest#retiresOnlyTheDivergedMember` and `#replacesALogThatIsDamagedBeforeASyncedRecord`.

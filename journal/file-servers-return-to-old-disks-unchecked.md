@@ -19,5 +19,16 @@ The replacement of a second disk before the first is refilled needs `node declar
 
 **What remains.** A replaced machine that starts while its replacement is down takes the name back. It looks like the original after a wrong start elsewhere, so it is admitted as one old disk, and a second is refused.
 The check ignores store files, whose locations repair does not update, and starts on rolled-back copies of a disk.
+Each such start is one rolled-back disk of the fault model, so only a second disk fault before the repair has an effect. No run of these cases gave a wrong answer:
+
+| case | run on | result |
+| --- | --- | --- |
+| The replaced machine returns while its replacement is killed or partitioned | Simulation, and real processes for the kill | All rows. The replacement does not start beside it |
+| The same, and a second disk is lost before the repair | Real processes | The cluster waited. All rows, once the replacement and then an empty second server had started |
+| Two or three servers of a store file return to earlier disks | Simulation | Two: all rows. Three: the scan failed, `check` named them, and their last disks gave all rows |
+| Two servers start on older copies | Simulation | After a crash the scan failed. Their last disks gave all rows |
+| Three start on older copies, and take writes | Both | After a crash no master became active, and `check` named the three. In the simulation, only one could return to its last disk: the logs needed both sets |
+
+A refusal of such starts was not added. It would keep the servers down after a power loss of disks that ignore fsync, also for the ranges that have lost nothing.
 
 **Tests.** Seven of the nine cases of `ReturnedDiskTest`, and all three of `EarlierDiskWaitTest`, failed before the fixes.

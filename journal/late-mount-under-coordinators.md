@@ -12,7 +12,12 @@ A coordinator also never retires data whose cluster id differs from that in `gen
 
 **Cost.** Up to six `stat` calls per logged transaction, and one more read of the data before a retirement. A foreign `zookeeper` directory beside the right `generations` was replaced unattended, and now needs an operator.
 
-**What remains.** ZooKeeper opens its files by path, so a mount in the microseconds between a check and the next call can still misdirect one write. If that write is to `generations` and has a cluster id, the second rule keeps the data.
+**A mount between a check and its write** remained. With `strace` delaying the first system call after the check, all three real disks got the wrong `generations`, and no coordinator became ready again.
+`DurableFiles.replaceFile` now checks again before its rename, also for the copy of the rights. After a later mount, the rename does not find its temporary file.
+That costs two more `stat` calls at most per replacement, and can leave a `.tmp` file on the mounted disk. The same script now reads 1,000 of 1,000 rows, and `LateMountTest.changesNoDiskThatIsMountedBetweenCheckAndWrite` failed without the check.
+
+**What remains.** A mount at that moment can still misdirect one write in `zookeeper`, whose files ZooKeeper opens by path. That is at worst one corrupt disk, which the fault model covers.
+With a mount before each of one member's first six such writes, the ensemble restarted with its records. The same moment on several members was not run.
 
 **Tests.** `LateMountTest.changesNoDiskThatIsMountedAfterTheStart` and `ForeignDirectoryTest.retiresNoDataOfAnotherCluster` failed without their checks. The tester's script now reads 1,000 of 1,000 rows.
 In its rolling variant, the restarted coordinators stay unready until the last one has restarted, and all rows are read then.

@@ -77,5 +77,13 @@ It had done so before too, but no recovery had needed it. Each listing now also 
 
 Disks that only 0.2.0 or earlier has used detect nothing. The rest needs file servers that have published no disk epoch since the copy:
 
-- A log does not wait for failed servers. If none of the previous segment's servers responds at a listing, or repair had sealed that segment, only the random servers can stop the recovery. That case was not run.
+- A log does not wait for failed servers. If none of the previous segment's servers responds at a listing, or repair had sealed that segment, only the random servers can stop the recovery.
 - With over three file servers, one can lack evidence. It runs on the older coordinators, and afterwards needs the override to accept the current ones.
+
+On real processes, three file servers were down from the copy until its restore, and two new ones took the writes. After the restore those two waited, but `count` gave 1,000 of 2,000 rows, and `check` was ok.
+With the current directories and the override, no master became active. If the three had run once before the restore, all five waited, and the current directories gave all rows.
+
+**Failed attempt.** A listing that requires two servers of the previous segment prevented the loss only by refusing all writes while those were down, although other failure domains were up.
+A recovery cannot ask the servers with evidence instead: the old catalog need not list them, and they may be down.
+
+A rollback of all coordinators is outside the fault model, but its detection is promised, so this is a known issue: `CoordinatorRollbackTest.detectsCopyAfterWhichAllServersOfItsSegmentsWereDown`.

@@ -13,6 +13,11 @@ The tester's script now has one leader throughout, and reads all rows.
 
 **Cost.** ZooKeeper's own log lines show 13-digit server ids. No stored format changes.
 
-**Remains.** Two live processes with the same address, as after a host name has moved to a replacement, have the same id. That case was not run.
+**Remains.** Two live processes with the same address have the same id. On real processes, the host name of a partitioned coordinator moved to an empty replacement, and the old process's network returned.
+A later partition gave two leaders with different logs for 22 s, until the run ended. There was one leader if the old process had been stopped.
+If it had been declared lost, it left the election in the one run, but that depends on a race with its status exchange.
+
+This is outside the fault model: the disk was not lost, and an operator started a fourth coordinator. The model and the procedures now require that the old process is stopped.
+A server id per disk would need a restart of every member's ZooKeeper at each replacement. A higher disk epoch for the replacement would leave that race.
 
 **Test.** `CoordinatorTest#admitsNoReplacedProcessAfterMove` failed without the fix.
